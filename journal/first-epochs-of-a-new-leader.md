@@ -8,6 +8,6 @@
 
 **Open.** The epochs of a leader that the member missed entirely stay 404. In one execution n was offline under that leader. In the other it reported them as `solved`,
 and its disk then went back. The store and the registry are equal, and a listing would change the second's answers. A registry write for each member
-in each term would tell them apart, and was not built.
+in each term does not suffice: a snapshot from before that write makes the two equal again, and the 404 would become a changed answer. It was rejected on reading.
 
 **Test.** `tests/core/test_lost_histories.py::test_member_that_lists_an_offline_neighbour_has_the_first_epochs_of_a_new_leader`. Its case with two leaders is an expected failure.

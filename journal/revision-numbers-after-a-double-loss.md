@@ -6,6 +6,7 @@
 
 **No fix is possible** while numbers grow by 1 with each save (A1). In one execution a member saves one change of a private cell after the last backup, and in the other
 two. No neighbour hears of either, so after both losses all surviving state is equal, and the next numbers differ. Numbers from a clock would never repeat, but
-break A1 for each newcomer after a restore, whose store looks the same. That was rejected on reading.
+break A1 for each newcomer after a restore, whose store looks the same. That was rejected on reading. Neighbours could hold the number, but would
+then learn of each private edit, and a member may have none. A repeated number [no longer lets an old store win](old-replacement-overwrites-later-revision.md).
 
 **Test.** `tests/core/test_lost_histories.py::test_revision_numbers_continue_after_a_lost_disk_and_registry`, an expected failure.

@@ -11,7 +11,9 @@ import pytest
 from chanmesh.agent.store import StorageError
 from chanmesh.wire.control import Vote
 from tests.agent.test_host import create_patch, run_solved_pair
-from tests.coordinator.helpers import create_document, wait_until
+from tests.coordinator.helpers import create_document, wait_for_solution, wait_until
+from tests.coordinator.test_lost_membership import RestorableCooperative
+from tests.coordinator.test_rollback import solve_channels
 from tests.net.helpers import run_async
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs an fsync that fails on /dev/null")
@@ -97,3 +99,20 @@ async def test_epoch_is_given_from_memory_only_after_the_leader_knows_of_the_fai
                 True,
                 epoch,
             )
+
+
+@run_async
+async def test_epoch_that_was_given_from_memory_outlasts_the_core_and_the_registry(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        alder, birch = await cooperative.start_pair()
+        await birch._runner.wait_until_durable()
+        with fail_fsync(tmp_path / "birch/store.sqlite"):
+            await solve_channels(alder, "south", [9])
+            result = await wait_until(birch.read_assignment)
+            await cooperative.stop_replica()
+            with pytest.raises(StorageError):
+                await birch.patch_document(create_patch("lost"))
+        cooperative.directories[0].registry_path.unlink()
+        await cooperative.start_replica()
+        await wait_for_solution([alder, birch], after=result.epoch)
+        assert await birch.read_assignment(epoch=result.epoch) == result

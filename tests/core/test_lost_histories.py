@@ -105,6 +105,22 @@ def test_epoch_that_a_full_disk_reported_outlasts_a_lost_registry():
     assert find_result(cooperative, "a", result.epoch) == result
 
 
+@pytest.mark.parametrize("marker", [RESTORED, {}], ids=["restore", "snapshot"])
+def test_running_agent_keeps_the_epoch_that_its_full_disk_reported(marker):
+    cooperative = create_pair()
+    snapshot = cooperative.cluster.registry | marker
+    fill_disk(cooperative, "a")
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(5)
+    result = cooperative.read_latest("a")
+    cooperative.replace_registry(snapshot)
+    cooperative.run_for(80)
+    cooperative.stop_agent("a")
+    cooperative.start_agent("a")
+    assert find_result(cooperative, "a", result.epoch) == result
+    cooperative.check_promises()
+
+
 @mark_open_bug("only the disk and the registry held the revision's number")
 def test_revision_numbers_continue_after_a_lost_disk_and_registry():
     cooperative = create_pair()

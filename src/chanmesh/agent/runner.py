@@ -24,6 +24,7 @@ from chanmesh.agent.store import StorageError, Store
 from chanmesh.backoff import Backoff
 from chanmesh.coordinator.band_plan_file import VersionedBandPlan
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.storage.history import History
 from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError, UndecidedError
@@ -104,6 +105,8 @@ class AgentRunner:
         self._progress_waiters: set[asyncio.Future[None]] = set()
         self._follower_count = self._failure_count = self._durable_epoch = 0
         self._durable_state: InForce | None = None
+        self._history: History | None = None
+        """That of the last core."""
         self._resume_at = self._lazy_commit_deadline = self._drain_deadline = 0.0
         self.band_plan = VersionedBandPlan()
         self._error = ChanmeshError(f"the agent of {operator!r} is starting")
@@ -459,6 +462,9 @@ class AgentRunner:
             wall_clock=time.time,
             has_failed_write=isinstance(self._error, StorageError),
         )
+        if self._history is not None:
+            self.core.history.keep_results(self._history, self.core.applied_epoch)
+        self._history = self.core.history
         self.core.load.has_spare_disk_space = self._store.has_spare_disk_space
         self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
         self._record_durable_state(self.core)

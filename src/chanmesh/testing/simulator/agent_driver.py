@@ -103,7 +103,9 @@ class AgentDriver(Process):
         self.pause()
         self.scheduler.call_later(_RESTART_BACKOFF.get_delay_s(self._failed_write_count), self.resume)
         self._failed_write_count += 1
+        history = self.agent.history
         self.start(has_failed_write=True)
+        self.agent.history.keep_results(history, self.agent.applied_epoch)
 
     @property
     def epoch_on_full_disk(self) -> int | None:

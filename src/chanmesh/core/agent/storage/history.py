@@ -12,7 +12,7 @@ from chanmesh.core.agent.storage.bounds_tracker import BoundsTracker
 from chanmesh.core.agent.storage.verdict_history import VerdictHistory
 from chanmesh.core.io import format_number
 from chanmesh.core.timeline import UNKNOWN, UNSATISFIABLE
-from chanmesh.core.transaction import Transaction
+from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.result import InForce, Result, Retuning
 from chanmesh.model.retuning import Move
 
@@ -60,6 +60,10 @@ class History:
         self._length = length
         self._entries = [entry.intern_names() for _, entry in transaction.load_all("history/", Entry)]
         self._verdicts = VerdictHistory(transaction)
+        self._kept = Table(transaction, "kept_result/", int, Result)
+        """Results that were given from memory. A lost registry cannot replay their epochs."""
+        self._found: dict[int, Result] | None = None
+        """After a failed write: the latest results that were looked up."""
         gap_epoch = max((entry.epoch for entry in self._entries if entry.values is None), default=0)
         self.bounds = BoundsTracker(transaction, gap_epoch)
 
@@ -99,7 +103,24 @@ class History:
     def get_refuted_count(self, epoch: int) -> int:
         return max(self._verdicts.get_verdict(epoch), 0)
 
+    def keep_results(self, previous: "History", stored_epoch: int) -> None:
+        """Take the results after `stored_epoch` from the agent that a failed write has discarded."""
+        self._found, values = {}, self._entries[-1].values if self._entries else None
+        for epoch, result in (previous._kept | (previous._found or {})).items():
+            # No read gives channels that the store lacks.
+            if epoch > stored_epoch and epoch not in self._kept and (result.channels or None) == values:
+                self._kept.put(epoch, result)
+        self._kept.remove(*sorted(self._kept)[: -self._length])
+
     def find_result(self, epoch: int) -> Result | None:
+        result = self._build_result(epoch) or self._kept.get(epoch)
+        if result is not None and self._found is not None:
+            self._found[epoch] = result
+            if len(self._found) > self._length:
+                del self._found[min(self._found)]
+        return result
+
+    def _build_result(self, epoch: int) -> Result | None:
         index = bisect_right(self._entries, epoch, key=lambda entry: entry.epoch)
         entry, verdict = self._entries[index - 1] if index else Entry(0), self._verdicts.get_verdict(epoch)
         if verdict == UNKNOWN and epoch == entry.epoch and entry.refuted_count is not None:
