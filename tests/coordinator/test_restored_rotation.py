@@ -69,3 +69,13 @@ async def test_renewal_is_repeated_once_the_disk_has_room(tmp_path, monkeypatch)
             await cooperative.client.rotate_authority("start")
             await wait_until(lambda: host.client.policy.issuer_number == 2)
         await wait_for_renewals(cooperative)
+
+
+@run_async
+async def test_rotation_waits_for_a_member_that_only_its_neighbour_knows(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await cooperative.save_backup()
+        await cooperative.start_pair()
+        await cooperative.stop_agent("birch")
+        await cooperative.restart_after_loss("disk")
+        await assert_rotation_waits_for(cooperative, "birch")

@@ -100,6 +100,7 @@ class Leadership:
         self._membership, self._schedule = administration.membership, administration.schedule
         self._membership.get_epoch = lambda: self._core.epoch
         self._membership.has_core_record = self._core.has_record
+        self._membership.list_offline_members = lambda: self._core.get_status(time.monotonic()).offline
         self._core.set_member_names(self._membership.member_names)
         self._membership.complete_removals(lambda name: self._core.get_presence(name) is Presence.ABSENT)
         self._apply_removals()

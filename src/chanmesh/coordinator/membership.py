@@ -92,7 +92,8 @@ class Membership:
         """Also has the names that only a replica's copy knows."""
         self.get_epoch: Callable[[], int] = lambda: 0
         self.has_core_record: Callable[[str], bool] = lambda _: False
-        """The leader connects these two to its core."""
+        self.list_offline_members: Callable[[], Iterable[str]] = tuple
+        """The leader connects these three to its core."""
         self.changes = MembershipChanges()
         self._invitations = Table(INVITATION_TABLE, Invitation, stored, writes)
         self._unused_names = Table("unused-name", bool, stored, writes)
@@ -305,7 +306,7 @@ class Membership:
 
     def list_unrecorded_members(self) -> frozenset[str]:
         """Return the members whose row, with their certificate and build, was lost with a registry."""
-        names = self.member_names.union(self.removals).difference(self.members)
+        names = self.member_names.union(self.removals, self.list_offline_members()).difference(self.members)
         return frozenset(name for name in names if not self._is_removed(name))
 
     def assume_renewals(self, retired_numbers: range) -> None:
