@@ -126,15 +126,7 @@ def test_changes_at_an_overloaded_agent_are_searched_once_and_commit_in_one_epoc
     "timeouts_s",
     [
         pytest.param((70, 140, 200), id="after the joint attempt"),
-        pytest.param(
-            (40, 110, 62),
-            id="without delay",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="the undecidable joint attempt delays each turn by 30 s",
-            ),
-        ),
+        pytest.param((40, 110, 62), id="without delay"),
     ],
 )
 def test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one(create_cooperative, timeouts_s):

@@ -118,7 +118,6 @@ def test_blocked_removal_of_one_deferred_constraint_does_not_keep_another_unboun
     assert "b" not in cooperative.agents["a"].agent.get_status().unbound
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peer timeout ignores a reported backlog")
 def test_backlog_of_one_member_detaches_no_neighbour_from_a_cold_solve(monkeypatch):
     cooperative = create_ring(monkeypatch)
     cooperative.patch_document("m05", {"cells": {"hard": {"channels": [70]}}})

@@ -13,17 +13,15 @@ from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.withdrawal import has_withdrawn_grant
-from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
+from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, count_yields, scale_timeout
 from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, ChangeState, Closure, Outcome, ProofNotice, Revision
-from chanmesh.wire.peer import MAX_YIELD_COUNT, AttemptKind
+from chanmesh.wire.peer import AttemptKind
 
 _CANCELLED_KEY = "cancelled"
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
 _REPAIR_DELAY_S = 1.0
 """Lets the leader compare the link's digests first, which needs no attempt."""
-_JOINT_ONLY_S = 30.0
-"""Delays every turn, since the turns leave a joint attempt a third of the CPU, and many end sooner."""
 _PRESENCE_DELAY_S = 0.2
 """Lets the other participants hear that a peer is back, before a retry needs them to know."""
 _QUEUED, _SEARCHING, _BLOCKED, _CANCELLED, _REFUTED, _COMMITTED = ChangeState
@@ -43,6 +41,7 @@ class _Change:
     abort_count: int = 0
     block_count: int = 0
     retry_count: int = 0
+    relaxed_yield_count: int = 0
     relaxed_for: frozenset[int] = frozenset()
     """The proofs beside which a relaxed search has found a solution."""
 
@@ -64,7 +63,7 @@ class ChangeScheduler:
         self._verdict: ChangeState | None = None
         self._owned: list[ProofNotice] = []
         self._repair_number, self._repair_count, self._repair_at = -1, 0, -inf
-        self._repair_index = 0
+        self._repair_index = self._repair_yield_count = 0
         self._repair_blockers: tuple[str, ...] = ()
         self._relaxes_repair = False
         """A blocked repair alternates with a relaxed one, which finds a contradiction among the others."""
@@ -104,6 +103,7 @@ class ChangeScheduler:
             if self._completions.on_repair_closed(attempt.id.number):
                 self._repair_at = max(self._repair_at, _get_pause_end(attempt, now))
             self._repair_blockers = closure.waiting_for
+            self._repair_yield_count = 0 if outcome is Outcome.SOLVED else count_yields(attempt.id, closure)
             self._relaxes_repair = bool(closure.waiting_for) and attempt.id.kind is AttemptKind.CHANGE
             if outcome is Outcome.SOLVED:
                 self._repair_count, self._repair_index, self._repair_at = 0, 0, -inf
@@ -116,8 +116,8 @@ class ChangeScheduler:
             change.joint_blockers = closure.waiting_for
         if outcome is Outcome.SOLVED:
             self._yield_count = 0
-        elif outcome is Outcome.YIELDED and not attempt.id.is_joint:
-            self._yield_count = max(self._yield_count, min(attempt.id.yield_count + 1, MAX_YIELD_COUNT))
+        elif outcome is Outcome.YIELDED and attempt.id.kind is AttemptKind.CHANGE and not attempt.id.is_joint:
+            self._yield_count = max(self._yield_count, count_yields(attempt.id, closure))
         if attempt.id.is_joint or not self._is_latest(attempt):
             return
         if outcome is Outcome.CANCELLED:
@@ -127,6 +127,7 @@ class ChangeScheduler:
         elif attempt.id.kind is AttemptKind.RELAXED:
             if closure.waiting_for:
                 change.relaxed_for = frozenset(notice.attempt for notice in self._owned)
+            change.relaxed_yield_count = count_yields(attempt.id, closure)
             change.relax_at = max(change.relax_at, _get_pause_end(attempt, now))
         elif outcome is Outcome.YIELDED:
             change.yielded_at = now
@@ -188,7 +189,7 @@ class ChangeScheduler:
         if not attempt.id.is_joint:
             return inf
         change, index = self._change, attempt.id.initiators.index(self._context.operator)
-        return change.yielded_at + _JOINT_ONLY_S + FIRST_TURN_S * (1 << self._yield_count) * (1 + index / 2)
+        return change.yielded_at + FIRST_TURN_S * (1 << self._yield_count) * (1 + index / 2)
 
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
@@ -255,7 +256,9 @@ class ChangeScheduler:
             revision = self._attempts.select_saved()
             if self._is_pending(revision) and revision not in self.relaxed_revisions:
                 retry_count = min(change.block_count, MAX_RETRY_COUNT)
-                self._attempts.start_attempt(AttemptKind.RELAXED, revision, retry_count, now)
+                self._attempts.start_attempt(
+                    AttemptKind.RELAXED, revision, retry_count, now, None, change.relaxed_yield_count
+                )
 
     def _is_pending(self, revision: Revision) -> bool:
         committed = self._context.committed
@@ -288,7 +291,10 @@ class ChangeScheduler:
             self._relaxes_repair = False
             return self._schedule_repair(now)
         kind = AttemptKind.RELAXED if self._relaxes_repair else AttemptKind.CHANGE
-        repair = self._attempts.start_attempt(kind, revision, min(self._repair_count, MAX_RETRY_COUNT), now)
+        retry_count = min(self._repair_count, MAX_RETRY_COUNT)
+        repair = self._attempts.start_attempt(
+            kind, revision, retry_count, now, None, self._repair_yield_count
+        )
         self._repair_number, self._repair_count = repair.id.number, self._repair_count + 1
         self._completions.on_repair_started()
         self._repair_index += kind is AttemptKind.CHANGE

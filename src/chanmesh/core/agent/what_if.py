@@ -11,7 +11,7 @@ from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.state import Link
-from chanmesh.core.options import MAX_RETRY_COUNT
+from chanmesh.core.options import MAX_RETRY_COUNT, count_yields
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
 from chanmesh.model.what_if import WhatIfResult, describe_swap
@@ -33,6 +33,7 @@ class WhatIf:
     """The one that `document` is an edit of. A later save may withdraw what `document` still shares."""
     attempt: AttemptState | None = None
     retry_count: int = 0
+    yield_count: int = 0
     result: WhatIfResult | None = None
 
 
@@ -71,7 +72,7 @@ class WhatIfTable:
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
             if what_if.result is None and not is_open and committed.is_in_force:
                 index = committed.get_index(self._context.revisions.saved).derive_index(what_if.document)
-                arguments = (committed.header.in_force, what_if.retry_count, now, index)
+                arguments = (committed.header.in_force, what_if.retry_count, now, index, what_if.yield_count)
                 what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
 
     def _end_outdated(self, what_if: WhatIf) -> None:
@@ -116,6 +117,7 @@ class WhatIfTable:
             if what_if.attempt is attempt:
                 what_if.result = self._build_result(attempt, closure, core)
                 what_if.retry_count = min(what_if.retry_count + 1, MAX_RETRY_COUNT)
+                what_if.yield_count = count_yields(attempt.id, closure)
                 self.finished_count += what_if.result is not None
 
     def _build_result(

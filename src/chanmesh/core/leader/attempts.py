@@ -128,11 +128,12 @@ class AttemptTable:
         return list(self._initiated.get(operator, ()))
 
     def start_attempt(
-        self, kind: AttemptKind, members: Sequence[str], retry_count: int, now: float
+        self, kind: AttemptKind, members: Sequence[str], retry_count: int, now: float, yield_count: int = 0
     ) -> OpenAttempt:
         """Open an attempt that no single agent can start, and tell `members` to join it."""
         number, is_global = int.from_bytes(self._random_bytes(7)), kind is AttemptKind.COLD
-        attempt_id = AttemptId(self._cluster_id, number, kind, () if is_global else (*members,), retry_count)
+        initiators = () if is_global else (*members,)
+        attempt_id = AttemptId(self._cluster_id, number, kind, initiators, retry_count, yield_count)
         self._sessions.add_recipients(members, is_broadcast=is_global)
         return self.open_attempt(attempt_id, members, now)
 

@@ -62,6 +62,8 @@ class AttemptDecider:
                 attempt.busy_until[operator] = now + BACKLOG_REPORT_DURATION_S
             if message.waiting_for and attempt.id.is_global:
                 silent = (name for name in message.waiting_for if now >= attempt.busy_until.get(name, now))
+                if message.is_behind:  # The answer of a connected member may be in the sender's backlog.
+                    silent = (name for name in silent if not self._sessions.get_presence(name).is_connected)
                 attempt.detach_requests += silent
                 self._sessions.add_recipients((operator,))
         elif attempt.id.is_global:

@@ -16,7 +16,7 @@ from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.combinations import CombinationFinder
 from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.core.options import MAX_RETRY_COUNT
+from chanmesh.core.options import MAX_RETRY_COUNT, count_yields, scale_timeout
 from chanmesh.wire.control import ChangeState, Closure, Outcome, Presence
 from chanmesh.wire.peer import AttemptKind
 
@@ -78,6 +78,7 @@ class JointScheduler:
         self._is_contradictory = self._proofs.is_contradictory
         self._retries: dict[tuple[AttemptKind, tuple[str, ...]], tuple[int, float]] = {}
         """For initiators whose attempts had no verdict: the next one's retry count and earliest start."""
+        self._yield_counts: dict[tuple[AttemptKind, tuple[str, ...]], int] = {}
         self._blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
         """For the initiators of each blocked joint attempt: whom it needed."""
         self.has_groups = False
@@ -88,6 +89,13 @@ class JointScheduler:
         key = (attempt.id.kind, attempt.id.initiators)
         if closure.outcome in (Outcome.SOLVED, Outcome.REFUTED):
             self._retries.pop(key, None)
+            self._yield_counts.pop(key, None)
+        elif yield_count := count_yields(attempt.id, closure):
+            self._yield_counts[key] = yield_count
+            retry_count, due_at = self._retries.get(key, (0, now))
+            is_relaxed = attempt.id.kind is AttemptKind.RELAXED
+            pause_s = scale_timeout(0.0, 2 * (now - attempt.opened_at)) if is_relaxed else 0.0
+            self._retries[key] = (retry_count, max(due_at, now + pause_s))
         if closure.outcome is Outcome.CANCELLED:
             self._retries[key] = (MAX_RETRY_COUNT, now + MAX_RETRY_DELAY_S)
         elif closure.waiting_for:
@@ -104,7 +112,8 @@ class JointScheduler:
             next_at = now + _RETRY_BACKOFF.get_delay_s(retry_count + 1)
             self._retries[kind, initiators] = (min(retry_count + 1, MAX_RETRY_COUNT), next_at)
             retry_count = max(retry_count, min_retry_count)
-            self._attempts.start_attempt(kind, initiators, retry_count, now)
+            yield_count = self._yield_counts.get((kind, initiators), 0)
+            self._attempts.start_attempt(kind, initiators, retry_count, now, yield_count)
         return now >= due_at
 
     def open_joint_attempts(self, now: float) -> None:
@@ -125,6 +134,7 @@ class JointScheduler:
         self._retries = {
             key: each for key, each in self._retries.items() if now < each[1] + 4 * MAX_RETRY_DELAY_S
         }
+        self._yield_counts = {key: each for key, each in self._yield_counts.items() if key in self._retries}
         for cycle in cycles:
             self._open_unless_running(AttemptKind.CHANGE, cycle, now)
         running = (each.id for each in self._attempts.open.values() if each.id.is_joint) if blocked else ()

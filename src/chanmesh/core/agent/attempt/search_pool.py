@@ -3,6 +3,10 @@
 An attempt keeps its engine while it waits for a peer's. All agents therefore order attempts by their numbers,
 and the first few get an engine even beyond `max_search_count`. The lowest number never waits, so no cycle of
 waits lasts. Numbers are random, so the excess grows with the logarithm of the number of attempts.
+
+Undecidable searches may hold all those engines. An attempt that has waited therefore gets one of a few *extra*
+engines, for a turn that doubles with each yield. Each yield count has its own, so no new attempt waits for a
+long turn.
 """
 
 from bisect import bisect_left
@@ -14,16 +18,18 @@ from msgspec import Struct
 
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.state import Link, derive_literal_key, map_values
-from chanmesh.core.options import AgentOptions
+from chanmesh.core.options import FIRST_TURN_S, AgentOptions
 from chanmesh.model.rules import Allowed
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import BoundConstraint, Search
 from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.peer import AttemptId
 
 MAX_IDLE_COUNT = 2
 """And as many for each busy engine, because a hub takes 0.1 to 0.4 s to build one."""
 EXEMPT_FRACTION = 1 / 6
 """This fraction of `max_search_count` is how many of the lowest numbers are exempt from that limit."""
+EXTRA_ENGINE_DELAY_S = 2.0
 _PLACEHOLDER_CELL = "(unknown)"
 
 
@@ -80,11 +86,18 @@ class SearchPool(Struct):
     """The number of each engine's attempt."""
     _waiting: list[int] = []
     """Attempt numbers, sorted."""
+    _turns: dict[int, tuple[int, float]] = {}
+    """For each attempt on an extra engine, oldest first: its yield count, and when its turn ends."""
+    preempted: list[int] = []
+    """Those that have to yield, until the attempt table takes them."""
 
-    def acquire_adapter(self, number: int, linked_peers: Iterable[str]) -> SearchAdapter | None:
-        """Return an engine for the attempt `number`. With None, it is queued until `cancel_request`."""
+    def acquire_adapter(
+        self, attempt: AttemptId, linked_peers: Iterable[str], requested_at: float, now: float
+    ) -> SearchAdapter | None:
+        """Return an engine for `attempt`. With None, it is queued until `cancel_request`."""
+        number, is_overdue = attempt.number, now >= requested_at + EXTRA_ENGINE_DELAY_S
         index = bisect_left(self._waiting, number)
-        if not self._is_admissible(index, number):
+        if not (self._is_admissible(index, number) or (is_overdue and self._try_start_turn(attempt, now))):
             self._waiting.insert(index, number)
             return None
         if self.idle:
@@ -95,6 +108,20 @@ class SearchPool(Struct):
             adapter = SearchAdapter(engine, linked_peers)
         self._busy[adapter] = number
         return adapter
+
+    def _try_start_turn(self, attempt: AttemptId, now: float) -> bool:
+        """Return whether `attempt` gets an extra engine. Otherwise preempt one whose turn has ended."""
+        if attempt.is_global:
+            return True  # There is only one, and it cannot yield.
+        yield_count = attempt.yield_count
+        holders = [
+            (ends_at, number) for number, (count, ends_at) in self._turns.items() if count == yield_count
+        ]
+        if len(holders) < self._options.max_search_count * EXEMPT_FRACTION / 2**yield_count:
+            self._turns[attempt.number] = (yield_count, now + FIRST_TURN_S * 2**yield_count)
+            return True
+        self.preempted += [number for ends_at, number in holders[:1] if now >= ends_at]
+        return False
 
     def cancel_request(self, number: int) -> None:
         index = bisect_left(self._waiting, number)
@@ -115,7 +142,9 @@ class SearchPool(Struct):
         return queue_index + sum(each < number for each in self._busy.values()) < max_count * EXEMPT_FRACTION
 
     def release_adapter(self, adapter: SearchAdapter, changed_peers: Iterable[str]) -> None:
-        del self._busy[adapter]
+        self._turns.pop(self._busy.pop(adapter), None)
+        if self._turns and len(self._busy) - len(self._turns) < self._options.max_search_count:
+            del self._turns[next(iter(self._turns))]  # Its engine is now within the limit.
         adapter.outdated = dict.fromkeys(changed_peers)
         self.idle.append(adapter)
         del self.idle[: -MAX_IDLE_COUNT * (1 + len(self._busy))]

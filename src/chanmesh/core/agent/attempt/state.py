@@ -72,7 +72,7 @@ class AttemptState:
         self._disturbed_at = now
         self._progress_interval_s = context.options.progress_interval_s * self._overlay.timer_factor
         self._progress_at = now + self._progress_interval_s
-        self._timer_at = inf
+        self._timer_at = self._engine_requested_at = inf
         self._vote_count = 0
         if overlay.is_initiator:
             overlay.open_changed_links()
@@ -198,6 +198,9 @@ class AttemptState:
         self.begin_audit()
         self._exchange.discard_items()
 
+    def request_yield(self) -> None:
+        self.abort = self.abort or Abort(self.id, is_yield=True)
+
     def begin_audit(self) -> dict[str, Declaration]:
         """Stop the search and store its derivation log. Return the other ends of the reached links."""
         self._is_refuted = True
@@ -296,8 +299,9 @@ class AttemptState:
                     overlay.request_reply(peer)
                     self._exchange.open_session(peer)
         is_ready = self.id.is_global or overlay.has_handshakes
+        requested_at = self._engine_requested_at = min(self._engine_requested_at, now) if is_ready else inf
         if is_ready and (
-            adapter := context.searches.acquire_adapter(self.id.number, context.committed.links)
+            adapter := context.searches.acquire_adapter(self.id, context.committed.links, requested_at, now)
         ):
             self._run = SearchRun(overlay, adapter, self.start_values)
             self._run.start(now, self._is_resumed)

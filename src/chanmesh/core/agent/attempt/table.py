@@ -211,6 +211,8 @@ class AttemptTable:
             self.open[state.id.number] = self.open.pop(state.id.number)
             if state.wake_at <= now:
                 break  # It has used a whole slice of local solving, and such searches take turns.
+        while preempted := self._context.searches.preempted:
+            self.open[preempted.pop()].request_yield()
         self._wake_at = inf
         for number, state in self.open.items():
             self._wake_at = min(self._wake_at, state.wake_at)
@@ -219,10 +221,25 @@ class AttemptTable:
         return self._wake_at
 
     def _yield_attempts(self, now: float) -> None:
-        """End the attempts that have had their turn, and whose changes a joint attempt searches for."""
+        """End the attempts that have had their turn: those that a joint one repeats, and the relaxed ones."""
+        kept = self._select_kept_relaxed(now)
         merged = {(name,) for each in self.open.values() if each.id.is_joint for name in each.id.initiators}
         for state in self.open.values():
             is_merged = state.id.kind is AttemptKind.CHANGE and state.id.initiators in merged
             turn_ends_at = state.started_at + FIRST_TURN_S * 2**state.id.yield_count
-            if is_merged and state.is_searching and now >= turn_ends_at:
-                state.abort = state.abort or Abort(state.id, is_yield=True)
+            is_excess = state.id.kind is AttemptKind.RELAXED and state.id.number != kept
+            if (is_merged or is_excess) and state.is_searching and now >= turn_ends_at:
+                state.request_yield()
+
+    def _select_kept_relaxed(self, now: float) -> int | None:
+        """Return the number of the one relaxed search that does not yield.
+
+        It is one of the oldest. Agents join at different times, so the number decides among similar ages.
+        """
+        ages = {
+            number: now - state.started_at
+            for number, state in self.open.items()
+            if state.id.kind is AttemptKind.RELAXED and state.is_searching and not state.abort
+        }
+        min_age_s = max(ages.values(), default=0.0) / 2
+        return min((number for number, age_s in ages.items() if age_s >= min_age_s), default=None)
