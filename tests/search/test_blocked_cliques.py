@@ -72,9 +72,6 @@ def test_claims_with_premises_exclude_no_solution():
     assert totals["solved"] and totals["unsatisfiable"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a claim cannot assume an offline member's channels"
-)
 def test_clique_that_loses_a_channel_to_offline_cells_is_blocked():
     network = build_network()
     network.committed["c"] = {"c12": 1, "c13": 1}
@@ -83,3 +80,32 @@ def test_clique_that_loses_a_channel_to_offline_cells_is_blocked():
         fields["offline"] = frozenset({"c"})
     assert network.start(["op0"]).run(TIMEOUT_S) == "unsatisfiable"
     assert network.refutation.offline == ("c",)
+
+
+def test_count_beside_offline_cells_blocks_only_without_a_solution_and_refutes_only_without_any():
+    claim_count = 0
+    for seed in range(100):
+        random = Random(seed)
+        owners = [f"op{random.randrange(5)}" for _ in range(5)] + ["c", "c"]
+        domains = [range(5 + (random.random() < 0.15)) for _ in range(5)]
+        edges = [(first, second, DIFFERENT) for first, second in combinations(range(5), 2)]
+        edges += [(random.randrange(5, 7), index, DIFFERENT) for index in range(5)]
+        fixed = {"c5": 0, "c6": random.choice([0, 0, 1])}
+        committed = {owner: {} for owner in owners} | {"c": fixed}
+        for index in range(5):
+            committed[owners[index]][f"c{index}"] = 100 + index
+        documents = build_documents(owners, [*domains, [0, 1, 20], [0, 1, 20]], edges)
+        network = SearchNetwork(documents, EAGER, seed, committed=committed)
+        for fields in network.context_fields.values():
+            fields["offline"] = frozenset({"c"})
+        verdict = network.start(sorted(set(owners[:5]))).run(10)
+        fixed_domains = [*domains, *([channel] for channel in fixed.values())]
+        assert verdict == solve_centrally(build_documents(owners, fixed_domains, edges)), seed
+        assert verdict == "solved" or network.refutation.offline == ("c",), seed
+        rows = (
+            row for rows in network.rows.values() for key, row in rows.items() if key.startswith(LOG_PREFIX)
+        )
+        claim_count += sum(
+            bool(each.nogood.claim and each.nogood.offline) for each in map(decode_derivation, rows)
+        )
+    assert claim_count

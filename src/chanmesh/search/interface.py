@@ -84,6 +84,8 @@ class SearchOutput:
     """Input needs no step before `wake_at`, which is a tick. That saves a step for each frame."""
     needs_retry: bool = False
     """A nogood has shown that an operator in `AttemptContext.offline` searches with other agents."""
+    assumed_peers: tuple[str, ...] = ()
+    """The offline operators whose values the new nogoods assume."""
 
 
 class Search(Protocol):

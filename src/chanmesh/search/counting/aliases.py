@@ -31,6 +31,8 @@ class AliasGraph:
         self._capacities: dict[Vertex, list[int]] = {}
         self._unary_nogoods: Mapping[int, Nogood] = {}
         self._rejections: dict[Vertex, dict[int, Nogood]] = {}
+        self._offline_conflicts: dict[Vertex, dict[int, str]] = {}
+        """For one step, because an epoch can change the values of a peer that only seems to be offline."""
 
     @cached_property
     def vertices(self) -> dict[Cell, Vertex]:
@@ -48,6 +50,7 @@ class AliasGraph:
 
     def set_unary_nogoods(self, nogoods: Mapping[int, Nogood]) -> None:
         """Take the nogoods that exclude channels of one own cell unconditionally, by wide mask."""
+        self._offline_conflicts = {}
         if not self._unary_nogoods.items() <= nogoods.items():
             self._unary_nogoods, self._rejections, self._capacities = {}, {}, {}
         for mask, nogood in nogoods.items():
@@ -62,15 +65,26 @@ class AliasGraph:
         """Return the channels of `vertex` that unary nogoods exclude, each with one of those."""
         return self._rejections.get(vertex, {})
 
+    def find_offline_conflicts(self, vertex: Vertex) -> dict[int, str]:
+        """Return the channels of `vertex` that offline peers' values exclude, each with one such peer."""
+        if vertex not in self._offline_conflicts:
+            self._offline_conflicts[vertex] = {
+                cell.channels[index]: arc.peer.name
+                for cell in (vertex.cells if self._offline else ())
+                for arc in cell.arcs
+                if arc.peer in self._offline
+                for index in iterate_bits(arc.mask)
+            }
+        return self._offline_conflicts[vertex]
+
     def list_channels(self, vertex: Vertex) -> Sequence[int]:
-        """Return the channels of `vertex` that no unary nogood excludes."""
-        rejections = self.get_rejections(vertex)
-        return [channel for channel in vertex.channels if channel not in rejections]
+        """Return the channels of `vertex` that neither a unary nogood nor an offline peer excludes."""
+        rejections, conflicts = self.get_rejections(vertex), self.find_offline_conflicts(vertex)
+        return [each for each in vertex.channels if each not in rejections and each not in conflicts]
 
     def compute_capacity(self, vertex: Vertex, edge: Edge) -> int:
-        return (
-            edge.compute_capacity(self.list_channels(vertex)) if vertex in self._rejections else edge.capacity
-        )
+        is_reduced = vertex in self._rejections or self.find_offline_conflicts(vertex)
+        return edge.compute_capacity(self.list_channels(vertex)) if is_reduced else edge.capacity
 
     def _derive_alias(self, peer: Peer, owner: str, cell: str) -> bytes:
         assert peer.key is not None

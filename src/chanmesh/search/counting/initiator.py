@@ -171,15 +171,16 @@ class CliqueCount:
         answers, replies = yield from self._ask_owners(clique, blocks)
         claimed = [answer.claimed for answer in answers.values()]
         adjacency = dict(zip(answers, _build_adjacency(claimed), strict=True))
+        claims = {owner: reply.offline_claim or (reply.nogood_id, ()) for owner, reply in replies.items()}
         premises = [
-            Premise(reply.nogood_id, self._scope.operator if owner is None else owner.name)
-            for owner, reply in replies.items()
-            if reply.nogood_id is not None
+            Premise(nogood_id, self._scope.operator if owner is None else owner.name)
+            for owner, (nogood_id, _) in claims.items()
+            if nogood_id is not None
         ]
         is_clique = all(mask.bit_count() == len(clique) - 1 for mask in adjacency.values())
         if answers and is_clique and len(premises) == len(replies):
             self._scope.counters["counting_nogood_count"] += 1
-            self._scope.log_nogood((), premises, (), ())
+            self._scope.log_nogood((), premises, (), {name for _, names in claims.values() for name in names})
             return False
         has_changed = False
         for alias, conjecture in clique.items():

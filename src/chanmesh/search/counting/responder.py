@@ -181,12 +181,14 @@ class Responder:
         graph, blocks = self._graph, request.conjecture.blocks
         answers, confined_count = [], 0
         premises: dict[bytes, Nogood] = {}
+        offline: set[str] = set()
         for selected in cells:
             vertex, cell, slots, _ = selected
             values, counted = self._list_counted_values(vertex), unite_sets(slots)
             needed = self._prove_confinement(selected) if blocks else None
             is_confined = needed is not None
-            premises.update((nogood.id, nogood) for nogood in needed or ())
+            premises.update((each.id, each) for each in needed or () if isinstance(each, Nogood))
+            offline.update(each for each in needed or () if isinstance(each, str))
             if is_confined or _list_outside(values, counted) or cell not in request.conjecture.cells:
                 claimed = self._derive_slot_aliases(selected, blocks) if request.anchors and blocks else cell
                 answers.append(CellAnswer(cell, tuple(values), claimed))
@@ -206,20 +208,26 @@ class Responder:
         named = [each.slots for each in cells] + [slots for each in cells for _, slots in each.excluded_slots]
         claim_slots = tuple(dict.fromkeys(named if request.anchors else ()))
         nogood = self._scope.log_nogood(
-            (), list(premises.values()), peers, (), claim=claim, claim_slots=claim_slots
+            (), list(premises.values()), peers, offline, claim=claim, claim_slots=claim_slots
         )
+        if offline:
+            return CountingReply(request.id, tuple(answers), None, (nogood.id, nogood.offline))
         return CountingReply(request.id, tuple(answers), nogood.id)
 
-    def _prove_confinement(self, selected: SelectedCell) -> list[Nogood] | None:
-        """Return the unary nogoods that exclude the channels in too few slots, or None if one remains."""
+    def _prove_confinement(self, selected: SelectedCell) -> list[Nogood | str] | None:
+        """Return the unary nogoods and offline peers that exclude all channels in too few slots, or None."""
         vertex, cell, slots, _ = selected
-        rejections, nogoods = self._graph.get_rejections(vertex), []
+        rejections: dict[int, Nogood | str] = {
+            **self._graph.find_offline_conflicts(vertex),
+            **self._graph.get_rejections(vertex),
+        }
+        reasons = []
         for channel in vertex.channels:
             if sum([has_channel(slot, channel) for slot in slots]) < cell.demand:
                 if channel not in rejections:
                     return None
-                nogoods.append(rejections[channel])
-        return nogoods
+                reasons.append(rejections[channel])
+        return reasons
 
     def _derive_slot_aliases(self, selected: SelectedCell, blocks: Slots) -> ClaimedCell:
         vertex, cell, own_slots, excluded_slots = selected

@@ -4,7 +4,7 @@ An attempt keeps its engine while it waits for a peer's. All agents therefore or
 and the first few get an engine even beyond `max_search_count`. The lowest number never waits, so no cycle of
 waits lasts. Numbers are random, so the excess grows with the logarithm of the number of attempts.
 
-Undecidable searches may hold all those engines. An attempt that has waited therefore gets one of a few *extra*
+Undecidable searches may hold all those engines. So an attempt that has waited gets one of a few *extra*
 engines, for a turn that doubles with each yield. Each yield count has its own, so no new attempt waits for a
 long turn.
 """

@@ -30,6 +30,8 @@ class SearchRun:
         self.search = self._adapter.search
         self.wake_at = -inf
         self.is_batching = False
+        self.assumed_peers: set[str] = set()
+        """The peers that were unreachable at the start, and whose channels a nogood of this agent assumes."""
         self._context = self._overlay.context
         self._attempt = self._overlay.attempt
         self._committed_values = self._context.committed.header.values
@@ -42,7 +44,7 @@ class SearchRun:
         committed, detached = context.committed, context.peers.get_detached(attempt)
         self._write_at = now + context.options.row_delay_s * overlay.timer_factor
         fixed = {*filter(self._is_fixed, (*context.peers.unreachable, *committed.unverified)), *detached}
-        overlay.fixed = fixed
+        overlay.fixed, self._unreachable = fixed, fixed & context.peers.unreachable.keys()
         self.search.set_document(overlay.index.document)
         self._omitted = dict.fromkeys(sorted(fixed) if attempt.kind is AttemptKind.RELAXED else ())
         self.install_links(self._adapter.outdated | overlay.links | committed.link_digests | self._omitted)
@@ -118,6 +120,8 @@ class SearchRun:
         self.wake_at = inf if output.wake_at is None else output.wake_at
         self.is_batching = output.is_batching
         self._unwritten.update(output.writes)
+        if output.assumed_peers:
+            self.assumed_peers |= self._unreachable.intersection(output.assumed_peers)
         if self._attempt.kind is AttemptKind.WHAT_IF and not self._try_charge_budget(output):
             return None
         for peer, cell, channels in output.disclosed:

@@ -27,6 +27,8 @@ MIN_TIMER_INTERVAL_S = 0.5
 MAX_VOTE_DELAY_S = 1.0
 MAX_GLOBAL_VOTE_DELAY_S = 10.0
 MAX_PROGRESS_INTERVAL_S = 10.0
+RETURNED_PEER_TIMEOUT_S = 120.0
+"""How long a search goes on assuming the channels of a peer that is back. It doubles with each yield."""
 
 
 def _remove_nogoods_about(owners: frozenset[str], frame: Frame) -> Frame:
@@ -72,7 +74,7 @@ class AttemptState:
         self._disturbed_at = now
         self._progress_interval_s = context.options.progress_interval_s * self._overlay.timer_factor
         self._progress_at = now + self._progress_interval_s
-        self._timer_at = self._engine_requested_at = inf
+        self._timer_at = self._engine_requested_at = self._peer_returned_at = inf
         self._vote_count = 0
         if overlay.is_initiator:
             overlay.open_changed_links()
@@ -119,6 +121,8 @@ class AttemptState:
             run.search.receive(peer, frame.priority, frame.items)
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
+        if self._run is not None and peer in self._run.assumed_peers:
+            self.wake_at = now
         if peer not in self._overlay.links:
             return
         self.wake_at = now
@@ -287,7 +291,8 @@ class AttemptState:
         if now >= run.wake_at:
             self._step_search(run, now)
         vote_at = self._try_vote(now) if run.search.is_consistent and not self.abort else inf
-        return min(run.wake_at, vote_at, run.write_due_rows(self.revision, now))
+        yield_at = self._yield_to_returned_peers(run, now) if run.assumed_peers else inf
+        return min(run.wake_at, vote_at, yield_at, run.write_due_rows(self.revision, now))
 
     def _start_search(self, now: float) -> None:
         context, overlay = self._context, self._overlay
@@ -339,6 +344,17 @@ class AttemptState:
             self._request_abort()
         if result.items or (has_moved and not is_consistent) or result.wake_at == now:
             self.report_progress(now)
+
+    def _yield_to_returned_peers(self, run: SearchRun, now: float) -> float:
+        """Return when to yield. A fixed peer may make the search hard, and only a new attempt can move it."""
+        if self.id.is_global or run.assumed_peers <= self._context.peers.unreachable.keys():
+            self._peer_returned_at = inf
+            return inf
+        self._peer_returned_at = min(self._peer_returned_at, now)
+        if now < (yield_at := self._peer_returned_at + RETURNED_PEER_TIMEOUT_S * (1 << self.id.yield_count)):
+            return yield_at
+        self.request_yield()
+        return inf
 
     def _try_vote(self, now: float) -> float:
         """Vote if the candidate has settled. Otherwise return when it will have."""
