@@ -7,5 +7,6 @@
   a count also sends such a nogood to a lower neighbour, for a value that this neighbour has sent. The messages and the audit's checker are unchanged.
 - **Rejected.** Claims that assume the outside cells' values. They need a new reply, and its literals with the blocks would show the initiator a stranger's channel (P7).
 - **Cost.** After a count, a lower neighbour learns that its value conflicts with a cell's whole list, which only a higher one did. Unary nogoods are then not evicted.
-- **Open.** Offline members send no nogoods. If the outside cells are theirs, the change keeps searching until they return, and is not reported as `blocked`.
-- **Tests.** `tests/search/test_blocked_cliques.py`, where the offline case is an expected failure.
+- **Offline members** send no nogoods, so such a change kept searching, and was not reported as `blocked`. A count now also ignores the channels that their fixed values exclude.
+  The claim and the empty nogood name them, which blocks and never refutes. The reply has the claim in a new field, so an initiator of 0.5.0 cannot take it for an unconditional one.
+- **Tests.** `tests/search/test_blocked_cliques.py` and `tests/core/test_offline_cliques.py`.

@@ -1,4 +1,4 @@
-# An easy change waits behind 48 undecidable searches (open)
+# An easy change waited behind 48 undecidable searches
 
 Found by a developer (a model), by reading.
 
@@ -6,6 +6,11 @@ Found by a developer (a model), by reading.
 
 **Cause.** A search keeps its engine until its attempt ends. Only the [lowest attempt numbers](search-pool-deadlock.md) get one beyond the limit.
 
-**Fix.** None was attempted.
+**Fix.** An attempt that has waited for 2 s gets an extra engine, and yields it after its turn if others wait. Turns double with each yield, for changes, repairs, what-ifs,
+relaxed and joint attempts, so every search eventually gets one that is long enough. Each yield count has its own extra engines. A cold solve cannot yield, and always gets one.
 
-**Test.** Expected failure: `tests/core/test_search_contention.py::test_easy_changes_commit_beside_six_undecidable_ones[6]`
+**Rejected on reading.** Preempting the 48 regular engines discards the longest searches. With one queue for all extra engines, a new change waits for turns of any length.
+
+**Cost.** Up to 15 more engines, and one for each yield count above 3 that is in use. A search on an extra engine may be repeated, for less than twice its duration in total.
+
+**Tests.** `tests/core/test_search_contention.py`

@@ -11,8 +11,9 @@
 
 - **Cause.** As far as traced, a shortage of CPU time that concurrent searches multiply, and no deadlock. In the third run both large agent processes were busy.
   Twelve attempts, each with nearly all members, stayed open for over 300 s without a restart, and no epoch was decided for six minutes. Seven were relaxed attempts,
-  beside two members that stayed unavailable. Relaxed and joint attempts never yield (`core/agent/attempt/table.py`), so nothing bounds how many share the CPU.
+  beside two members that stayed unavailable. Relaxed and joint attempts never yielded (`core/agent/attempt/table.py`), so nothing bounded how many share the CPU.
 - **Not known.** Whether the third run would have ended, and why those two members stayed unavailable. Their own attempts were restarted repeatedly.
-- **No fix was attempted.**
-- **Test.** An expected failure shows that seven relaxed attempts all keep searching through 120 s of overload. It covers neither joint attempts nor the recovery time:
-  `tests/core/test_search_contention.py::test_relaxed_attempts_yield_at_an_overloaded_agent`
+- **Fix.** At an overloaded agent, all relaxed searches but one yield after a turn that doubles, and pause for twice their duration, up to 300 s. One of the oldest continues, because a hard
+  refutation overloads its agents by itself, and would otherwise be repeated for nothing. A relaxed search with a solution is [no longer repeated](blocked-change-keeps-disclosing.md).
+- **Not changed.** Ordinary joint attempts yield only [an extra engine](search-waits-behind-undecidable-ones.md). They can commit, and the own attempts yield to them.
+- **Tests.** `tests/core/test_search_contention.py`. They do not cover the recovery time.

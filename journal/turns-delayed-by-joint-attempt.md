@@ -1,4 +1,4 @@
-# An undecidable change delays the turns at an overloaded agent (open)
+# An undecidable change delayed the turns at an overloaded agent
 
 Found by a review of loosened checks (a model).
 
@@ -6,8 +6,10 @@ Found by a review of loosened checks (a model).
 
 **Cause.** That commit lets the [joint attempt](joint-attempts.md) search alone for 30 s after each yield, and one undecidable change makes the joint attempt undecidable.
 
-**Fix.** None. With `_JOINT_ONLY_S = 0` the original limits hold. The delay stays, because the turns leave a decidable joint attempt a third of the CPU, and the chaos runs of `small-operators` were not repeated without it.
+**Fix.** The 30 s are gone. The joint attempt still searches alone for 16 s, until the first turn.
 
-**Test.** `tests/core/test_merges.py::test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one[without delay]` has the original limits, as an expected failure.
+**Cost.** The turns leave a decidable joint attempt about a third of the CPU, and now start 30 s sooner after each yield.
+
+**Test.** `tests/core/test_merges.py::test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one[without delay]` has the original limits.
 
 The test that an endless backlog cannot starve a search, which e2927f2 deleted, is now `tests/agent/test_backlog.py`, because that commit moved the bound into the driver. It passes, and fails without the bound.
