@@ -7,13 +7,25 @@ can be right. This module checks that claim against the saved documents and the 
 from collections.abc import Hashable, Iterator
 from itertools import pairwise, product
 
-from chanmesh.checkers.problem import SUPERSEDED, JsonObject, build_problem, get_neighbour, get_terms
+from chanmesh.checkers.problem import (
+    SUPERSEDED,
+    JsonObject,
+    build_problem,
+    get_neighbour,
+    get_terms,
+    reverse_constraint,
+)
 from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 
 
 def check_regained_terms(history: History) -> Iterator[str]:
     for operator, neighbour in product(history.lost_disks, history.saves):
-        epochs = [each for each in history.epochs if _covers_link(each, operator, neighbour)]
+        epochs = [
+            each
+            for each in history.epochs
+            if _covers_link(each, operator, neighbour)
+            and not _is_link_lost(history, each, operator, neighbour)
+        ]
         for previous, epoch in pairwise(epochs):
             yield from _check_successor(history, operator, neighbour, previous, epoch)
 
@@ -22,6 +34,13 @@ def _covers_link(epoch: Epoch, operator: str, neighbour: str) -> bool:
     return operator != neighbour and all(
         name in epoch.in_force and peer not in epoch.in_force[name].deferred
         for name, peer in ((operator, neighbour), (neighbour, operator))
+    )
+
+
+def _is_link_lost(history: History, epoch: Epoch, operator: str, neighbour: str) -> bool:
+    """Return whether both ends lost their disks, and the declarer says that it has not regained the link."""
+    return all(history.was_disk_lost(name, 0.0, epoch.time) for name in (operator, neighbour)) and any(
+        neighbour in result.unverified for result in history.results.get((operator, epoch.number), ())
     )
 
 
@@ -72,6 +91,16 @@ def _check_successor(
         yield f"{prefix} revives removed terms of {sorted({name for name, _ in revived})}"
     if any(history.was_revoked(name, previous.time, epoch.time) for name in (operator, neighbour)):
         return
+    # Once the neighbour's disk is lost too, only its document can hold the terms.
+    saved_at = history.get_save_time(neighbour, previous.in_force[neighbour])
+    is_unverified = any(
+        operator in each.unverified for each in history.results.get((neighbour, previous.number), ())
+    )
+    has_copy = not history.was_disk_lost(neighbour, 0.0 if is_unverified else saved_at, epoch.time)
+    accepted = {
+        (key, get_terms(reverse_constraint(neighbour, terms)))
+        for key, terms in epoch.in_force[neighbour].document.get("accepted", {}).items()
+    }
     for relation in build_problem([old.document, previous.in_force[neighbour].document]).relations:
         name = relation.entry.removeprefix("constraints.")
         if (
@@ -79,5 +108,6 @@ def _check_successor(
             and name != relation.entry
             and all(name in dict(terms) for terms in saved)
             and (name, get_terms(relation.definition)) not in claimed
+            and (has_copy or (f"{operator}/{name}", get_terms(relation.definition)) in accepted)
         ):
             yield f"{prefix} forgets the terms of {name!r} that bound {neighbour}"
