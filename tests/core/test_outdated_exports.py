@@ -1,7 +1,5 @@
 """After a loss, an unconfirmed older export unbinds no constraint that was accepted since."""
 
-import pytest
-
 from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.core.cooperative import create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, save_document
@@ -41,9 +39,16 @@ def test_export_after_two_restores_keeps_a_later_acceptance():
     assert cooperative.read_latest("b").unbound == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the age of the copy is unknown")
 def test_export_after_a_lost_disk_and_registry_keeps_a_later_acceptance():
     cooperative = create_cooperative()
     commit_patch(cooperative, "a", {"accepted": ACCEPTED})
     replace_store(cooperative, {}, {RESTORED_KEY: b""}, OTHER_DOCUMENT)
     assert cooperative.read_latest("b").unbound == ()
+
+
+def test_late_copy_stops_an_export_with_withdrawn_consent():
+    cooperative = create_cooperative(accepted=ACCEPTED)
+    commit_patch(cooperative, "a", {"accepted": None})
+    replace_store(cooperative, {}, None, OTHER_DOCUMENT | {"accepted": ACCEPTED})
+    assert cooperative.read_latest("b").unbound == ("a",)
+    assert "may have withdrawn" in cooperative.agents["a"].agent.get_status().loss_cause

@@ -32,6 +32,20 @@ def add_neighbours(live, kind, shared_with="a"):
     return a, b
 
 
+def restore_without_declaration(a, b, tmp_path):
+    a.run_command(f"backup {tmp_path}/a.backup")
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    a.get_result()
+    a.stop_agent()
+    a.start_agent()  # The registry truncates the log of a.
+    a.get_result()
+    for operator in (a, b):
+        operator.stop_agent()
+    a.run_command(f"restore {tmp_path}/a.backup --force")
+    a.start_agent()
+    assert a.get_result().unverified == ("b",)
+
+
 def patch_document(operator, patch, **options):
     return operator.call_client(lambda client: client.write_document("PATCH", "document", patch, **options))
 
@@ -48,7 +62,6 @@ def test_silent_connection_passes_no_guard_and_no_what_if(live, monkeypatch, kin
     assert patch_document(a, {"cells": {"z": {"channels": [9]}}}).revision == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write only names the unknown mirror")
 def test_unknown_mirror_of_a_consented_constraint_needs_confirmation(live, monkeypatch):
     a, b = add_neighbours(live, "mirrored")
     monkeypatch.setattr(service, "REFRESH_TIMEOUT_S", 0.1)
@@ -60,17 +73,7 @@ def test_unknown_mirror_of_a_consented_constraint_needs_confirmation(live, monke
 @pytest.mark.parametrize("kind", CONSENT)
 def test_unverified_link_of_a_restored_store_passes_no_guard(live, tmp_path, kind):
     a, b = add_neighbours(live, kind, shared_with=())
-    a.run_command(f"backup {tmp_path}/a.backup")
-    b.run_command("patch - --wait", stdin=DECLARATION)
-    a.get_result()
-    a.stop_agent()
-    a.start_agent()  # The registry truncates the log of a.
-    a.get_result()
-    for operator in (a, b):
-        operator.stop_agent()
-    a.run_command(f"restore {tmp_path}/a.backup --force")
-    a.start_agent()
-    assert a.get_result().unverified == ("b",)
+    restore_without_declaration(a, b, tmp_path)
     with pytest.raises(ConsentChangeError):
         patch_document(a, WITHDRAWALS[kind])
 
@@ -135,3 +138,31 @@ def test_store_that_lost_revisions_does_not_export_its_document_as_the_latest(li
     assert "lacks revision 1" in a.run_command("get document", 4)
     with pytest.raises(UndecidedError, match="lacks revision 1"):
         a.call_client(lambda client: client.get_document(in_force=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write only names the unknown mirror")
+def test_mirror_that_a_backup_lacks_needs_confirmation(live, tmp_path):
+    a, b = add_neighbours(live, "mirrored")
+    restore_without_declaration(a, b, tmp_path)
+    a.run_command("remove constraint j", exit_code=2)
+
+
+@pytest.mark.parametrize(
+    ("kind", "has_backup", "has_link"),
+    [
+        ("standing", True, True),
+        ("standing", True, False),
+        ("standing", False, True),
+        ("accepted", False, True),
+    ],
+)
+def test_older_file_after_a_loss_repeats_no_withdrawn_consent(live, tmp_path, kind, has_backup, has_link):
+    a, _ = add_neighbours(live, kind, shared_with="a" if has_link else ())
+    a.run_command(f"backup {tmp_path}/a.backup")
+    a.run_command("patch - --wait --force", stdin=json.dumps(WITHDRAWALS[kind]))
+    delete_store(a)
+    if has_backup:
+        a.run_command(f"restore {tmp_path}/a.backup")
+    a.start_agent()
+    assert "may have withdrawn" in a.apply_document(exit_code=2, **CONSENT[kind])
+    a.apply_document("--wait --force", **CONSENT[kind])

@@ -217,9 +217,9 @@ def depends_on_links(old: Document, new: Document) -> bool:
 
 
 def _find_unknown_mirrors(
-    old: Document, new: Document, links: Mapping[str, Link], stale_peers: Collection[str]
+    old: Document, new: Document, links: Mapping[str, Link], stale_peers: Collection[str], is_refreshed: bool
 ) -> Iterator[ConsentChange]:
-    """Mirroring is a way to consent, so only a constraint without known consent needs confirmation."""
+    """If the latest epoch `is_refreshed`, only a constraint without known consent needs confirmation."""
     bound: dict[str, set[str]] = {}
     for name in _list_dropped_terms(old, new) if stale_peers else ():
         terms = old.constraints[name]
@@ -228,7 +228,7 @@ def _find_unknown_mirrors(
                 ends = links[peer].own.declaration, links[peer].peer.declaration
                 bound[peer] = {each.name for each in bind_constraints(*ends) if each.is_own}
             message = f"may unbind a constraint of {peer} that mirrors {name!r}, which cannot be checked now"
-            yield ConsentChange("drop" if name in bound[peer] else "unbind", message)
+            yield ConsentChange("drop" if is_refreshed and name in bound[peer] else "unbind", message)
 
 
 def _find_resharings(
@@ -259,6 +259,7 @@ def find_consent_changes(
     withdrawals: Collection[Grant],
     is_strict: bool,
     stale_peers: Collection[str] = (),
+    is_refreshed: bool = True,
 ) -> list[ConsentChange]:
     """Return the effects of replacing `old.document` by `new` that need the operator's confirmation.
 
@@ -267,7 +268,7 @@ def find_consent_changes(
     """
     unbindings = _find_unbindings(old, new, links, is_strict, stale_peers)
     changes = [ConsentChange("unbind", message) for message in unbindings]
-    changes += _find_unknown_mirrors(old.document, new, links, stale_peers)
+    changes += _find_unknown_mirrors(old.document, new, links, stale_peers, is_refreshed)
     if withdrawals:
         changes += [
             ConsentChange("reshare", each) for each in _find_resharings(old, new, links, set(withdrawals))

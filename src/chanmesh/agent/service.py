@@ -336,7 +336,13 @@ class AgentService:
         if self.has_lost_revisions:  # The copies know more than `saved`, unless its state is in force.
             is_strict, stale_peers = core.in_force is not None, core.list_uncopied_peers()
         changes = consent.find_consent_changes(
-            core.declarations, document, core.links, _load_withdrawals(core), is_strict, stale_peers
+            core.declarations,
+            document,
+            core.links,
+            _load_withdrawals(core),
+            is_strict,
+            stale_peers,
+            is_refreshed,
         )
         changes += protections.find_dropped(saved, document)
         if edit.is_replacement:
@@ -344,9 +350,9 @@ class AgentService:
                 document, core, saved if self.has_lost_revisions else None
             )
         if edit.is_replacement and self.has_lost_revisions:
-            changes = list(
-                dict.fromkeys([*changes, *protections.find_lost_entries(document, core, edit.keeps_consent)])
-            )
+            changes += protections.find_lost_entries(document, core, edit.keeps_consent)
+            changes += protections.find_unlinked_grants(document, core, edit.keeps_consent)
+            changes = list(dict.fromkeys(changes))
         return document, changes
 
     # What-ifs

@@ -2,15 +2,21 @@
 
 After a loss, a copy is the only record of the operator's consent, shared cells and earlier terms. An attempt
 would replace it, so a neighbour's frames are ignored until its copy has been compared.
+
+Invariant: terms that bound before a loss bind after it, unless the operator confirms their removal. If the
+neighbour has lost its copy too, its declaration stands in for it.
 """
 
 from collections.abc import Collection, Iterator, Mapping
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.binding import find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import UNKNOWN_END
+from chanmesh.core.agent.link.superseded import build_entry
 from chanmesh.core.agent.storage.rows import CopyCheck
 from chanmesh.core.agent.storage.superseded_log import list_end_entries
 from chanmesh.core.transaction import Table
@@ -21,7 +27,7 @@ from chanmesh.model.document import Document, split_reference
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 from chanmesh.wire.control import Standing
 from chanmesh.wire.declaration import Declaration, NamedConstraints
-from chanmesh.wire.peer import CopyReply
+from chanmesh.wire.peer import AttemptKind, CopyReply, Frame
 
 MAX_EARLIER_END_COUNT = 4
 """For each peer. The first ones are those of the backup or replacement."""
@@ -74,6 +80,12 @@ def _find_dropped_terms(
             yield cell, f"withdraws consent to constraint {name!r} of {peer} on {cell!r}"
 
 
+def describe_resharing(cell: str, peer: str) -> ConsentChange:
+    return ConsentChange(
+        "reshare", f"gives {peer} consent on {cell!r}, which a lost revision may have withdrawn"
+    )
+
+
 def find_omissions(
     copy: CopyReply,
     peer: str,
@@ -87,7 +99,7 @@ def find_omissions(
 
     `cells` are those of the document of `new`. The operator may remove the `known_cells` without
     confirmation. With `keeps_consent`, the document regains the copy's acceptances, except those
-    that it declines under a key in `stated_refusals`.
+    that it declines under a key in `stated_refusals`. Consent that only `new` has is yielded too.
     """
     if (end := copy.declaration) is None:
         return
@@ -102,6 +114,12 @@ def find_omissions(
             yield ConsentChange(
                 "unbind" if cell in needed else "drop", f"removes {peer} from shared_with of {cell!r}"
             )
+    regranted = standing.difference(set(end.cells).difference(end.restricted))
+    if not keeps_consent:
+        names, consented = dict(end.accepted), set(end.cells).difference(end.restricted)
+        regranted |= {terms.cells[0] for name, terms in new.accepted if name not in names} - consented
+    for cell in sorted(regranted) if not end.is_suspended else ():
+        yield describe_resharing(cell, peer)
     for cell, message in _find_dropped_terms(
         end, copy.sender_declaration, peer, new, keeps_consent, stated_refusals
     ):
@@ -113,6 +131,13 @@ def _remove_metadata(end: Declaration) -> Declaration:
     return replace(end, nonce=b"", declined=())
 
 
+class _UncopiedLink(Struct, frozen=True, array_like=True, gc=False):
+    names: tuple[str, ...]
+    """The own constraints whose earlier terms are unknown."""
+    is_compared: bool
+    """The neighbour has sent a copy or a declaration."""
+
+
 class LostEntries:
     def __init__(self, context: AgentContext) -> None:
         self._context = context
@@ -121,6 +146,10 @@ class LostEntries:
         self._compared: dict[str, CopyReply] = {}
         self._earlier_ends = Table(context.transaction, "earlier_end/", str, tuple[Declaration, ...])
         """By peer: the own ends of the backup or replacement, if they changed before the copy arrived."""
+        self._uncopied = Table(context.transaction, "uncopied/", str, _UncopiedLink)
+        """For each neighbour of a lost document."""
+        self._listed: object = None
+        """The inputs of the last `_record_uncopied_peers`."""
         self._restored: Document | None = None
         """The last result of `compare_copies`. Saving it is no decision of the operator."""
 
@@ -130,6 +159,9 @@ class LostEntries:
         """Call it while the links are still those from before the gap."""
         header, links = self._header, self._committed.links
         self._forget_verified_links()
+        for peer, row in list(self._uncopied.items()):
+            if (row.is_compared and not row.names) or not self._is_link_lost(peer):
+                self._uncopied.remove(peer)
         if self._committed.is_in_force and not any(map(self._compares_copy, links)):
             header.awaits_consent, header.copy_check, header.restored_epoch = False, CopyCheck.NONE, 0
             self._earlier_ends.remove(*self._earlier_ends)
@@ -262,6 +294,7 @@ class LostEntries:
         """
         header, held = self._header, self._find_unnamed_peers()
         self._forget_verified_links()
+        self._record_uncopied_peers()
         for peer, copy in sorted(replies.items()) if replies != self._compared else ():
             is_new, self._compared[peer] = self._compared.get(peer) is not copy, copy
             is_outdated = 0 < copy.held_epoch <= header.restored_epoch
@@ -270,7 +303,10 @@ class LostEntries:
             if cause := self._describe_loss(peer, copy):
                 self._record_loss(cause)
                 return None
-            self._adopt_earlier_terms(peer, copy)
+            if copy.declaration is not None:
+                self._adopt_earlier_terms(peer, list_end_entries(copy.declaration, copy.sender_declaration))
+            if (copy.declaration or copy.is_unlinked) and peer in self._uncopied:
+                self._uncopied.put(peer, _UncopiedLink((), True))
             if (copy.declaration or copy.is_unlinked) and self._owes_consent(peer):
                 held[peer] = copy.declaration.accepted if copy.declaration else copy.dropped_consent
         return self._restore_consent(held) if held else None
@@ -293,17 +329,13 @@ class LostEntries:
         earlier = self._earlier_ends.get(peer, ())
         if header.copy_check is CopyCheck.UNCONFIRMED and end is not None:
             keeps_consent = header.restored_consent is not None or header.awaits_consent
-            # Unless the registry names the lost state or the copy is newer than the restored store,
-            # the copy may precede a withdrawal in the document.
-            if not 0 < header.restored_epoch < copy.held_epoch:
-                keeps_consent |= header.standing is not Standing.LOST or not header.state_epoch
             stated_refusals = set(saved.document.declined).difference(header.inherited_declined)
             arguments = (saved.document.cells, header.removed_cells, keeps_consent, stated_refusals)
             # An entry that an earlier end had was removed by a later save, which passed the ordinary guards.
             omitted = [set(find_omissions(copy, peer, each, *arguments)) for each in earlier]
             omissions = find_omissions(copy, peer, saved.get_declaration(peer), *arguments)
             lost = (each for each in omissions if all(each in others for others in omitted))
-            clause = next((each.message for each in lost if each.kind == "unbind"), "")
+            clause = next((each.message for each in lost if each.kind != "drop"), "")
             return clause and f"and the replacement {clause}"
         if header.copy_check is not CopyCheck.RESTORED or (end is not None and end.is_suspended):
             return ""
@@ -324,12 +356,10 @@ class LostEntries:
         self._context.counters["lost_revision_count"] += 1
         self._context.transaction.require_sync()
 
-    def _adopt_earlier_terms(self, peer: str, copy: CopyReply) -> None:
+    def _adopt_earlier_terms(self, peer: str, entries: tuple[str, ...]) -> None:
         committed, header = self._committed, self._header
-        if (end := copy.declaration) is not None:
-            entries = list_end_entries(end, copy.sender_declaration)
-            if committed.superseded.adopt_entries(peer, entries, header.replacement):
-                committed.set_state(header.in_force, header.values)
+        if committed.superseded.adopt_entries(peer, entries, header.replacement):
+            committed.set_state(header.in_force, header.values)
 
     def _restore_consent(self, held: dict[str, NamedConstraints]) -> Document | None:
         header, saved = self._header, self._context.revisions.saved_document
@@ -350,3 +380,57 @@ class LostEntries:
         except InputError:
             return None  # The constraints then wait for consent, and their declarers report that.
         return None if document is saved else document
+
+    # Links that both ends have lost
+
+    def _is_link_lost(self, peer: str) -> bool:
+        link = self._committed.links.get(peer)
+        return link is not None and link.peer == UNKNOWN_END
+
+    def _record_uncopied_peers(self) -> None:
+        committed, saved = self._committed, self._context.revisions.saved
+        if not self._header.in_force.number or committed.held_revision.number:
+            return
+        if self._listed == (inputs := (saved, self._header.gap_id, self._header.applied_epoch)):
+            return
+        self._listed, index = inputs, committed.get_index(saved)
+        for peer in filter(self._is_link_lost, committed.links):
+            if committed.links[peer].is_assumed:
+                continue  # The lost state shared no cell with it, or it was not in force.
+            names = tuple(name for name, _ in index.get_declaration(peer).constraints)
+            if (row := self._uncopied.get(peer)) is None or not (row.is_compared or row.names == names):
+                self._uncopied.put(peer, _UncopiedLink(names, False))
+
+    def compare_declaration(self, peer: str, frame: Frame) -> bool:
+        """Use the declaration of a neighbour that has returned no copy. Return whether `frame` has one.
+
+        The first terms that it accepts under a name count as earlier terms. Its unbound constraints may have
+        had consent, so they stop an unconfirmed replacement once.
+        """
+        row, other = self._uncopied.get(peer), frame.handshake and frame.handshake.declaration
+        if row is None or not (other and other.cells) or frame.attempt.kind is AttemptKind.WHAT_IF:
+            return False
+        if not self._is_link_lost(peer):
+            self._uncopied.remove(peer)
+            return False
+        accepted = {name: mirror_constraint(terms, peer) for name, terms in other.accepted}
+        self._uncopied.put(
+            peer, _UncopiedLink(tuple(each for each in row.names if each not in accepted), True)
+        )
+        self._adopt_earlier_terms(
+            peer, tuple(build_entry(name, accepted[name]) for name in row.names if name in accepted)
+        )
+        saved = self._committed.get_index(self._context.revisions.saved)
+        own = saved.get_declaration(peer)
+        is_unconfirmed = self._header.copy_check is CopyCheck.UNCONFIRMED and not row.is_compared
+        if is_unconfirmed and (self._owes_consent(peer) or not own.cells):
+            decided = dict(own.accepted + own.refusals)
+            for name, terms in find_unbound(other, own):
+                cell = split_reference(terms.cells[1])[1]
+                if name not in decided and cell in saved.document.cells:
+                    self._record_loss(
+                        f"and the replacement may withdraw consent to constraint {name!r} of {peer} on "
+                        f"{cell!r}, which {peer} cannot return because it has lost its state too"
+                    )
+                    break
+        return True
