@@ -8,6 +8,6 @@
 Voting on all links instead would conflict with every neighbour's change, and list the offline ones after a failover.
 
 **Cost.** One log entry with 35 sealed bytes for each neighbour, when one is dropped and at the first commit after the upgrade. A leader or neighbour on 0.5.0 ignores it,
-and that neighbour gets the key with the next change of the member's end.
+so the key is [also sent directly](rolling-upgrade-drops-recovery-key.md).
 
 **Test.** The last two in `tests/core/test_recovery_key.py`.

@@ -141,6 +141,8 @@ class CopyRequest(Struct, frozen=True, array_like=True, tag=4, gc=False):
     """Asks for the sender's own end of the link, which it has lost, as of `epoch` or later."""
 
     epoch: Counter
+    recovery_key: Digest = b""
+    """From a sender that has lost nothing: its present key, which the reply confirms."""
 
 
 class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):

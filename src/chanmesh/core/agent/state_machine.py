@@ -23,6 +23,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.key_delivery import KeyDelivery
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.status import build_status
@@ -78,7 +79,8 @@ class Agent:
         self.revisions = context.revisions
         self._committed = context.committed
         self._recovery = recovery = StoreRecovery(context)
-        self._replayer = LogReplayer(context, recovery)
+        self._key_delivery = KeyDelivery(context)
+        self._replayer = LogReplayer(context, recovery, self._key_delivery)
         self.attempts = attempts = AttemptTable(context)
         self._auditor = Auditor(context, attempts)
         self._completions = CompletionSelector(context, self._auditor)
@@ -472,6 +474,7 @@ class Agent:
         if number != self._nightly_number:
             self._nightly_number = number
             self._change.request_retry(now)
+            self._key_delivery.send_key(self._key_delivery.unconfirmed)
             if self._committed.is_in_force and not self._committed.passes_recheck():
                 self.counters["recheck_failure_count"] += 1
                 self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
@@ -484,6 +487,7 @@ class Agent:
             if self._committed.is_in_force and peer in self.links and peers.is_absent(peer):
                 self.session.request_catch_up()  # An epoch may have removed it.
             self._change.on_reachability_changed(peer, now)
+            self._key_delivery.send_key((peer,) if self.is_ready else ())
             for state in self.attempts.open.values():
                 state.on_reachability_changed(peer, now)
                 if state.id.is_global and peer not in peers.unreachable and state.is_searching_with((peer,)):
@@ -512,13 +516,16 @@ class Agent:
             elif isinstance(message, AuditMessage):
                 self._auditor.receive_message(sender, message, now)
             elif not isinstance(message, CopyRequest):
-                copier.receive_copy(sender, message)
+                self._key_delivery.receive_confirmation(sender, message)
+                if not (self._committed.is_in_force and sender in self.links) or self.links[sender].state:
+                    copier.receive_copy(sender, message)
                 if sender in copier.replies and sender in self._held_frames:
                     self._messages.append((sender, self._held_frames.pop(sender)))
             elif message.epoch > self.applied_epoch:
                 self.session.request_catch_up()
                 self._early_requests[sender] = message
             else:
+                self._key_delivery.receive_key(sender, message)
                 context.output.peer_messages.append((sender, self._build_copy(sender)))
         except PeerProtocolError:
             self.counters["bad_message_count"] += 1

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_violated
+from chanmesh.core.agent.link.key_delivery import KeyDelivery
 from chanmesh.core.agent.link.sealing import (
     UNSEALED_UPDATE,
     open_exclusion,
@@ -23,13 +24,14 @@ from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Standing, 
 
 
 class LogReplayer:
-    def __init__(self, context: AgentContext, recovery: StoreRecovery) -> None:
+    def __init__(self, context: AgentContext, recovery: StoreRecovery, key_delivery: KeyDelivery) -> None:
         self._context = context
         self._operator = context.operator
         self._committed = context.committed
         self._counters = context.counters
         self._history = context.history
         self._recovery = recovery
+        self._key_delivery = key_delivery
 
     def apply_update(self, update: Update) -> bool:
         """`update.previous_epoch` must be applied. Return whether open attempts and proofs are void."""
@@ -180,9 +182,12 @@ class LogReplayer:
         if header.standing is Standing.LOST:  # A copy or a possible link may have arrived since the vote.
             links = {**committed.links, **links}
         if (values := candidate.values) is not None:
+            has_new_key = header.state_epoch and header.shared_generation != candidate.key_generation
             self._recovery.on_new_state(epoch)
             committed.set_state(candidate.revision, values)
             header.shared_generation = candidate.key_generation
+            if has_new_key:
+                self._key_delivery.on_key_replaced()
         for peer, link in links.items():
             committed.set_link(peer, link)
         if values is None:

@@ -1,0 +1,46 @@
+"""Sends a replaced recovery key to each neighbour until it confirms it.
+
+The log delivers that key too, but a leader or a neighbour that runs 0.5.0 ignores it there.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.fingerprint import derive_recovery_key
+from chanmesh.core.transaction import Table
+from chanmesh.wire.peer import CopyReply, CopyRequest
+
+
+class KeyDelivery:
+    def __init__(self, context: AgentContext) -> None:
+        self._context = context
+        self._committed = context.committed
+        self.unconfirmed = Table(context.transaction, "unconfirmed_key/", str, bool)
+
+    def _get_key(self) -> bytes:
+        return derive_recovery_key(self._committed.header.secret, self._committed.header.shared_generation)
+
+    def on_key_replaced(self) -> None:
+        self.unconfirmed.remove(*self.unconfirmed)
+        for peer in filter(self._committed.links.__contains__, self._committed.index.declarations):
+            self.unconfirmed.put(peer, True)
+
+    def send_key(self, peers: Iterable[str]) -> None:
+        """Send it to those of `peers` that are reachable, are given a cell and have not confirmed it."""
+        context, committed = self._context, self._committed
+        for peer in filter(self.unconfirmed.__contains__, peers) if committed.is_in_force else ():
+            if peer not in context.peers.unreachable and committed.index.get_declaration(peer).cells:
+                request = CopyRequest(committed.header.state_epoch, self._get_key())
+                context.output.peer_messages.append((peer, request))
+
+    def receive_key(self, peer: str, request: CopyRequest) -> None:
+        link = self._committed.links.get(peer)
+        if link and request.recovery_key not in (b"", link.recovery_key) and request.epoch >= link.peer_epoch:
+            self._committed.set_link(peer, replace(link, recovery_key=request.recovery_key))
+            self._context.transaction.require_sync()
+
+    def receive_confirmation(self, peer: str, reply: CopyReply) -> None:
+        if peer in self.unconfirmed and reply.recovery_key == self._get_key():
+            self.unconfirmed.remove(peer)
