@@ -13,18 +13,7 @@ def create_constraint(distance):
     return {"constraints": {"k": create_separation("x", "b/x", distance)}}
 
 
-def mark_open(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.parametrize(
-    "neighbour_disk",
-    [
-        "intact",
-        pytest.param("restored", marks=mark_open("a neighbour with a lost state returns no copy")),
-        pytest.param("empty", marks=mark_open("no store holds the constraint's earlier terms")),
-    ],
-)
+@pytest.mark.parametrize("neighbour_disk", ["intact", "restored", "empty"])
 def test_accepted_terms_bind_after_the_declarer_loses_its_disk(neighbour_disk):
     acceptor = create_document("b", [5]) | {"accepted": {"a/k": create_separation("x", "a/x", 2)}}
     cooperative = Cooperative(create_document("a", [1]) | create_constraint(2), acceptor)

@@ -511,7 +511,11 @@ class Agent:
                 if is_link and self._needs_copy(sender) and sender not in copier.replies:
                     copier.request_copy(sender)
                     self._held_frames[sender] = message  # It retransmits any other.
-                else:
+                    return
+                if self._recovery.lost_entries.compare_declaration(sender, message):
+                    context.has_event = True
+                    self._rebase_attempts(now)
+                if self._is_available:
                     self.attempts.deliver_frame(sender, message, now)
             elif isinstance(message, AuditMessage):
                 self._auditor.receive_message(sender, message, now)

@@ -1,0 +1,97 @@
+"""Both ends of a link lose their disks, so neither can return a copy."""
+
+from itertools import product
+
+import pytest
+
+from tests.core import test_lost_consent
+from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
+from tests.core.test_lost_entries import get_status
+from tests.core.test_superseded_terms import (
+    assert_earlier_distance,
+    commit_patch,
+    create_cooperative,
+    declare_distance,
+)
+
+
+def replace_disks(cooperative, order, delay_s=0, restarts=False):
+    for operator in order:
+        cooperative.stop_agent(operator, {})
+    for operator in order:
+        cooperative.start_agent(operator)
+        cooperative.clients.supply_lost_document(operator)
+        cooperative.run_for(delay_s)
+        if restarts:
+            cooperative.stop_agent(operator)
+            cooperative.replace_leader()
+            cooperative.start_agent(operator)
+    cooperative.run_for(30)
+
+
+@pytest.mark.parametrize(
+    ("order", "delay_s", "restarts"), list(product(("ab", "ba"), (0, 30), (False, True)))
+)
+def test_accepted_terms_keep_binding(order, delay_s, restarts):
+    cooperative = create_cooperative()
+    declare_distance(cooperative, 2)
+    replace_disks(cooperative, order, delay_s, restarts)
+    assert_earlier_distance(cooperative, 3)
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize(("order", "delay_s"), list(product(("ab", "ba"), (0, 30))))
+def test_no_solved_result_violates_the_accepted_terms(order, delay_s):
+    cooperative = create_cooperative()
+    messages = cooperative.hold_messages("a")
+    patch = {"cells": {"x": {"channels": [5, 1], "current": 5}}, "constraints": {"k": {"distance": 2}}}
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(1)
+    messages.discard()
+    replace_disks(cooperative, order, delay_s)
+    assert cooperative.read_latest("a").channels == {"x": 1}
+    cooperative.check_promises()
+
+
+def test_later_acceptance_of_undeclared_terms_does_not_bind():
+    cooperative = create_cooperative()
+    commit_patch(
+        cooperative, "b", {"accepted": None, "cells": {"y": {"channels": [9], "shared_with": ["a"]}}}
+    )
+    replace_disks(cooperative, "ab")
+    terms = {"type": "separation", "cells": ["x", "a/x"], "distance": 2}
+    commit_patch(cooperative, "b", {"accepted": {"a/k": terms}})
+    assert_earlier_distance(cooperative, None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no remaining disk tells a removal from an edit"
+)
+def test_removed_terms_stay_unbound_after_both_disks_are_lost():
+    cooperative = create_cooperative()
+    declare_distance(cooperative, None)
+    declare_distance(cooperative, 2)
+    replace_disks(cooperative, "ab")
+    assert_earlier_distance(cooperative, None)
+
+
+@pytest.mark.parametrize("is_declarer_first", [False, True])
+@pytest.mark.parametrize("accepts_again", [False, True])
+def test_unconfirmed_replacement_stops_before_it_drops_an_acceptance(is_declarer_first, accepts_again):
+    cooperative = test_lost_consent.create_cooperative(OTHER_DOCUMENT)
+    for operator in "ab":
+        cooperative.stop_agent(operator, {})
+    for operator in "ba" if is_declarer_first else "ab":
+        cooperative.start_agent(operator)
+        if operator == "a":
+            save_document(cooperative, OTHER_DOCUMENT, keeps_consent=True, is_confirmed=False)
+        else:
+            cooperative.clients.supply_lost_document("b")
+        cooperative.run_for(30)
+    assert get_status(cooperative).lost_revisions
+    results = [each[0] for (name, _), each in cooperative.history.results.items() if name == "a"]
+    assert ("solved", {"x": 1}) not in [(each.status, each.assignment) for each in results]
+    document = OTHER_DOCUMENT | {"accepted": ACCEPTED if accepts_again else {}}
+    save_document(cooperative, document, keeps_consent=not accepts_again, is_confirmed=False)
+    cooperative.run_for(60)
+    assert_bound(cooperative, accepts_again)
