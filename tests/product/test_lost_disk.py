@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from chanmesh.client import RETRY_INTERVAL_S
+from chanmesh.model.band_plan import Band, BandPlan
 from tests.core.cooperative import create_separation
 from tests.product.live import poll_until
 
@@ -169,3 +170,17 @@ def test_every_section_of_an_outdated_document_says_so(live):
     poll_until(lambda: alder.read_json("status")["lost_revisions"])
     for section in ("cells", "rules", "constraints", "accepted", "declined"):
         assert "outdated" in alder.run_command(f"get {section}", exit_code=4)
+
+
+def test_second_file_of_a_recovery_may_list_a_withdrawn_channel(live):
+    cells = {"x": {"channels": [1, 9]}}
+    alder = live.add_operator("alder", cells=cells)
+    plan = BandPlan(100, (Band(1, 5),))
+    live.run_coroutine(live.cooperative.client.publish_band_plan(plan, is_confirmed=True))
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    poll_until(lambda: (status := alder.read_json("status"))["lost_revisions"] and status["band_plan"])
+    rules = {"r": create_separation("p", "q")}
+    alder.apply_document("--force", cells={name: {"channels": [1]} for name in "pq"}, rules=rules)
+    alder.apply_document(cells=cells)
+    assert alder.get_result().assignment == {"x": 1}

@@ -297,6 +297,9 @@ class AgentService:
             return WriteReply(self.operator, revision, changes=load_changes(core, revision))
         if if_match is not None and if_match != core.saved_revision:
             raise RevisionMismatchError(f"the saved revision is {core.saved_revision}, not {if_match}")
+        in_force = 0 if core.in_force is None else core.in_force.revision
+        if edit.revision_in_force not in (None, in_force):
+            raise RevisionMismatchError(f"the revision in force is {in_force}, not {edit.revision_in_force}")
         document, changes = self._check_edit(core, edit, bool(is_refreshed))
         if is_refreshed is None and consent.depends_on_links(core.document, document):
             is_refreshed = await self._refresh_links(REFRESH_TIMEOUT_S)
@@ -329,7 +332,8 @@ class AgentService:
         require_memory(estimate_growth_bytes(saved, document), "the change")
         if document.operator != self.operator:
             raise InputError(f"operator is {document.operator!r}; expected {self.operator!r}")
-        if not (edit.is_replacement and self.has_lost_revisions):  # Those may list withdrawn channels.
+        lacks_document = self.has_lost_revisions or (core.in_force is None and core.state_epoch)
+        if not (edit.is_replacement and lacks_document):  # A lost document may list withdrawn channels.
             check_document(self.get_band_plan(), document, saved, core.document_in_force)
         is_strict = edit.is_replacement or not is_refreshed  # A replacement can withdraw by omission.
         stale_peers = _list_stale_peers(core, is_refreshed)

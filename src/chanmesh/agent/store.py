@@ -151,10 +151,10 @@ class DatabaseReader:
     def scan(self, prefix: str) -> list[tuple[str, bytes]]:
         start = prefix.encode()
         query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key"
-        return [
-            (key.decode(), value)
-            for key, value in self._connection.execute(query, (start, _get_prefix_end(start)))
-        ]
+        rows = self._connection.execute(query, (start, _get_prefix_end(start))).fetchall()
+        if not all(isinstance(key, bytes) for key, _ in rows):
+            raise StorageError(f"the store is damaged: a key under {prefix!r} is not a BLOB")
+        return [(key.decode(), value) for key, value in rows]
 
 
 class Store:

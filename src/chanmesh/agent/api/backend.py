@@ -26,6 +26,8 @@ class Edit(NamedTuple):
     """The replacement has no section `accepted`, so the earlier entries stay, also if they were lost."""
     keeps_refusals: bool = False
     """The replacement has no section `declined`."""
+    revision_in_force: int | None = None
+    """The edit gets `RevisionMismatchError` unless this revision is in force at the time of the save."""
 
 
 class Backend(Protocol):

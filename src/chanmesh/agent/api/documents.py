@@ -162,7 +162,6 @@ async def revert_document(request: web.Request, operator: str, service: Backend)
     if write.idempotency and service.is_repeat(write.idempotency):  # It needs no coordinator.
         return await _save_edit(service, write, Edit(lambda saved: saved), is_forced)
     _, observed = await service.get_document()
-    revision, document = await service.get_document_in_force()
 
     def restore_document(saved: Document) -> Document:
         if not revision:
@@ -173,8 +172,16 @@ async def revert_document(request: web.Request, operator: str, service: Backend)
             raise RevisionMismatchError("another change was saved during the request; repeat it")
         return document
 
-    # A constraint that only the saved revision consents to has not bound in any epoch.
-    return await _save_edit(service, write, Edit(restore_document, confirmed=("unbind",)), is_forced)
+    revision, document = await service.get_document_in_force()
+    while True:
+        # A constraint that only the saved revision consents to has not bound in any epoch.
+        edit = Edit(restore_document, confirmed=("unbind",), revision_in_force=revision)
+        try:
+            return await _save_edit(service, write, edit, is_forced)
+        except RevisionMismatchError:
+            revision, document = await service.get_document_in_force()
+            if revision == edit.revision_in_force:
+                raise
 
 
 async def run_what_if(request: web.Request, operator: str, service: Backend) -> web.Response:

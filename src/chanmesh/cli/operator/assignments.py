@@ -19,7 +19,6 @@ from chanmesh.cli.operator.connection import (
     pass_client,
     read_display_plan,
     read_unbound_causes,
-    refresh_local_state,
     wait_for_revision,
 )
 from chanmesh.cli.parameters import FILE, add_json_option
@@ -69,11 +68,22 @@ _LISTINGS: dict[
 """The resources of `get` that are no part of the document, each with its reader and its printer."""
 
 
+async def _confirm_latest_epoch(client: AgentClient) -> str:
+    """Bring the agent up to the latest epoch. Return "", or why that failed."""
+    try:
+        await client.get_assignment()
+    except UndecidedError as error:
+        status = await client.get_status()
+        is_connected = status.connectivity is not None and status.connectivity.coordinator == "connected"
+        return "" if status.lost_revisions and is_connected else str(error)
+    return ""
+
+
 async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> None:
     plan = await read_display_plan(client, is_json)
     if resource in _LISTINGS:
         read_listing, print_listing = _LISTINGS[resource]
-        await refresh_local_state(client)
+        doubt = "" if resource == "disclosure" else await _confirm_latest_epoch(client)
         listing = await read_listing(client)
         if is_json:
             output.print_json(listing)
@@ -84,6 +94,8 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
                 f"Constraints of {output.format_names(peers)} may be missing: the link is unverified.",
                 is_error=True,
             )
+        if doubt:
+            raise UndecidedError(f"this listing may be outdated: {doubt}")
         return
     _, document = await client.get_document()
     await print_pending_protections(client)
