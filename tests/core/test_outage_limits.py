@@ -151,3 +151,11 @@ def count_proof_reports(leaf_count):
 def test_cost_of_simultaneous_refutations_at_a_hub_is_not_quadratic():
     """Four times the changes cost 4 times as much if the cost is linear, and 16 times if it is quadratic."""
     assert count_proof_reports(40) <= 8 * count_proof_reports(10)
+
+
+def test_hub_reports_simultaneous_audits_together():
+    leaves = [f"leaf{index}" for index in range(40)]
+    documents = [create_document(name, [2], differs_from="h") for name in leaves]
+    cooperative = Cooperative(create_document("h", [1], leaves), *documents)
+    cooperative.set_channels_together({name: [1] for name in leaves})
+    assert cooperative.run_until(lambda: len(cooperative.history.epochs[-1].refuted) == len(leaves), 1)

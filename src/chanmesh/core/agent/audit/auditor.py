@@ -161,13 +161,14 @@ class Auditor:
                 self._open_first_trace(state)
         self._drop_closed_retraction()
         wake_at = inf if self._retraction is None else self._retraction.step(now)
+        is_report_due = now >= self._report_at  # One sync reports the results of all proofs.
         for number, proof in self.proofs.items():
             if (trace := proof.trace) is None:
                 continue
             if trace.has_work and number in self._attempts.open:
                 self._attempts.open[number].report_progress(now)
             wake_at = min(wake_at, trace.step(now))
-            if trace.result != proof.result and now < self._report_at:
+            if trace.result != proof.result and not is_report_due:
                 wake_at = min(wake_at, self._report_at)
             elif trace.result != proof.result:
                 self._report_at = now + REPORT_INTERVAL_S
