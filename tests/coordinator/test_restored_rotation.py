@@ -8,6 +8,7 @@ from chanmesh.errors import ConflictError
 from chanmesh.versions import get_build
 from tests.coordinator.helpers import Cooperative, create_token, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, fail_write
+from tests.coordinator.test_member_health import NEXT_BUILD
 from tests.coordinator.test_rotation import (
     rotate_authority,
     shorten_announcement,  # noqa: F401
@@ -24,10 +25,11 @@ async def assert_rotation_waits_for(cooperative, operator):
 
 
 @run_async
-async def test_guards_count_a_member_that_joined_after_the_backup(tmp_path):
+async def test_guards_count_a_member_that_joined_after_the_backup(tmp_path, monkeypatch):
     async with RestorableCooperative(tmp_path) as cooperative:
         await cooperative.save_backup()
         await cooperative.join_operator("cedar")
+        monkeypatch.setattr("chanmesh.versions._BUILD", NEXT_BUILD)
         await cooperative.restart_after_loss("registry")
         await assert_rotation_waits_for(cooperative, "cedar")
         client = cooperative.client
