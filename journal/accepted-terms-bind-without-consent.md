@@ -13,4 +13,10 @@ each agent commits its new ends once, without retuning. A link keeps the old rul
 **Rejected.** 0.5.0 would drop a new field of the declaration, so the two digests of a link would differ. The list therefore travels as a reserved item of `declined`.
 If one end applied the new rule alone, the other would find the link violated. A new section of the document would break clients of 0.5.0, which refuse unknown fields.
 
+**New cooperatives** started at feature level 5, so any member could install 0.5.0 to get the old rule. They now start at 6, and refuse agents and replicas of 0.5.0.
+An empty registry that may replace a lost one still starts at 5, because the level cannot be lowered.
+
+**Open at level 5.** Two defences of the declarer were considered, and neither was built. It cannot refuse a vote, because an acceptance that fits the channels in force commits without one.
+If it ignored that neighbour's frames instead, an honest acceptance of removed terms would block every change of that neighbour that needs the declarer.
+
 **Test.** `tests/core/test_superseded_terms.py::test_terms_that_were_never_declared_do_not_bind`.

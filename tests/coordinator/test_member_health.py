@@ -86,7 +86,7 @@ async def test_feature_level_names_the_member_that_it_leaves_behind(tmp_path, mo
         await cooperative.start_replica()
         await cooperative.connect_host(cooperative.provision("birch"))
         status = await cooperative.client.get_status()
-        assert (status.feature_level, status.max_feature_level) == (BUILD.min_level, BUILD.max_level)
+        assert (status.feature_level, status.max_feature_level) == (BUILD.max_level, BUILD.max_level)
         with pytest.raises(ConflictError, match=": alder; with --force"):
             await cooperative.client.raise_feature_level(NEXT_BUILD.max_level)
         await cooperative.client.raise_feature_level(NEXT_BUILD.max_level, is_forced=True)
@@ -99,3 +99,15 @@ async def test_feature_level_names_the_member_that_it_leaves_behind(tmp_path, mo
         await cooperative.start_replica()
         with pytest.raises(IncompatibleReplicaError, match=f"feature level is {NEXT_BUILD.max_level}"):
             await asyncio.wait_for(cooperative.replicas[0].wait_for_failure(), 60)
+
+
+@run_async
+async def test_only_a_new_cooperative_starts_at_the_highest_feature_level(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        assert (await cooperative.client.get_status()).feature_level == BUILD.max_level
+        await cooperative.stop_replica()
+        for path in cooperative.path.glob("replica0/registry.sqlite*"):
+            path.unlink()
+        await cooperative.start_replica()
+        await cooperative.connect_host(cooperative.provision("alder"))
+        assert (await cooperative.client.get_status()).feature_level == BUILD.min_level

@@ -24,8 +24,13 @@ class Administration:
     """Every change goes into `writes`. A request that raises has changed nothing."""
 
     def __init__(
-        self, stored: Mapping[str, bytes], writes: dict[str, bytes | None], authority: pki.Authority
+        self,
+        stored: Mapping[str, bytes],
+        writes: dict[str, bytes | None],
+        authority: pki.Authority,
+        is_new: bool = False,
     ) -> None:
+        """A cooperative that `is_new` has no member that needs an earlier feature level."""
         self.membership = Membership(stored, writes)
         self.health = MemberHealth(stored, writes, self.membership, time.time())
         self.schedule = Schedule(stored, writes, time.time())
@@ -38,7 +43,7 @@ class Administration:
         self._activity_due_at = time.monotonic() + ACTIVITY_INTERVAL_S
         build = get_build()
         if self._feature_levels.get("current", 0) < build.min_level:
-            self._feature_levels["current"] = build.min_level  # A new cooperative, or a joint upgrade.
+            self._feature_levels["current"] = build.max_level if is_new else build.min_level
         if not build.supports_level(self.feature_level):
             raise IncompatibleReplicaError(
                 f"the cooperative's feature level is {self.feature_level}, but release {build.release} "

@@ -96,7 +96,8 @@ class Leadership:
             self._core.skip_to_minimum_epoch()
         for operator in removed:
             self._core.remove_member(operator)
-        self._administration = administration = Administration(stored, self._writes, authority)
+        is_new = not stored and epoch_marker.is_first_start(age_s)
+        self._administration = administration = Administration(stored, self._writes, authority, is_new)
         self._membership, self._schedule = administration.membership, administration.schedule
         self._membership.get_epoch = lambda: self._core.epoch
         self._membership.has_core_record = self._core.has_record
