@@ -4,6 +4,7 @@ from itertools import product
 
 import pytest
 
+from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.core import test_lost_consent
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import get_status
@@ -95,3 +96,17 @@ def test_unconfirmed_replacement_stops_before_it_drops_an_acceptance(is_declarer
     save_document(cooperative, document, keeps_consent=not accepts_again, is_confirmed=False)
     cooperative.run_for(60)
     assert_bound(cooperative, accepts_again)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both ends look like newcomers")
+def test_accepted_terms_outlast_both_disks_and_the_registry():
+    cooperative = create_cooperative()
+    declare_distance(cooperative, 2)
+    for operator in "ab":
+        cooperative.stop_agent(operator, {})
+    cooperative.replace_registry({RESTORED_KEY: b""})
+    for operator in "ab":
+        cooperative.start_agent(operator)
+        cooperative.clients.supply_lost_document(operator)
+    cooperative.run_for(60)
+    assert_earlier_distance(cooperative, 3)

@@ -3,7 +3,8 @@
 import pytest
 
 from chanmesh.wire.control import NO_REVISION
-from tests.core.cooperative import create_separation
+from tests.core.cooperative import create_document, create_separation
+from tests.core.test_retained_terms import save_refuted_revision
 from tests.core.test_superseded_terms import assert_earlier_distance, create_cooperative
 
 
@@ -28,3 +29,12 @@ def test_checker_does_not_follow_a_wrong_header():
     assert_earlier_distance(cooperative, 3)
     with pytest.raises(AssertionError, match="P3"):
         cooperative.check_promises()
+
+
+def test_what_if_that_undoes_a_removal_keeps_the_accepted_terms():
+    cooperative = create_cooperative()
+    save_refuted_revision(cooperative, None)
+    document = create_document("a", [5]) | {"constraints": {"k": create_separation("x", "b/x")}}
+    results = cooperative.clients.ask_what_if(document, 20)
+    cooperative.run_for(20)
+    assert [each.status for each in results] == ["unsatisfiable"]

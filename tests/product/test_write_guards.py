@@ -166,3 +166,21 @@ def test_older_file_after_a_loss_repeats_no_withdrawn_consent(live, tmp_path, ki
     a.start_agent()
     assert "may have withdrawn" in a.apply_document(exit_code=2, **CONSENT[kind])
     a.apply_document("--wait --force", **CONSENT[kind])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the member looks like a new neighbour")
+def test_older_file_on_an_empty_disk_repeats_no_consent_to_an_unlinked_member(live, tmp_path):
+    test_older_file_after_a_loss_repeats_no_withdrawn_consent(live, tmp_path, "standing", False, False)
+
+
+def test_local_what_if_that_undoes_a_removal_keeps_the_accepted_terms(live):
+    _, b = add_neighbours(live, "accepted")
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    b.run_command("patch - --wait --force", 3, json.dumps(CONTRADICTION | {"constraints": None}))
+    constraints = {"k": create_separation("y", "a/x", 2)}
+    b.apply_document(
+        "--dry-run",
+        exit_code=4,
+        cells={"y": {"channels": [1], "shared_with": ["a"]}},
+        constraints=constraints,
+    )

@@ -399,7 +399,14 @@ class AgentService:
                 state = links, values, core.applied_epoch, revision
                 is_first, doubt = core.in_force is None, _describe_stale_links(core, is_refreshed)
                 self._local_what_if = asyncio.create_task(
-                    asyncio.to_thread(answer_locally, document, *state, doubt, is_first, core.declarations)
+                    asyncio.to_thread(
+                        answer_locally,
+                        document,
+                        *state,
+                        doubt,
+                        is_first,
+                        core.what_ifs.derive_index(document),
+                    )
                 )
                 result = await asyncio.shield(self._local_what_if)
         except TimeoutError:

@@ -10,9 +10,11 @@ from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.options import MAX_RETRY_COUNT, count_yields
 from chanmesh.errors import ConflictError
+from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.what_if import WhatIfResult, describe_swap
 from chanmesh.wire.control import Closure, Outcome
@@ -61,6 +63,15 @@ class WhatIfTable:
         if what_if.attempt is not None:
             self._attempts.leave_attempt(what_if.attempt.id.number)
 
+    def derive_index(self, document: Document) -> DeclarationIndex:
+        """Return the index that a save of `document` would have, also if it undoes a removal."""
+        committed = self._context.committed
+        saved = committed.get_index(self._context.revisions.saved)
+        entries = derive_dict(
+            saved.superseded, committed.superseded.derive_changes(document, committed.header)
+        )
+        return DeclarationIndex(document, committed.header.secret, saved, superseded=entries)
+
     def start_attempts(self, now: float) -> None:
         committed = self._context.committed
         for what_if in self._what_ifs:
@@ -71,7 +82,7 @@ class WhatIfTable:
                 self._end_outdated(what_if)
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
             if what_if.result is None and not is_open and committed.is_in_force:
-                index = committed.get_index(self._context.revisions.saved).derive_index(what_if.document)
+                index = self.derive_index(what_if.document)
                 arguments = (committed.header.in_force, what_if.retry_count, now, index, what_if.yield_count)
                 what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
 

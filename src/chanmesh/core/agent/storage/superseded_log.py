@@ -65,16 +65,9 @@ class SupersededLog:
         first_number = header.in_force.number if is_successor else number
         self._removals.remove(*(each for each in self._removals if each < first_number))
         if is_successor:
-            saved = revisions.saved_document
-            updated = update_entries(entries, saved, document)
-            reinstated: dict[str, list[str]] = {}
-            for name, history in self._iterate_undone_removals(document, header):
-                reinstated.setdefault(get_peer(document, name), []).extend(history)
-            for peer, added in reinstated.items():
-                updated[peer] = tuple(dict.fromkeys((*updated.get(peer, entries.get(peer, ())), *added)))
+            saved, changes = revisions.saved_document, self.derive_changes(document, header)
             if removed := collect_histories(entries, saved, list_removed_names(saved, document)):
                 self._removals.put(revisions.saved.number, removed)
-            changes = {peer: self._limit_entries(peer, each) for peer, each in updated.items()}
         else:
             changes = dict.fromkeys(entries, ())
         for peer, each in changes.items():
@@ -82,6 +75,17 @@ class SupersededLog:
         stored = revisions.rows.documents
         self._cache = {key: each for key, each in self._cache.items() if not key or key in stored}
         self._cache[number] = derive_dict(entries, {peer: each or None for peer, each in changes.items()})
+
+    def derive_changes(self, document: Document, header: Header) -> dict[str, Entries]:
+        """Return the entries that `document` would have as the next revision, for each affected peer."""
+        entries = self.get_entries(self._revisions.saved.number)
+        updated = update_entries(entries, self._revisions.saved_document, document)
+        reinstated: dict[str, list[str]] = {}
+        for name, history in self._iterate_undone_removals(document, header):
+            reinstated.setdefault(get_peer(document, name), []).extend(history)
+        for peer, added in reinstated.items():
+            updated[peer] = tuple(dict.fromkeys((*updated.get(peer, entries.get(peer, ())), *added)))
+        return {peer: self._limit_entries(peer, each) for peer, each in updated.items()}
 
     def _iterate_undone_removals(self, document: Document, header: Header) -> Iterator[tuple[str, Entries]]:
         """Yield the name and the other terms of each earlier constraint that one of `document` continues."""
@@ -92,7 +96,8 @@ class SupersededLog:
             kept = (name for name in names if is_declared(in_force, name, get_peer(document, name)))
             held = collect_histories(self.get_entries(header.in_force.number), in_force, kept)
         continued: dict[str, set[str]] = {name: set() for name in names}
-        for histories in (*reversed(self._removals.values()), held):
+        pending = [each for number, each in self._removals.items() if number >= header.in_force.number]
+        for histories in (*reversed(pending), held):
             for name in sorted(histories.keys() & continued.keys()):
                 terms, history = continued[name], histories[name]
                 terms.add(declared := build_entry(name, document.constraints[name]))
