@@ -11,9 +11,13 @@ A paused search checks the disk every second. SQLite now spills large transactio
 
 Compression was rejected: zlib saved 21% of a row.
 
-**Cost.** An undecided search can again take gigabytes, where they are spare, until it ends. Deleting them blocks the store's commits: 2.7 s for 185 MiB. Without spare space, a large proof is still slow.
+**Cost.** An undecided search can again take gigabytes, where they are spare, until it ends. Without spare space, a large proof is still slow.
 
 **Test.** `tests/search/test_extra_log_allowance.py`, `tests/agent/test_spare_disk_space.py`
 
-**Open.** One transaction deletes the whole log. Expected failure:
-`tests/agent/test_log_deletion.py::test_commit_deletes_a_bounded_part_of_a_large_derivation_log`
+**Deletion.** One transaction deleted the whole log. A commit now deletes 1,000 rows, and a stored tombstone hides the rest. A store of 202 MiB took 100 commits of at most 0.19 s.
+On real processes, 60 unrelated changes each took under 1 s while logs of 621 and 1,067 MiB were being deleted, which took over 71 s. An agent that writes rows of the same attempt again
+deletes the rest at once. A store with over 128 MiB in use is no longer vacuumed. Tests: `tests/agent/test_log_deletion.py`, `tests/product/test_pending_deletion.py`.
+
+**The bound on real processes.** The Mycielski graph of 95 cells on 6 channels stays undecided. After 720 s the stores had those sizes, and were still growing within the allowance.
+With the extra allowance lowered from 3 GiB to 32 MiB, they had 76 and 81 MiB after 180 s, 85 and 91 MiB after 390 and 420 s, and 1 MiB after the `revert`.

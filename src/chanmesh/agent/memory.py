@@ -5,7 +5,9 @@ The sizes below are measured peaks, rounded up. journal/operator-guards.md has t
 
 import contextlib
 import resource
-from collections.abc import Iterator
+import sys
+import time
+from collections.abc import Callable, Iterable, Iterator
 from math import comb
 from pathlib import Path
 
@@ -29,6 +31,12 @@ _PAIR_BYTES = 800
 _PRODUCT_BYTES = 64
 _MAX_SOLVER_BYTES = 192 * 2**20
 """The search and the audit discard a formula that reaches their limit of its size."""
+_ENGINES_PER_ESTIMATE = 3
+"""The size of an entry covers this many search engines."""
+_MIN_ENGINE_COUNT = 2
+"""One undecided search then blocks no other."""
+_MIN_CHECKED_ENGINE_BYTES = 2**18
+_ENGINE_CHECK_INTERVAL_S = 1.0
 
 
 class InsufficientMemoryError(InputError):
@@ -104,6 +112,39 @@ def estimate_growth_bytes(old: Document, new: Document) -> int:
     if growth_bytes > 0:
         growth_bytes += _estimate_solver_bytes(new) - _estimate_solver_bytes(old)
     return growth_bytes
+
+
+class EngineLimit:
+    """Limits the concurrent searches, each of which has its own copy of the rules and its own solver."""
+
+    def __init__(self, get_documents: Callable[[], Iterable[Document]]) -> None:
+        """`get_documents` returns those that a search may use."""
+        self._get_documents = get_documents
+        self._max_count = sys.maxsize
+        self._check_at = 0.0
+
+    def get_max_count(self, engine_count: int) -> int:
+        """Return how many engines fit into memory, including the `engine_count` that exist."""
+        if engine_count >= _MIN_ENGINE_COUNT and (now := time.monotonic()) >= self._check_at:
+            self._check_at, self._max_count = (
+                now + _ENGINE_CHECK_INTERVAL_S,
+                self._compute_count(engine_count),
+            )
+        return self._max_count
+
+    def _compute_count(self, engine_count: int) -> int:
+        documents = {id(each): each for each in self._get_documents()}.values()
+        rule_bytes = max(map(_estimate_problem_bytes, documents))
+        engine_bytes = rule_bytes + max(map(_estimate_solver_bytes, documents))
+        if engine_bytes < _MIN_CHECKED_ENGINE_BYTES:
+            return sys.maxsize
+        # The existing engines have their rules, and may still build their solvers.
+        return max((get_available_bytes() + engine_count * rule_bytes) // engine_bytes, _MIN_ENGINE_COUNT)
+
+
+def _estimate_problem_bytes(document: Document) -> int:
+    sections = (get_section(document, name).values() for name in (*SECTIONS, *CONSENT_SECTIONS))
+    return sum(sum(map(_estimate_entry_bytes, each)) for each in sections) // _ENGINES_PER_ESTIMATE
 
 
 def require_memory(needed_bytes: int, subject: str) -> None:

@@ -19,6 +19,7 @@ from typing import Protocol
 import msgspec
 
 from chanmesh.agent.commit_pool import CommitPool
+from chanmesh.agent.memory import EngineLimit
 from chanmesh.agent.scheduler import Job, Scheduler
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.backoff import Backoff
@@ -466,6 +467,9 @@ class AgentRunner:
             self.core.history.keep_results(self._history, self.core.applied_epoch)
         self._history = self.core.history
         self.core.load.has_spare_disk_space = self._store.has_spare_disk_space
+        self.core.load.get_max_engine_count = EngineLimit(
+            lambda: (self.get_core().document, self.get_core().document_in_force)
+        ).get_max_count
         self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
         self._record_durable_state(self.core)
         if self._follower_count:

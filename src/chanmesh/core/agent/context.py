@@ -41,5 +41,5 @@ class AgentContext:
         self.history = History(operator, transaction, options.history_length)
         self.rows = AttemptRows(transaction)
         self.peers = PeerDirectory()
-        self.searches = SearchPool(operator, options, self.counters, random_bytes)
         self.load = LoadMeter(options.max_frame_rate)
+        self.searches = SearchPool(operator, options, self.counters, random_bytes, self.load)

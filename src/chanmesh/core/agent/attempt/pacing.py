@@ -6,6 +6,7 @@ is stale by about that interval (journal/transport.md).
 """
 
 from collections.abc import Callable
+from sys import maxsize
 
 from msgspec import Struct
 
@@ -24,6 +25,8 @@ class LoadMeter(Struct, gc=False):
     """The age of the oldest peer message that the driver has not passed in yet."""
     is_cpu_busy: bool = False
     has_spare_disk_space: Callable[[], bool] = lambda: True
+    get_max_engine_count: Callable[[int], int] = lambda _: maxsize
+    """Given the number of existing search engines, it returns how many fit into memory."""
     pace_ms: int = 0
     _frame_count: int = 0
     _started_at: float = 0.0

@@ -16,6 +16,7 @@ from itertools import takewhile
 
 from msgspec import Struct
 
+from chanmesh.core.agent.attempt.pacing import LoadMeter
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.state import Link, derive_literal_key, map_values
 from chanmesh.core.options import FIRST_TURN_S, AgentOptions
@@ -81,6 +82,7 @@ class SearchPool(Struct):
     _options: AgentOptions
     _counters: Counter[str]
     _random_bytes: Callable[[int], bytes]
+    _load: LoadMeter
     idle: list[SearchAdapter] = []
     _busy: dict[SearchAdapter, int] = {}
     """The number of each engine's attempt."""
@@ -117,7 +119,7 @@ class SearchPool(Struct):
         holders = [
             (ends_at, number) for number, (count, ends_at) in self._turns.items() if count == yield_count
         ]
-        if len(holders) < self._options.max_search_count * EXEMPT_FRACTION / 2**yield_count:
+        if len(holders) < self._get_max_count() * EXEMPT_FRACTION / 2**yield_count:
             self._turns[attempt.number] = (yield_count, now + FIRST_TURN_S * 2**yield_count)
             return True
         self.preempted += [number for ends_at, number in holders[:1] if now >= ends_at]
@@ -135,15 +137,19 @@ class SearchPool(Struct):
             for _, number in takewhile(lambda each: self._is_admissible(*each), enumerate(self._waiting))
         ]
 
+    def _get_max_count(self) -> int:
+        engine_count = len(self._busy) + len(self.idle)
+        return min(self._options.max_search_count, self._load.get_max_engine_count(engine_count))
+
     def _is_admissible(self, queue_index: int, number: int) -> bool:
-        max_count = self._options.max_search_count
+        max_count = self._get_max_count()
         if queue_index + len(self._busy) < max_count:
             return True
         return queue_index + sum(each < number for each in self._busy.values()) < max_count * EXEMPT_FRACTION
 
     def release_adapter(self, adapter: SearchAdapter, changed_peers: Iterable[str]) -> None:
         self._turns.pop(self._busy.pop(adapter), None)
-        if self._turns and len(self._busy) - len(self._turns) < self._options.max_search_count:
+        if self._turns and len(self._busy) - len(self._turns) < self._get_max_count():
             del self._turns[next(iter(self._turns))]  # Its engine is now within the limit.
         adapter.outdated = dict.fromkeys(changed_peers)
         self.idle.append(adapter)
