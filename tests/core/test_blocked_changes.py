@@ -9,6 +9,7 @@ from chanmesh.search.interface import SearchOutput
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import AttemptKind
 from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation, wrap_method
+from tests.core.test_diverged_histories import remove_link_epochs
 
 FAULTS = ["offline", "lost disk", "lost disk and registry"]
 
@@ -97,6 +98,7 @@ def test_contradictory_states_are_suspended_although_their_repair_meets_an_offli
     assert cooperative.wait_for_commit("b", 5)
     cooperative.stop_agent("f")
     cooperative.stop_agent("a", old_disk)
+    remove_link_epochs(cooperative)
     cooperative.replace_registry({})
     cooperative.start_agent("a")
     assert cooperative.run_until(lambda: cooperative.list_refuted() == "a", 30)
@@ -119,6 +121,7 @@ def test_blocked_repair_is_retried_when_a_blocker_returns_that_is_no_neighbour()
     cooperative.read_statuses()
     cooperative.stop_agent("f")
     cooperative.stop_agent("a", old_disk)
+    remove_link_epochs(cooperative)
     cooperative.replace_registry({})
     cooperative.start_agent("a")
     cooperative.run_for(130)

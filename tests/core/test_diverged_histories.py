@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.leader.rows import RESTORED_KEY
@@ -19,6 +20,16 @@ from tests.core.cooperative import (
 RESTORED = {RESTORED_KEY: b""}
 
 
+def remove_link_epochs(cooperative):
+    """Leave the links as 0.5.0 wrote them, so that no copy reveals an old disk."""
+    for driver in [each for each in cooperative.agents.values() if each.is_running]:
+        for peer, link in list(driver.agent.links.items()):
+            driver.agent.links.put(peer, replace(link, peer_epoch=0))
+        driver.request_step()
+        cooperative.run_for(0.1)
+        driver.store.sync()
+
+
 def restore_contradicting_disk(stale, intact):
     """The old disk of `stale` holds the only channel of `intact`. c has to avoid that channel too."""
     channels = {stale: [1], intact: [2]}
@@ -33,6 +44,7 @@ def restore_contradicting_disk(stale, intact):
         assert cooperative.wait_for_commit(operator, 1)
     cooperative.run_for(1)
     cooperative.stop_agent(stale, backup)
+    remove_link_epochs(cooperative)
     cooperative.replace_registry(RESTORED)
     return cooperative
 
@@ -338,6 +350,7 @@ def test_suspension_does_not_wait_for_the_blocked_repair_of_another_link():
     cooperative.run_for(1)
     cooperative.stop_agent("e")
     cooperative.stop_agent("a", backup)
+    remove_link_epochs(cooperative)
     cooperative.replace_registry(RESTORED)
     cooperative.start_agent("a")
     cooperative.run_for(60)
