@@ -1,10 +1,18 @@
-# Two recovered states keep conflicting channels (open)
+# Two recovered states kept conflicting channels
 
-**Found** by the simulator ([suspension-instead-of-eviction.md](suspension-instead-of-eviction.md)). Neither member is `solved`, and each lists the other.
+**Found** by the simulator ([suspension-instead-of-eviction.md](suspension-instead-of-eviction.md)). Neither member was `solved`, and each listed the other.
+Without a conflict, the old store was `solved` on a channel that a lost revision had removed, and nothing named that revision.
 
-**Cause.** The two revisions in force have no solution together, as an audited proof shows. If they have one, the repair retunes.
+**Cause.** One revision in force came from an old store. Only the declarations of the neighbours' copies were compared with it, and not their channels.
 
-**No fix is possible** without taking channels from a member, against P12. In one execution a's disk is old and b's is intact, and in the other the reverse. Both
-stores can be equal in the two, so any choice evicts an intact member in one. That entry has the eviction that was tried. After a `restore`, the older store is the one that is refuted.
+**Fix.** An earlier argument held that the old store cannot be told from the intact one. [Dated copies](unmarked-old-disk.md) tell them apart. A later channel
+that no stored list or lock allows shows a lost revision. So does a contradiction on a link whose copy has other, later channels. The agent then gives no channels
+until the operator supplies its document.
 
-**Test.** `tests/core/test_lost_histories.py::test_two_recovered_states_do_not_keep_conflicting_channels`, an expected failure.
+**Cost.** An old store that missed only a retuning is asked for its document too, if an edit after the restore has ruled that channel out.
+
+**Open.** A link that 0.5.0 wrote last has no date, and after an unnoticed rollback both disks can be intact. Either choice may then take channels from an intact member,
+against P12, so the link is suspended as before.
+
+**Test.** `tests/core/test_unmarked_disks.py::test_later_channel_that_the_store_forbids_shows_a_lost_revision`.
+`tests/core/test_lost_histories.py::test_two_recovered_states_do_not_keep_conflicting_channels` is the expected failure.

@@ -8,7 +8,8 @@ outdated one looked later than an intact store.
 
 **Fix.** A link records the epoch that last committed the other end. At a gap, a store keeps hashes of the ends that it holds or has voted for
 (`core/agent/storage/held_ends.py`), and asks for the copy before any repair. Another end from an epoch that it never applied can only come from a later disk.
-The agent then reports again, as a restored store. A member that reports after a neighbour which it does not name now lists that neighbour too.
+The agent then reports again, as a restored store. A whole document that the operator has saved meanwhile counts as its replacement; a first version asked for it twice (loss seeds 5101072 and 5101328).
+A member that reports after a neighbour which it does not name now lists that neighbour too.
 
 **Cost.** A row for each link during a recovery, and a round trip before a repair. An old disk that is detected pays what a restored one pays.
 

@@ -52,6 +52,19 @@ def test_old_disk_revives_no_withdrawn_consent():
     assert_bound(cooperative, False)
 
 
+def test_document_that_is_supplied_before_the_detection_regains_the_consent():
+    cooperative = create_cooperative()
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, old_disk, RESTORED)
+    save_document(cooperative, OTHER_DOCUMENT, keeps_consent=True, is_confirmed=False)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert get_status(cooperative).lost_revisions is None
+    assert_bound(cooperative, True)
+
+
 def test_old_disk_that_missed_only_a_retuning_lacks_no_revision():
     cooperative = create_pair()
     commit_patch(cooperative, "a", {"cells": {"x": {"channels": [1, 3]}}})
@@ -82,4 +95,33 @@ def test_intact_disk_is_not_old_although_one_end_missed_a_commit(uninformed, rec
     cooperative.run_for(20)
     assert cooperative.read_statuses() == {"solved"}
     assert not cooperative.sum_counters()["old_disk_count"]
+    cooperative.check_promises()
+
+
+RESTRICTIONS = {
+    "list": {"cells": {"x": {"channels": [1]}}},
+    "lock": {"cells": {"x": {"locked": 1}}},
+    "rule": {"cells": {"private": {"channels": [3]}}, "rules": {"r": create_separation("x", "private")}},
+}
+
+
+@pytest.mark.parametrize("marker", [{}, RESTORED], ids=["old disk", "backup"])
+@pytest.mark.parametrize(
+    ("restriction", "neighbour_channel"), [("list", 1), ("list", 2), ("lock", 1), ("lock", 2), ("rule", 1)]
+)
+def test_later_channel_that_the_store_forbids_shows_a_lost_revision(marker, restriction, neighbour_channel):
+    cooperative = create_pair()
+    cooperative.set_channels("a", [1, 3])
+    commit_patch(cooperative, "a", RESTRICTIONS[restriction])
+    old_disk = cooperative.agents["a"].store.rows | marker
+    commit_patch(cooperative, "a", {"cells": {"x": {"channels": [3], "locked": None}}, "rules": None})
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [neighbour_channel]}}})
+    restore_backups(cooperative, old_disk, RESTORED)
+    cooperative.run_for(10)
+    assert get_status(cooperative).lost_revisions == (4, 4)
+    assert cooperative.read_latest("a") is None
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(10)
+    assert [cooperative.read_latest(name).assignment["x"] for name in "ab"] == [3, neighbour_channel]
+    assert cooperative.read_statuses() == {"solved"}
     cooperative.check_promises()

@@ -342,11 +342,36 @@ class LostEntries:
         stored = [*earlier, *(index.get_declaration(peer) for index in (committed.index, saved))]
         if end is not None and end.cells:
             is_lost = _remove_metadata(end) not in map(_remove_metadata, stored)
+            is_lost |= not self._allows_values(self._find_later_values(copy))
         else:
             is_empty = bool(copy.held_epoch) and (end is not None or copy.is_unlinked)
             is_empty &= copy.admitted_epoch <= header.restored_epoch
             is_lost = is_empty and peer in header.restored_links and all(each.cells for each in stored)
         return f"whose link {peer} holds" if is_lost else ""
+
+    def _find_later_values(self, copy: CopyReply | None) -> dict[str, int]:
+        """Return the channels of `copy`, if a later disk than this restored store voted for them."""
+        if copy is None or copy.declaration is None or copy.written_epoch <= self._header.restored_epoch:
+            return {}
+        return dict(zip(copy.declaration.cells, copy.values, strict=True))
+
+    def _allows_values(self, values: dict[str, int]) -> bool:
+        """Return whether the lists and locks of a stored revision allow `values`."""
+        return not values or any(
+            all(name in each.cells and channel in each.cells[name].domain for name, channel in values.items())
+            for each in self._context.revisions.rows.documents.values()
+        )
+
+    def on_contradiction(self, peer: str, copy: CopyReply | None) -> None:
+        """The revision in force has no solution with `peer`. If a later disk had one, it was outdated."""
+        header = self._header
+        if (
+            header.copy_check is not CopyCheck.RESTORED
+            or header.in_force.whole != self._context.revisions.saved
+        ):
+            return
+        if not self._find_later_values(copy).items() <= header.values.items():
+            self._record_loss(f"whose link {peer} holds")
 
     def _record_loss(self, cause: str) -> None:
         header, saved_number = self._header, self._context.revisions.saved.number

@@ -9,6 +9,7 @@ state is lost: the agent copies its own ends from its neighbours, and regains a 
 from collections.abc import Collection
 from enum import Enum, auto
 from math import inf
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -42,6 +43,16 @@ TRANSITIONS = {
     _LOST: {Event.GAP: _UNREPORTED, Event.NEW_STATE: _CURRENT},
 }
 """An event that a state does not list leaves it unchanged."""
+_REPLACEMENT_KEY = "last_replacement"
+
+
+class _Replacement(NamedTuple):
+    """How the last whole document was saved, in case a copy then reveals that the disk was old."""
+
+    epoch: int
+    """The applied epoch, or the next one if no leader had answered since the start."""
+    kept: tuple[str, ...]
+    is_confirmed: bool
 
 
 class StoreRecovery:
@@ -111,6 +122,10 @@ class StoreRecovery:
                 self.on_gap(self._header.applied_epoch + 1)
                 self._drop_held_ends()
                 self.lost_entries.on_unconfirmed_restore(held.epoch)
+                last = self._context.transaction.load(_REPLACEMENT_KEY, _Replacement)
+                if last is not None and last.epoch > held.epoch:
+                    document = self._context.revisions.saved_document
+                    self.lost_entries.on_save(document, True, True, last.kept, last.is_confirmed)
                 self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
                 return
 
@@ -163,7 +178,9 @@ class StoreRecovery:
     def on_contradiction(self, peers: set[str]) -> None:
         """A proof on the revisions in force uses the links to `peers`. Suspending one of them ends it."""
         committed = self._committed
-        if committed.contradicting.isdisjoint(peers):
+        for peer in sorted(peers.intersection(committed.link_digests)):
+            self.lost_entries.on_contradiction(peer, self.copier.replies.get(peer))
+        if committed.contradicting.isdisjoint(peers) and not self._header.lost_revision:
             committed.contradicting.update(sorted(peers.intersection(committed.link_digests))[:1])
 
     def on_new_state(self, epoch: int) -> None:
@@ -274,6 +291,8 @@ class StoreRecovery:
         is_recovery = bool(header.lost_revision) or not (self._is_checked and self._committed.is_in_force)
         self.lost_entries.on_save(document, is_replacement, is_recovery, kept, is_confirmed)
         if is_replacement:
+            row = _Replacement(header.applied_epoch + (not self._is_checked), tuple(kept), is_confirmed)
+            self._context.transaction.put(_REPLACEMENT_KEY, row)
             header.replacement_epoch = header.applied_epoch
             header.is_replacement_dated = self._is_checked and bool(header.applied_epoch)
         if is_replacement and is_recovery:
