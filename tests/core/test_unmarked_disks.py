@@ -65,6 +65,19 @@ def test_document_that_is_supplied_before_the_detection_regains_the_consent():
     assert_bound(cooperative, True)
 
 
+def test_detection_revives_no_consent_that_was_withdrawn_after_the_replacement():
+    cooperative = create_cooperative(accepted=ACCEPTED)
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    commit_patch(cooperative, "a", LOST_PATCHES["cell"])
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, old_disk, RESTORED)
+    save_document(cooperative, OTHER_DOCUMENT | {"accepted": ACCEPTED}, keeps_consent=True, is_confirmed=True)
+    save_document(cooperative, OTHER_DOCUMENT, is_replacement=False)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert not cooperative.agents["a"].agent.document.accepted
+
+
 def test_old_disk_that_missed_only_a_retuning_lacks_no_revision():
     cooperative = create_pair()
     commit_patch(cooperative, "a", {"cells": {"x": {"channels": [1, 3]}}})

@@ -23,6 +23,7 @@ from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ConflictError, UndecidedError
+from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
 from chanmesh.wire.control import NO_REVISION, ReportAnswer, Standing, StateSummary, Update
 
@@ -295,6 +296,8 @@ class StoreRecovery:
             self._context.transaction.put(_REPLACEMENT_KEY, row)
             header.replacement_epoch = header.applied_epoch
             header.is_replacement_dated = self._is_checked and bool(header.applied_epoch)
+        elif find_changed_names(revisions.saved_document.accepted, document.accepted):
+            self._context.transaction.delete(_REPLACEMENT_KEY)  # No copy may undo that decision.
         if is_replacement and is_recovery:
             header.has_unchecked_replacement = True
             header.lost_revision, header.loss_cause, header.replacement = 0, "", number
