@@ -25,13 +25,22 @@ from chanmesh.wire.peer import DIGEST_MODULUS, AttemptKind
 
 
 def _removes_only_constraints(old: LinkEnd, new: LinkEnd) -> bool:
-    """Return whether `new` is `old` without some own constraints, and without the cells that those shared."""
+    """Return whether `new` is `old` without some own constraints or consent, and without their cells.
+
+    Accepted terms bind in place of later ones once standing consent ends, so that removal keeps none.
+    """
     before, after = old.declaration, new.declaration
+    old_standing, new_standing = (set(each.cells) - set(each.restricted) for each in (before, after))
+    sections = [
+        (set(after.constraints), set(before.constraints)),
+        (set(after.accepted), set(before.accepted)),
+        (new_standing, old_standing),
+    ]
     return (
-        set(after.constraints) < set(before.constraints)
+        all(kept <= entries for kept, entries in sections)
+        and any(kept != entries for kept, entries in sections)
         and map_values(new).items() <= map_values(old).items()
-        and after.accepted == before.accepted
-        and set(after.cells) - set(after.restricted) == set(before.cells) - set(before.restricted)
+        and (old_standing - new_standing).isdisjoint(terms.cells[0] for _, terms in after.accepted)
         and not after.is_suspended
     )
 
