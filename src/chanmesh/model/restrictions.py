@@ -73,11 +73,11 @@ class Restrictions:
         document: Document,
         saved: Document,
         values: Mapping[str, int],
-        keeps_withdrawn: bool = True,
+        kept_values: Mapping[str, int],
     ) -> Document:
         """Restrict `document`. `values` is empty unless `revision` is in force, or regains a lost state.
 
-        With `keeps_withdrawn`, a cell may stay on its channel in `values` although the plan lacks it.
+        A cell may stay on its channel in `kept_values` although the plan lacks it.
         """
         locks = {} if saved is document else find_held_locks(saved, values)
         cells = {
@@ -87,7 +87,7 @@ class Restrictions:
         }
         if self.plan is None and not cells:
             return document
-        key = (self.plan, cells, held := self.find_withdrawn(values) if keeps_withdrawn else {})
+        key = (self.plan, cells, held := self.find_withdrawn(kept_values))
         known = self._results.get(revision)
         if known is None or known[0] is not document or known[1] != key:
             locked = replace(document, cells=derive_dict(document.cells, cells)) if cells else document

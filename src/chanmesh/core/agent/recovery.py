@@ -233,13 +233,14 @@ class StoreRecovery:
         is_later = header.state_epoch != update.state_epoch < max(header.state_epoch, header.held_epoch)
         is_outdated = update.standing is _UNREPORTED and is_later  # The report will replace that record.
         named = [] if is_outdated else [update.in_force, update.refuted, update.saved]
+        has_repeats = not header.lost_revision and revisions.restore_repeats(named)
         lost = max([each.number for each in named if revisions.is_missing(each)], default=0)
         is_new_loss = lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number)
         if later := 0 if is_outdated else self._find_later_revision(update, first_epoch):
             lost, is_new_loss = max(lost, later, header.lost_revision), True
             header.has_unchecked_replacement, header.loss_cause = False, ""
             header.replacement = header.replacement_epoch = 0
-        if (is_new_loss or self._is_restored) and not self._has_disclosure:
+        if (is_new_loss or has_repeats or self._is_restored) and not self._has_disclosure:
             self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
         if is_new_loss:
             self._context.counters["lost_revision_count"] += 1

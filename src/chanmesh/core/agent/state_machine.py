@@ -236,6 +236,7 @@ class Agent:
         keeps_consent: bool = False,
         keeps_refusals: bool = False,
         is_confirmed: bool = True,
+        is_repeat: bool = False,
     ) -> int:
         """Return the new revision. It is saved once the next step's write is durable.
 
@@ -249,7 +250,7 @@ class Agent:
         number = self._recovery.prepare_save(document, is_replacement, kept, is_confirmed)
         old_locks = find_held_locks(self.document, committed.header.values)
         committed.superseded.add_revision(number, document, is_successor, committed.header)
-        self.revisions.save(document, number, idempotency)
+        self.revisions.save(document, number, idempotency, is_repeat)
         committed.apply_restrictions()
         self._enforce_new_locks(old_locks)
         if not self._committed.is_in_force:
@@ -461,7 +462,7 @@ class Agent:
             if attempt.is_global:
                 attempts.follow_global_attempt(attempt, update, now)
         if self._is_writable and self._recovery.needs_new_revision(bool(self._auditor.proofs)):
-            self.save_document(self.document, is_replacement=False)
+            self.save_document(self.document, is_replacement=False, is_repeat=True)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
         self._change.update_state(self._auditor.list_owned_notices())
 

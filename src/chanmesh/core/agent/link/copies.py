@@ -91,8 +91,6 @@ class LinkCopier:
         """Take the unknown ends from `index`, if the fingerprint shows that they were those."""
         context, committed, links = self._context, self._context.committed, self._context.committed.links
         known = {peer: link.own for peer, link in links.items() if link.own != UNKNOWN_END}
-        if len(known) == len(links):
-            return
         # A member in force that has no link was not named.
         declarations = {
             peer: each
@@ -117,5 +115,5 @@ class LinkCopier:
                     for peer in sorted(links.keys() - known.keys()):
                         own = build_end(index.get_declaration(peer), values)
                         committed.set_link(peer, replace(links[peer], own=own))
-                    committed.set_preferred_values({cell: values[cell] for cell in sorted(shared)})
+                    committed.confirm_values({cell: values[cell] for cell in sorted(shared)})
                     return

@@ -62,6 +62,8 @@ class CommittedState:
         self.restrictions = Restrictions()
         self.fingerprint: bytes | None = None
         """The registry's, once the leader has answered."""
+        self._confirmed_values: dict[bytes | None, dict[str, int]] = {}
+        """The shared cells' channels in a lost state, by the fingerprint that has confirmed them."""
         self._hashed: dict[bytes, tuple[Mapping[str, Declaration], int]] = {}
         self._indexes: dict[Revision, DeclarationIndex] = {}
         self.superseded = SupersededLog(transaction, revisions, self.links)
@@ -128,15 +130,26 @@ class CommittedState:
         # The last known channels of a lost state still show which locks were held.
         is_lost = self.header.standing is Standing.LOST or not self.header.state_epoch
         values = self.header.values if is_held or is_lost else {}
-        keeps_withdrawn = is_held and self.header.standing is not Standing.LOST
+        kept_values = self._find_values_in_force() if is_held else {}
         saved = self._revisions.saved_document
-        document = self.restrictions.restrict_document(revision, document, saved, values, keeps_withdrawn)
+        document = self.restrictions.restrict_document(revision, document, saved, values, kept_values)
         superseded = self.superseded.get_entries(revision.number)
         if index is None or index.document is not document or index.superseded is not superseded:
             base = next(reversed(self._indexes.values()), None)
             index = DeclarationIndex(document, self.header.secret, base, revision.suspended, superseded)
             self._indexes[revision] = index
         return index
+
+    def _find_values_in_force(self) -> dict[str, int]:
+        """Of a lost state, return only the certain channels. A missed epoch may have moved others."""
+        header = self.header
+        if header.standing is not Standing.LOST:
+            return header.values
+        document = self._revisions.find_document(header.in_force)
+        if document is None or header.state_epoch <= header.recovery_epoch:
+            return {}  # A recovered registry may lack a later state.
+        fixed = {name: cell.domain[0] for name, cell in document.cells.items() if len(cell.domain) == 1}
+        return fixed | self._confirmed_values.get(self.fingerprint, {})
 
     def get_key_generation(self, index: DeclarationIndex) -> int:
         return self.header.key_generation + _drops_neighbour(self.index, index)
@@ -270,6 +283,12 @@ class CommittedState:
     def set_preferred_values(self, values: dict[str, int]) -> None:
         if not values.items() <= self.header.values.items():
             self.set_state(self.header.in_force, self.header.values | values)
+
+    def confirm_values(self, values: dict[str, int]) -> None:
+        """`fingerprint` shows that the shared cells have `values` in the lost state."""
+        self._confirmed_values = {self.fingerprint: values}
+        self.set_preferred_values(values)
+        self.apply_restrictions()
 
     def reset_state(self, revision: Revision, links: Mapping[str, Link]) -> None:
         """Keep only the values and `links`, after epochs that this store cannot replay."""

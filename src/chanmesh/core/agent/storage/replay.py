@@ -77,6 +77,7 @@ class LogReplayer:
                 is_replayed = entry.complete_after is not None and entry.complete_after <= applied
                 self._drop_state(epoch if is_replayed else applied + 1)
             if ALL_MEMBERS in operators:
+                committed.header.recovery_epoch = epoch
                 self._counters["new_history_count"] += bool(applied)
                 self._recovery.on_gap(epoch)
             dropped = [peer for peer in operators if peer in committed.links]

@@ -1,6 +1,7 @@
 """The operator's saved documents, from the revision in force to the newest."""
 
 from collections.abc import Callable, Iterable
+from hashlib import blake2b
 
 from chanmesh.core.agent.link.deferral import remove_peers
 from chanmesh.core.agent.storage.document_rows import DocumentRows
@@ -12,6 +13,11 @@ from chanmesh.wire.control import Revision
 IDEMPOTENCY_KEY_COUNT = 1000
 KEPT_IDENTIFIER_COUNT = 100
 """Of the revisions before the one in force. They tell this store's ancestors from another disk's."""
+
+
+def _derive_repeat(revision: Revision) -> Revision:
+    """Return the revision as which an agent saves the document of `revision` again by itself."""
+    return Revision(revision.number + 1, blake2b(revision.identifier, digest_size=8).digest())
 
 
 class RevisionLog:
@@ -51,8 +57,11 @@ class RevisionLog:
             self._reduced[revision] = remove_peers(document, revision.deferred)
         return self._reduced[revision]
 
-    def save(self, document: Document, number: int, idempotency: tuple[str, bytes] | None) -> None:
-        self.saved = Revision(number, self._random_bytes(8))
+    def save(
+        self, document: Document, number: int, idempotency: tuple[str, bytes] | None, is_repeat: bool = False
+    ) -> None:
+        """With `is_repeat`, `document` is the saved one and `number` the next, and an old store can tell."""
+        self.saved = _derive_repeat(self.saved) if is_repeat else Revision(number, self._random_bytes(8))
         self._identifiers.put(number, self.saved.identifier)
         self.rows.add_document(number, document)
         if idempotency is not None:
@@ -60,6 +69,17 @@ class RevisionLog:
             if len(self._requests) > IDEMPOTENCY_KEY_COUNT:
                 self._requests.remove(next(iter(self._requests)))
         self._transaction.require_sync(delays_report=True)
+
+    def restore_repeats(self, revisions: Iterable[Revision]) -> bool:
+        """Save those of `revisions` that only repeat the saved document. Return whether there are any."""
+        previous = self.saved
+        for revision in revisions if previous.number else ():
+            repeat = self.saved
+            for _ in range(min(revision.number - repeat.number, KEPT_IDENTIFIER_COUNT)):
+                repeat = _derive_repeat(repeat)
+            while repeat == revision.whole and self.saved != repeat:
+                self.save(self.saved_document, self.saved.number + 1, None, is_repeat=True)
+        return self.saved != previous
 
     def find_idempotent_revision(self, key: str, fingerprint: bytes) -> int | None:
         number = next((number for number, (name, _) in self._requests.items() if name == key), None)

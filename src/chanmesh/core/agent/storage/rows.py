@@ -88,6 +88,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """An epoch has taken the state with `values` out of force, so a cell's `current` takes precedence."""
     admitted_epoch: int = 0
     """As in `CopyReply`."""
+    recovery_epoch: int = 0
+    """The last applied epoch that announced a recovery of the registry."""
 
     @property
     def covered_number(self) -> int:
