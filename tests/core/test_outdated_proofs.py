@@ -1,7 +1,10 @@
 """A refutation follows the band plan while a participant of its proof is offline."""
 
+from itertools import product
+
 import pytest
 
+from chanmesh.core.leader.band_plans import contains_channels
 from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_offline_owner_band_plan import publish_band_plan
 
@@ -32,6 +35,14 @@ def test_withdrawn_channel_keeps_a_refutation_with_an_offline_participant(has_fa
     publish_band_plan(cooperative, 10)
     assert cooperative.read_latest("a").status == "pending"
     cooperative.check_promises()
+
+
+def test_comparison_of_plans_agrees_with_an_enumeration():
+    outer = [range(1, 4), range(4, 9, 2), range(9, 10), range(10, 17, 3)]
+    for first, count, step, gap in product(range(18), range(6), range(1, 8), range(1, 4)):
+        last = first + count * step
+        inner = [range(first, last + 1, step), range(last + gap, last + gap + 1)]
+        assert contains_channels(outer, inner) == (set().union(*inner) <= set().union(*outer))
 
 
 def create_refuted_swap():

@@ -1,4 +1,3 @@
-import itertools
 import random
 from pathlib import Path
 
@@ -24,13 +23,6 @@ def test_example_converts_frequencies_exactly():
     assert plan.format_channel(284_000, "GHz") == "3.55 GHz"
     valid = [channel for channel in range(300_000) if plan.has_channel(channel)]
     assert valid == [*range(32_780, 32_800), *range(284_000, 296_001, 800)]
-
-
-def test_plan_contains_a_band_if_it_has_all_its_channels():
-    plan = BandPlan(1, (Band(1, 3), Band(4, 8, 2), Band(9, 9), Band(10, 16, 3)))
-    for first, count, step in itertools.product(range(18), range(6), range(1, 8)):
-        band = Band(first, first + count * step, step)
-        assert plan.contains_band(band) == all(map(plan.has_channel, range(first, band.last + 1, step)))
 
 
 def test_origin_shifts_channels_but_not_steps():

@@ -62,14 +62,8 @@ class BandPlan(Struct, frozen=True):
         band = self._find_band(channel)
         return band.first <= channel <= band.last and (channel - band.first) % band.step == 0
 
-    def contains_band(self, band: Band) -> bool:
-        """Return whether this plan has every channel of `band`."""
-        channel = band.first
-        while channel <= band.last and self.has_channel(channel):
-            own = self._find_band(channel)
-            skipped_count = 0 if band.step % own.step else (own.last - channel) // band.step
-            channel += (skipped_count + 1) * band.step
-        return channel > band.last
+    def iterate_ranges(self) -> Iterator[range]:
+        return (range(band.first, band.last + 1, band.step) for band in self.bands)
 
     def list_channels(self, first: int, last: int) -> Iterator[int]:
         """Yield the valid channels from `first` to `last`."""

@@ -1,27 +1,50 @@
 """The band plans that proofs use. They are stored, so that a new leader can compare them too."""
 
-from collections.abc import Container
+from collections.abc import Container, Iterable, Sequence
+from itertools import starmap
+from typing import Protocol
 
 from chanmesh.core.transaction import Table, Transaction
-from chanmesh.model.band_plan import BandPlan
+
+
+class ChannelRanges(Protocol):
+    def iterate_ranges(self) -> Iterable[range]: ...
+
+
+def contains_channels(outer: Iterable[range], inner: Iterable[range]) -> bool:
+    """Return whether `outer` has every channel of `inner`. Each is ascending, without overlaps."""
+    remaining, current = iter(outer), None
+    for band in inner:
+        while band:
+            while current is None or current[-1] < band[0]:
+                if (current := next(remaining, None)) is None:
+                    return False
+            if band[0] not in current:
+                return False
+            skipped_count = 0 if band.step % current.step else (current[-1] - band[0]) // band.step
+            band = band[skipped_count + 1 :]
+    return True
 
 
 class BandPlanTable:
     def __init__(self, transaction: Transaction) -> None:
-        self._plans = Table(transaction, "plan/", int, BandPlan)
+        self._plans = Table(transaction, "plan/", int, list[tuple[int, int, int]])
+        """The start, stop and step of each band, by version."""
         self.version = 0
         self._superset_versions: set[int] = set()
         """The versions of the stored plans that have every channel of the present one."""
 
-    def set_plan(self, version: int, plan: BandPlan | None, used_versions: Container[int]) -> None:
+    def set_plan(self, version: int, bands: Sequence[range] | None, used_versions: Container[int]) -> None:
         """Keep the plans of `used_versions`, and the previous one, for which a report may be in transit."""
         plans, kept = self._plans, (self.version, version)
         plans.remove(*[each for each in plans if each not in used_versions and each not in kept])
-        if plan is not None and version not in plans:
-            plans.put(version, plan)
+        if bands is not None and version not in plans:
+            plans.put(version, [(band.start, band.stop, band.step) for band in bands])
         self.version = version
         self._superset_versions = {
-            each for each, old in plans.items() if plan and all(map(old.contains_band, plan.bands))
+            each
+            for each, old in plans.items()
+            if bands is not None and contains_channels(starmap(range, old), bands)
         }
 
     def is_outdated(self, version: int) -> bool:

@@ -14,7 +14,6 @@ from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.transaction import Table
-from chanmesh.model.band_plan import BandPlan
 from chanmesh.wire.control import (
     NO_REVISION,
     UNSEALED_WITHOUT_CONSTRAINTS,
@@ -128,9 +127,9 @@ class ProofTable:
     def _list_outdated_members(self, proof: ProofRecord) -> list[str]:
         return [name for name, each in proof.plan_versions.items() if self._plans.is_outdated(each)]
 
-    def set_band_plan(self, plan: BandPlan | None, version: int) -> None:
+    def set_band_plan(self, bands: list[range] | None, version: int) -> None:
         used_versions = {each for proof in self.proofs.values() for each in proof.plan_versions.values()}
-        self._plans.set_plan(version, plan, used_versions)
+        self._plans.set_plan(version, bands, used_versions)
         self._unchecked = set(self.proofs)
 
     def apply_band_plan_version(self) -> None:

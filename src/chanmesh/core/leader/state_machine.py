@@ -14,6 +14,7 @@ from math import inf
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable, OpenAttempt
 from chanmesh.core.leader.audits import RepeatedAudit
+from chanmesh.core.leader.band_plans import ChannelRanges
 from chanmesh.core.leader.cancellations import CancellationTable
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.commit import CommitRule
@@ -40,7 +41,6 @@ from chanmesh.core.leader.updates import iterate_updates
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError
-from chanmesh.model.band_plan import BandPlan
 from chanmesh.wire.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Standing, Sync
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND
 
@@ -147,10 +147,10 @@ class Leader:
         """An empty registry may have replaced a lost one, so its epochs must not start at 1."""
         self._registry.skip_to_minimum_epoch()
 
-    def set_band_plan(self, plan: BandPlan | None, version: int) -> None:
+    def set_band_plan(self, plan: ChannelRanges | None, version: int) -> None:
         if version != self._sessions.band_plan_version:
             self._sessions.band_plan_version = version
-            self._proofs.set_band_plan(plan, version)
+            self._proofs.set_band_plan(list(plan.iterate_ranges()) if plan else None, version)
 
     def request_solve(self, is_cold: bool) -> None:
         if is_cold:
