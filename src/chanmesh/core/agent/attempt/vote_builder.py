@@ -31,7 +31,7 @@ def _removes_only_constraints(old: LinkEnd, new: LinkEnd) -> bool:
     """
     before, after = old.declaration, new.declaration
     old_standing, new_standing = (set(each.cells) - set(each.restricted) for each in (before, after))
-    sections = [
+    sections: list[tuple[set[object], set[object]]] = [
         (set(after.constraints), set(before.constraints)),
         (set(after.accepted), set(before.accepted)),
         (new_standing, old_standing),
