@@ -2,6 +2,8 @@
 
 from math import inf
 
+from chanmesh.checkers.neighbours import list_named_neighbours
+from chanmesh.checkers.problem import get_domain
 from chanmesh.core.agent.link.state import map_values
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.agent_driver import AgentDriver
@@ -64,16 +66,36 @@ def _find_state(history: History, operator: str, is_erased: bool) -> OperatorSta
     return next((state for epoch in epochs for state in history.iterate_states(operator, epoch)), None)
 
 
+def _has_unknown_withdrawn_channel(history: History, operator: str, state: OperatorState) -> bool:
+    """Return whether no disk shows that a cell holds its withdrawn channel, so that keeping it may move it.
+
+    A list of one channel shows it, and so do the neighbours' links if none is lost.
+    """
+    document, withdrawn = state.revision.document, history.band_plans[-1][1]
+    cells = {name for name, channel in state.channels.items() if channel in withdrawn}
+    if cells and history.was_registry_lost(state.epoch.time, inf):
+        return True
+    known = {name for name in cells if len(get_domain(document["cells"][name])) == 1}
+    if all(
+        peer in history.epochs[-1].in_force and peer not in history.lost_disks
+        for peer in list_named_neighbours(document)
+    ):
+        known.update(name for name in cells if document["cells"][name].get("shared_with"))
+        for section in ("constraints", "accepted"):
+            known.update(entry["cells"][0] for entry in document.get(section, {}).values())
+    return not cells <= known
+
+
 def _can_regain_state(recorder: Recorder, driver: AgentDriver, state: OperatorState) -> bool:
-    """The store must hold the revision that the registry has in force, and `state` no withdrawn channel.
+    """The store must hold the registry's revision in force, and `state` no unknown withdrawn channel.
 
     No neighbour that lost their link too may have put a contradicting revision in force.
     """
     history, operator = recorder.history, driver.operator
-    withdrawn, in_force = history.band_plans[-1][1], history.epochs[-1].in_force
+    in_force = history.epochs[-1].in_force
     return (
         operator in in_force
         and not recorder.has_lost_revision(driver, in_force[operator])
-        and withdrawn.isdisjoint(state.channels.values())
+        and not _has_unknown_withdrawn_channel(history, operator, state)
         and not history.has_contradiction(operator, history.epochs[-1], inf)
     )
