@@ -34,7 +34,7 @@ def _removes_only_constraints(old: LinkEnd, new: LinkEnd) -> bool:
     sections: list[tuple[set[object], set[object]]] = [
         (set(after.constraints), set(before.constraints)),
         (set(after.accepted), set(before.accepted)),
-        (new_standing, old_standing),
+        (set(new_standing), set(old_standing)),
     ]
     return (
         all(kept <= entries for kept, entries in sections)
