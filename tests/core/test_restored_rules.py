@@ -24,11 +24,7 @@ def withdraw_even_channels(cooperative):
         ({"channels": [2]}, "restore"),
         ({"channels": [2, 4, 5], "locked": 4}, "restore"),
         ({"channels": [2, 4], "current": 4, "shared_with": ["b"]}, "restore"),
-        pytest.param(
-            {"channels": [2, 4], "current": 4, "shared_with": ["b"]},
-            "restore beside an offline neighbour",
-            marks=IS_UNKNOWN,
-        ),
+        ({"channels": [2, 4], "current": 4, "shared_with": ["b"]}, "restore beside an offline neighbour"),
         pytest.param({"channels": [2, 4]}, "restore", marks=IS_UNKNOWN, id="private_list"),
     ],
 )

@@ -65,6 +65,8 @@ class ChangeScheduler:
         self._repair_number, self._repair_count, self._repair_at = -1, 0, -inf
         self._repair_index = self._repair_yield_count = 0
         self._repair_blockers: tuple[str, ...] = ()
+        self._repair_document: object = None
+        """The restricted document in force when the last repair started."""
         self._relaxes_repair = False
         """A blocked repair alternates with a relaxed one, which finds a contradiction among the others."""
         self._yield_count = 0
@@ -297,6 +299,7 @@ class ChangeScheduler:
         )
         self._repair_number, self._repair_count = repair.id.number, self._repair_count + 1
         self._completions.on_repair_started()
+        self._repair_document = self._context.committed.index.document
         self._repair_index += kind is AttemptKind.CHANGE
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
         return inf
@@ -308,6 +311,7 @@ class ChangeScheduler:
             held = committed.select_repair_revision()
             # While the proof that refuted the last repair holds, another would only add a copy of it.
             is_refuted = any(notice.attempt == self._repair_number for notice in self._owned)
+            is_refuted = is_refuted and self._repair_document is committed.index.document
             is_due = held.number and self._change.revision.is_newer_than(held) and not is_refuted
             return held if is_due else None
         revisions = []
