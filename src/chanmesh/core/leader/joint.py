@@ -17,8 +17,8 @@ from chanmesh.core.leader.combinations import CombinationFinder
 from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.options import MAX_RETRY_COUNT, count_yields, scale_timeout
-from chanmesh.wire.control import ChangeState, Closure, Outcome, Presence
-from chanmesh.wire.peer import AttemptKind
+from chanmesh.wire.control import ChangeState, Closure, Outcome, Presence, Sync
+from chanmesh.wire.peer import AttemptId, AttemptKind
 
 MAX_BLOCKED_JOINT_COUNT = 8
 """A blocked change gets no further joint attempt while it has this many."""
@@ -81,9 +81,23 @@ class JointScheduler:
         self._yield_counts: dict[tuple[AttemptKind, tuple[str, ...]], int] = {}
         self._blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
         """For the initiators of each blocked joint attempt: whom it needed."""
+        self._reached: dict[str, set[str]] = {}
+        """For the owner of a change: the initiators of the blocked attempts that it has taken part in."""
         self.has_groups = False
 
+    def on_sync(self, operator: str, sync: Sync) -> None:
+        """A participant that has sent no report lists an attempt until it is told of its closure."""
+        for attempt_id in sync.attempts:
+            if (closure := self._attempts.closures.get(attempt_id.number)) is not None:
+                self._record_participants(attempt_id, closure, (operator,))
+
+    def _record_participants(self, attempt_id: AttemptId, closure: Closure, operators: Iterable[str]) -> None:
+        if closure.waiting_for and attempt_id.kind is AttemptKind.CHANGE:
+            for name in filter(self._changes.pending.__contains__, operators):
+                self._reached.setdefault(name, set()).update(set(attempt_id.initiators) - {name})
+
     def on_attempt_closed(self, attempt: OpenAttempt, closure: Closure, now: float) -> None:
+        self._record_participants(attempt.id, closure, attempt.listeners)
         if not attempt.id.is_joint:
             return
         key = (attempt.id.kind, attempt.id.initiators)
@@ -191,12 +205,20 @@ class JointScheduler:
     def _iterate_blocked_neighbours(
         self, dependencies: Mapping[str, list[str]]
     ) -> Iterator[tuple[AttemptKind, tuple[str, ...]]]:
-        """Yield the neighbours that fixed members block. No proof shows whether they need each other."""
+        """Yield the neighbours that fixed members block. No proof shows whether they need each other.
+
+        An operator that another's blocked search has reached counts as its neighbour.
+        """
         blocked = {name: None for name, blockers in dependencies.items() if self._has_fixed_member(blockers)}
         edges = {
             name: [peer for peer in self._registry.find_neighbours(name) or () if peer in blocked]
             for name in blocked
         }
+        self._reached = {name: each for name, each in self._reached.items() if name in self._changes.pending}
+        for name in blocked:
+            for peer in sorted(blocked.keys() & self._reached.get(name, ())):
+                edges[name].append(peer)
+                edges[peer].append(name)
         groups = [(name, peer) for name, peers in edges.items() for peer in peers if name < peer]
         components = [each for each in find_cycles(edges) if len(each) <= MAX_BLOCKED_GROUP_SIZE]
         return ((AttemptKind.CHANGE, group) for group in (*groups, *components))

@@ -302,6 +302,7 @@ class Leader:
             self._changes.add_revision(operator, sync.saved)
         self._decider.handle_sync(operator, sync, is_new_session, now)
         self._cancellations.on_sync(operator, sync)
+        self._joint.on_sync(operator, sync)
         self._solves.update_member(operator, now)
         self._proofs.update_roles(operator)
         self._continue_audit(operator, sync, is_new_session)
