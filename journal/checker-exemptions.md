@@ -69,7 +69,7 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | A replacement that an old disk acknowledged, or a patch of it, gets a higher number later. | Both | The agent learns of the lost numbers from the registry. The document must stay the same. |
 | After a lost registry or any change of leader, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
 | An unverified link blocks a change with the earlier state of a lost member that it holds. | Simulator | The updates of that link were lost too. |
-| An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it lacks the document of the revision that the registry has in force, if it held a withdrawn channel, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
+| An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it lacks the document of the revision that the registry has in force, if it held a withdrawn channel that neither its list nor its neighbours' intact links show, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
 | After a lost registry or any change of leader, the cooperative removes unknown names, after all other checks. Until then a result may list such a name. After a lost registry, a what-if may be undecided on it, so a second one follows. | Simulator | An unknown name cannot be told from an offline member. |
 | `operator/*` stands for nothing beside a declared constraint, while the two ends share no key. Once all are online, that needs an end that has lost its channels. | Both | The terms cannot be sealed. It errs towards `incomplete`. |
 | An agent whose last write failed may forget an epoch that it reported, if the registry then loses it too. | Both | It keeps answering with a full disk. Its channels are still checked. |
