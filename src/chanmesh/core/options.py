@@ -3,19 +3,12 @@
 from dataclasses import dataclass, field
 
 from chanmesh.search.options import SearchOptions
-from chanmesh.wire.control import Closure, Outcome
-from chanmesh.wire.peer import MAX_YIELD_COUNT, AttemptId
 
 MAX_RETRY_COUNT = 4
 """An attempt's timeouts double with each retry, this many times."""
 FIRST_TURN_S = 8.0
 """No attempt yields sooner. That time doubles after each yield."""
 MAX_SCALED_TIMEOUT_S = 300.0
-
-
-def count_yields(attempt: AttemptId, closure: Closure) -> int:
-    """Return the yield count of the attempt that repeats the closed `attempt`."""
-    return min(attempt.yield_count + (closure.outcome is Outcome.YIELDED), MAX_YIELD_COUNT)
 
 
 def scale_timeout(least_s: float, scaled_s: float) -> float:

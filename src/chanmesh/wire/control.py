@@ -12,7 +12,7 @@ from msgspec import Meta, Struct
 
 from chanmesh import limits
 from chanmesh.wire.fields import Counter, OperatorName
-from chanmesh.wire.peer import AttemptId, AttemptKind, Digest
+from chanmesh.wire.peer import MAX_YIELD_COUNT, AttemptId, AttemptKind, Digest
 
 Identifier = Annotated[bytes, Meta(max_length=32)]
 MAX_WAITING_FOR_COUNT = limits.MAX_WAITING_FOR_COUNT
@@ -294,6 +294,11 @@ class Closure(Struct, frozen=True, array_like=True, gc=False):
     """For a solved what-if: how many other operators would retune."""
     contradicting: tuple[str, ...] = ()
     """For a proof on revisions in force: the peers of the unverified links that the receiver may suspend."""
+
+
+def count_yields(attempt: AttemptId, closure: Closure) -> int:
+    """Return the yield count of the attempt that repeats the closed `attempt`."""
+    return min(attempt.yield_count + (closure.outcome is Outcome.YIELDED), MAX_YIELD_COUNT)
 
 
 class ReportAnswer(Struct, frozen=True, array_like=True, gc=False):

@@ -13,8 +13,16 @@ from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.withdrawal import has_withdrawn_grant
-from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, count_yields, scale_timeout
-from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, ChangeState, Closure, Outcome, ProofNotice, Revision
+from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
+from chanmesh.wire.control import (
+    MAX_WAITING_FOR_COUNT,
+    ChangeState,
+    Closure,
+    Outcome,
+    ProofNotice,
+    Revision,
+    count_yields,
+)
 from chanmesh.wire.peer import AttemptKind
 
 _CANCELLED_KEY = "cancelled"

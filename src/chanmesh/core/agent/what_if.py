@@ -12,12 +12,12 @@ from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
-from chanmesh.core.options import MAX_RETRY_COUNT, count_yields
+from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.errors import ConflictError
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.what_if import WhatIfResult, describe_swap
-from chanmesh.wire.control import Closure, Outcome
+from chanmesh.wire.control import Closure, Outcome, count_yields
 from chanmesh.wire.peer import AttemptKind
 
 MAX_OPEN_COUNT = 2

@@ -16,8 +16,8 @@ from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.combinations import CombinationFinder
 from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.core.options import MAX_RETRY_COUNT, count_yields, scale_timeout
-from chanmesh.wire.control import ChangeState, Closure, Outcome, Presence, Sync
+from chanmesh.core.options import MAX_RETRY_COUNT, scale_timeout
+from chanmesh.wire.control import ChangeState, Closure, Outcome, Presence, Sync, count_yields
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
 MAX_BLOCKED_JOINT_COUNT = 8
