@@ -4,7 +4,7 @@
 
 **Cause.** The agent gave the epoch from memory, so only the registry's log held it.
 
-**Fix.** A running process hands those results to each new core, which stores the last 1,000 with its next write. They answer where the log has no result.
+**Fix.** A running process hands those results to each new core, which stores the last 1,000 with its next write. They answer where the log has no result, and expire with the history; at first they outlasted it (loss seed 5102355).
 
 **Open, if the process also ends before a write succeeds.** Answering 503 for every epoch that is not on disk is one line. It failed the three tests of reads from memory, and one of a long poll. An
 operator with a full disk would have no confirmed result from the next unrelated epoch on, although the docs of 0.5.0 promise one. It was not kept.

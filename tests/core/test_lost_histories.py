@@ -1,8 +1,11 @@
 """What members are told after the registry went back, alone or with a disk."""
 
+from dataclasses import replace
+
 import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.core.options import DEFAULT_AGENT_OPTIONS
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
 from tests.core.test_diverged_histories import create_contradiction
 from tests.core.test_replaced_stores import fill_disk
@@ -119,6 +122,21 @@ def test_running_agent_keeps_the_epoch_that_its_full_disk_reported(marker):
     cooperative.start_agent("a")
     assert find_result(cooperative, "a", result.epoch) == result
     cooperative.check_promises()
+
+
+def test_result_from_memory_expires_with_the_history():
+    options = replace(DEFAULT_AGENT_OPTIONS, history_length=2)
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [2]), agent_options=options)
+    fill_disk(cooperative, "a")
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(5)
+    epoch = cooperative.read_latest("a").epoch
+    cooperative.run_for(80)
+    for channel in (4, 5):
+        assert find_result(cooperative, "a", epoch)
+        cooperative.set_channels("a", [channel])
+        cooperative.run_for(5)
+    assert find_result(cooperative, "a", epoch) is None
 
 
 @mark_open_bug("only the disk and the registry held the revision's number")

@@ -79,6 +79,7 @@ class History:
         self._transaction.put(f"history/{format_number(entry.epoch)}", entry)
         if len(entries) > self._length:
             self._transaction.delete(f"history/{format_number(entries.pop(0).epoch)}")
+            self._kept.remove(*[epoch for epoch in self._kept if epoch < entries[0].epoch])
 
     def add_refuted_lists(self, epoch: int) -> None:
         """From the new `epoch` on, report the lists that an earlier release left out of the last result."""
