@@ -6,6 +6,7 @@
 
 **Cause.** A new leader waits for every member, since one may show that its registry is old.
 
-**Open.** Without the wait, an old registry would decide more epochs.
+**Open.** Without the wait, an old registry would decide more epochs. A prototype waited only for the voters' neighbours, and passed this test and the rest of `tests/core`.
+It was rejected: a leader cannot tell an offline member from one that is about to reveal a silent rollback, so it would commit on an old registry where it now recovers first.
 
 **Test.** `tests/core/test_outage_limits.py::test_offline_member_delays_no_unrelated_change_in_a_failover`, an expected failure.

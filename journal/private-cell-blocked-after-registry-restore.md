@@ -7,6 +7,6 @@
 **Fix.** An end that only loses own constraints, and the cells that those shared, fits whatever the old end fitted, so it commits alone. The member's log gets a link update that cannot be opened. It
 therefore lists the link as unverified until the ends have repaired it, which matters if its constraint bound by mirroring.
 
-**Not covered.** A withdrawal of consent, or any other change of such an end, still waits for the member.
+**Not covered.** Any other change of such an end, except [a withdrawal of consent](consent-pinned-on-unverified-link.md), still waits for the member.
 
 **Test.** `test_constraint_on_an_offline_member_is_removed_from_an_unverified_link` in `tests/core/test_offline_participants.py`.

@@ -11,6 +11,6 @@ If both halves were blocked in that way, it opened none.
 
 **Cost.** Those attempts repeat, every 64 s in the end, while the changes stay blocked. A change has at most 8 at once.
 
-**Not covered.** Two blocked changes whose owners are no neighbours, and that need each other only through a third operator's cells.
+**[Fixed later](blocked-changes-through-third-operator.md).** Two blocked changes whose owners are no neighbours, and that need each other only through a third operator's cells.
 
 **Test.** `test_swap_that_fits_an_offline_member_commits` in `tests/core/test_swaps.py`.
