@@ -68,14 +68,18 @@ def list_incoming_constraints(
     return incoming
 
 
-def list_open_requests(document: Document, requests: Iterable[ConsentRequest]) -> tuple[ConsentRequest, ...]:
-    """Return the `requests` whose terms `document` neither accepts nor declines."""
+def list_open_requests(
+    index: DeclarationIndex, links: Mapping[str, Link], requests: Iterable[ConsentRequest]
+) -> tuple[ConsentRequest, ...]:
+    """Return the `requests` whose terms the document of `index` neither consents to nor declines."""
+    document = index.document
+    bound: dict[str, dict[str, Constraint]] = {}
 
     def is_answered(request: ConsentRequest) -> bool:
-        key = f"{request.operator}/{request.name}"
-        entry = mirror_constraint(request.constraint, request.operator)
-        return any(
-            have_same_terms(section.get(key), entry) for section in (document.accepted, document.declined)
+        if (peer := request.operator) not in bound:
+            bound[peer] = _find_bound_terms(index.get_declaration(peer), links[peer])
+        return bound[peer].get(request.name) == request.constraint or have_same_terms(
+            document.declined.get(f"{peer}/{request.name}"), mirror_constraint(request.constraint, peer)
         )
 
     return tuple(

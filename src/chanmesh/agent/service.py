@@ -149,12 +149,14 @@ class AgentService:
         return replace(
             status,
             state=state,
-            consent_requests=consent.list_open_requests(core.document, status.consent_requests),
+            consent_requests=consent.list_open_requests(
+                core.declarations, core.links, status.consent_requests
+            ),
             declined=causes.get("declined", ()),
             unbound_causes=causes,
             has_withdrawn_acceptance=any(grant.name for grant in _load_withdrawals(core)),
             last_known=None
-            if state == "revoked" or is_removed or status.lost_revisions
+            if state == "revoked" or is_removed or status.lost_revisions or status.is_restored
             else status.last_known,
             first_epoch=None if (first := core.history.find_next_result(0)) is None else first.epoch,
             connectivity=connectivity,

@@ -163,3 +163,5 @@ class AgentStatus(Struct, frozen=True):
     loss_cause: str = ""
     """With `lost_revisions`: a clause that says what a neighbour has shown to be missing, if one has."""
     replay_bounds: ReplayBounds = ReplayBounds()
+    is_restored: bool = False
+    """The store is a backup that has reached no coordinator yet, so it may lack revisions."""

@@ -10,7 +10,7 @@ import click
 import msgspec
 
 from chanmesh.cli.operator import output
-from chanmesh.cli.operator.changes import print_pending_protections
+from chanmesh.cli.operator.changes import RESTORED_REASON, print_pending_protections
 from chanmesh.cli.operator.connection import (
     STATUS_EXIT_CODES,
     add_epoch_option,
@@ -19,6 +19,7 @@ from chanmesh.cli.operator.connection import (
     pass_client,
     read_display_plan,
     read_unbound_causes,
+    refresh_local_state,
     wait_for_revision,
 )
 from chanmesh.cli.parameters import FILE, add_json_option
@@ -38,6 +39,8 @@ async def read_last_known(client: AgentClient, timeout_s: float | None = None) -
         return await client.get_assignment(timeout_s=timeout_s)
     except UndecidedError as error:
         status = await client.get_status()
+        if status.is_restored:
+            raise UndecidedError(f"{RESTORED_REASON}, so its channels are unknown: {error}") from None
         if (known := status.last_known) is None:
             raise
         output.print_line(f"Warning: {error}", is_error=True)
@@ -97,6 +100,8 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         if doubt:
             raise UndecidedError(f"this listing may be outdated: {doubt}")
         return
+    if (await client.get_status()).is_restored:
+        await refresh_local_state(client)
     _, document = await client.get_document()
     await print_pending_protections(client)
     status = await client.get_status()
@@ -123,6 +128,8 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         raise UndecidedError(
             f"this document is outdated: the store lacks revision {status.lost_revisions[1]}"
         )
+    if status.is_restored:
+        raise UndecidedError(f"this document may be outdated: {RESTORED_REASON}")
 
 
 @click.command("get")

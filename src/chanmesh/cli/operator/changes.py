@@ -36,6 +36,7 @@ from chanmesh.model.editing import Patch, create_patch, get_section
 from chanmesh.model.replies import WriteReply
 
 MAX_WRITE_ATTEMPT_COUNT = 8
+RESTORED_REASON = "the store was restored from a backup and has reached no coordinator yet"
 
 _SAVED_KEY = "chanmesh.is_saved"
 """Set in click's context once the document has the change. Only then may the command exit with 4."""
@@ -193,6 +194,8 @@ async def _require_whole_document(client: AgentClient) -> None:
             f"the store lacks revision {status.lost_revisions[1]}: restore a newer backup, or replace the "
             "whole document with `chanmesh apply`, which needs --replace for tables"
         )
+    if status.is_restored:
+        raise ConflictError(f"{RESTORED_REASON}, so it may lack revisions; nothing was saved")
 
 
 async def _is_saved(client: AgentClient, change: _Change) -> bool:
@@ -229,16 +232,17 @@ async def _save_change(
         reason = None  # A lock is most needed while the saved revision is refuted.
     if reason and not _ask_to_save(f"The document contradicts itself: {reason}."):
         raise ContradictionError(f"the document contradicts itself: {reason}; pass --force to save it anyway")
-    try:
-        return await write_change(options.is_forced)
-    except ConsentChangeError as error:
-        changes = error.changes
-    unconfirmed = [item for item in changes if item.kind not in confirmed]
-    if any(item.kind != "drop" for item in unconfirmed) and not _ask_to_save(
-        f"This change {format_names([item.message for item in unconfirmed])}."
-    ):
-        raise ConsentChangeError(unconfirmed, "pass --force to confirm")
-    return await write_change(is_forced=True)
+    shown: set[ConsentChange] = set()
+    while True:  # A neighbour's change during a prompt can add effects.
+        try:
+            return await write_change(options.is_forced)
+        except ConsentChangeError as error:
+            unconfirmed = [item for item in error.changes if item.kind not in confirmed and item not in shown]
+        if all(item.kind == "drop" for item in unconfirmed):
+            return await write_change(is_forced=True)
+        if not _ask_to_save(f"This change {format_names([item.message for item in unconfirmed])}."):
+            raise ConsentChangeError(unconfirmed, "pass --force to confirm")
+        shown.update(unconfirmed)
 
 
 async def _try_change(client: AgentClient, change: _Change, options: ChangeOptions) -> ExitCode:

@@ -56,7 +56,11 @@ def add_command() -> None:
     help="The channels that the cell can use, such as 1-5,9 or '3550-3600 MHz step 10 MHz'.",
 )
 @click.option(
-    "--share-with", "neighbours", multiple=True, metavar="OPERATOR", help="Standing consent. Repeatable."
+    "--share-with",
+    "neighbours",
+    multiple=True,
+    metavar="OPERATOR",
+    help="Standing consent, or none. Repeatable.",
 )
 @add_retuning_options
 @add_comma_option
@@ -80,7 +84,11 @@ async def add_cell(
         **parse_retuning_fields(retuning_texts, numbers),
     }
     if neighbours:
-        fields["shared_with"] = notation.split_operator_names(" ".join(neighbours))
+        operators = notation.split_operator_names(" ".join(neighbours))
+        has_none = "none" in map(str.casefold, operators)
+        if has_none and len(operators) > 1:
+            raise click.UsageError(f"--share-with is {', '.join(operators)}; expected operators or none")
+        fields["shared_with"] = [] if has_none else operators
 
     def edit_document(document: Document) -> Document:
         kept = msgspec.to_builtins(document.cells.get(name, {}))

@@ -83,8 +83,12 @@ async def _read_channels_in_force(client: AgentClient) -> dict[str, int]:
                 return dict(channels)
     else:
         channels = (await read_last_known(client, REFRESH_TIMEOUT_S)).channels
-        if channels or not (await client.get_status()).has_unknown_channels:
-            return dict(channels or {})
+        if channels:
+            return dict(channels)
+        status = await client.get_status()
+        # An agent of 0.5.0 never sets `has_unknown_channels`.
+        if not status.has_unknown_channels and (status.last_known or not status.solved_revision):
+            return dict(status.last_known.assignment) if status.last_known else {}
     raise ConflictError(
         "the agent is recovering and does not know its channels in force, so nothing was saved; "
         "repeat the command later, or use `chanmesh set --locked CHANNEL`"

@@ -28,7 +28,7 @@ from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.storage.replay import LogReplayer
-from chanmesh.core.agent.storage.rows import HEADER_KEY
+from chanmesh.core.agent.storage.rows import HEADER_KEY, RESTORED_KEY
 from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
@@ -326,7 +326,9 @@ class Agent:
 
     def get_status(self) -> AgentStatus:
         status = build_status(self._context, self.attempts, self._get_state(), self._change.waiting_for)
-        return replace(status, has_unknown_channels=self._recovery.has_unknown_channels)
+        has_unknown_channels = self._recovery.has_unknown_channels
+        is_restored = has_unknown_channels and self._context.store.get(RESTORED_KEY) is not None
+        return replace(status, has_unknown_channels=has_unknown_channels, is_restored=is_restored)
 
     def _get_state(self) -> AgentState:
         if self._committed.header.lost_revision or not self._is_reported:

@@ -155,9 +155,17 @@ def _build_relation(
     parameters = {name: row.fields.get(name, "") for name in notation.RULE_PARAMETERS}
     fields = notation.build_relation(row.fields["type"], cells, parameters, numbers, row.header.units)
     if saved is not None and (rule_type := RULE_TYPES.get(str(fields["type"]))):
+        is_reordered = any(
+            new != old and new in saved.cells for new, old in zip(cells, saved.cells, strict=False)
+        )
         for name, value in msgspec.to_builtins(saved).items():
-            if name in rule_type.__struct_fields__ and name not in row.fields:
-                fields.setdefault(name, value)
+            if name in rule_type.__struct_fields__ and name not in row.fields and name not in fields:
+                if is_reordered and value and name in ("tuples", "direction"):
+                    raise InputError(
+                        f"cells is {format_value(list(cells))}, but the saved field {name!r} refers to the "
+                        f"order {format_value(list(saved.cells))}; keep that order, or add a column {name!r}"
+                    )
+                fields[name] = value
     return fields
 
 

@@ -12,14 +12,20 @@ export function saveChange(session, change, handleSave) {
     if (confirmChange && !(await confirmChange(client))) return null;
     const send = (query) =>
       client.sendRequest(method, resource + query, { body, revision, ...LARGE_REQUEST });
+    const shown = new Set();
     let reply;
-    try {
-      reply = await send("");
-    } catch (error) {
-      if (error.body?.code !== "consent_change") throw error;
-      const effects = error.body.changes.map(({ message }) => `This change ${message}.`);
-      if (!confirm(`${effects.join("\n")}\n\nSave it?`)) return null;
-      reply = await send(`${resource.includes("?") ? "&" : "?"}force=true`);
+    // A neighbour's change during a prompt can add effects.
+    while (!reply) {
+      try {
+        reply = await send("");
+      } catch (error) {
+        if (error.body?.code !== "consent_change") throw error;
+        const messages = error.body.changes.map(({ message }) => `This change ${message}.`);
+        const effects = messages.filter((message) => !shown.has(message));
+        if (!effects.length) reply = await send(`${resource.includes("?") ? "&" : "?"}force=true`);
+        else if (!confirm(`${effects.join("\n")}\n\nSave it?`)) return null;
+        for (const effect of effects) shown.add(effect);
+      }
     }
     handleSave?.();
     if (reply.body.warning) showNotice(reply.body.warning, true);
