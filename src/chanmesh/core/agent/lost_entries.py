@@ -148,6 +148,8 @@ class LostEntries:
         """By peer: the own ends of the backup or replacement, if they changed before the copy arrived."""
         self._uncopied = Table(context.transaction, "uncopied/", str, _UncopiedLink)
         """For each neighbour of a lost document."""
+        self._unlisted = Table(context.transaction, "unlisted/", str, bool)
+        """The peers whose links a gap left unverified while the own end was one from before 0.6.0."""
         self._listed: object = None
         """The inputs of the last `_record_uncopied_peers`."""
         self._restored: Document | None = None
@@ -159,6 +161,11 @@ class LostEntries:
         """Call it while the links are still those from before the gap."""
         header, links = self._header, self._committed.links
         self._forget_verified_links()
+        for peer, link in links.items():
+            if link.own.declaration.constraints and link.own.declaration.superseded is None:
+                self._unlisted.put(peer, True)
+            elif not link.state:
+                self._unlisted.remove(peer)
         for peer, row in list(self._uncopied.items()):
             if (row.is_compared and not row.names) or not self._is_link_lost(peer):
                 self._uncopied.remove(peer)
@@ -273,7 +280,7 @@ class LostEntries:
         return self._regains_consent and peer not in (self._header.restored_consent or ())
 
     def needs_copy(self, peer: str) -> bool:
-        return peer in self._committed.held_ends or self._compares_copy(peer)
+        return peer in self._committed.held_ends or peer in self._unlisted or self._compares_copy(peer)
 
     def _compares_copy(self, peer: str) -> bool:
         header = self._header
@@ -295,6 +302,7 @@ class LostEntries:
         header, held = self._header, self._find_unnamed_peers()
         self._forget_verified_links()
         self._record_uncopied_peers()
+        self._adopt_unlisted_terms(replies)
         for peer, copy in sorted(replies.items()) if replies != self._compared else ():
             is_new, self._compared[peer] = self._compared.get(peer) is not copy, copy
             is_outdated = 0 < copy.held_epoch <= header.restored_epoch
@@ -385,6 +393,17 @@ class LostEntries:
         committed, header = self._committed, self._header
         if committed.superseded.adopt_entries(peer, entries, header.replacement):
             committed.set_state(header.in_force, header.values)
+
+    def _adopt_unlisted_terms(self, replies: Mapping[str, CopyReply]) -> None:
+        """A store from before 0.6.0 knows only the earlier terms that bound when it was written."""
+        committed, header = self._committed, self._header
+        for peer in sorted(self._unlisted.keys() & replies.keys()):
+            self._unlisted.remove(peer)
+            end = replies[peer].declaration
+            if end is not None and end.constraints == committed.index.get_declaration(peer).constraints:
+                entries = list_end_entries(end, replies[peer].sender_declaration)
+                if committed.superseded.adopt_entries(peer, entries, header.in_force.number):
+                    committed.set_state(header.in_force, header.values)
 
     def _restore_consent(self, held: dict[str, NamedConstraints]) -> Document | None:
         header, saved = self._header, self._context.revisions.saved_document
