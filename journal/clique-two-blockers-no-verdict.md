@@ -9,4 +9,5 @@
 - **Cost.** After a count, a lower neighbour learns that its value conflicts with a cell's whole list, which only a higher one did. Unary nogoods are then not evicted.
 - **Offline members** send no nogoods, so such a change kept searching, and was not reported as `blocked`. A count now also ignores the channels that their fixed values exclude.
   The claim and the empty nogood name them, which blocks and never refutes. The reply has the claim in a new field, so an initiator of 0.5.0 cannot take it for an unconditional one.
+  Without offline members, seven hard instances had the same verdicts and simulated times before and after.
 - **Tests.** `tests/search/test_blocked_cliques.py` and `tests/core/test_offline_cliques.py`.

@@ -16,4 +16,6 @@
 - **Fix.** At an overloaded agent, all relaxed searches but one yield after a turn that doubles, and pause for twice their duration, up to 300 s. One of the oldest continues, because a hard
   refutation overloads its agents by itself, and would otherwise be repeated for nothing. A relaxed search with a solution is [no longer repeated](blocked-change-keeps-disclosing.md).
 - **Not changed.** Ordinary joint attempts yield only [an extra engine](search-waits-behind-undecidable-ones.md). They can commit, and the own attempts yield to them.
+- **Result.** That is not enough. With `--recovery-timeout 180`, on a shared machine, two runs before the fix and two after it all failed: 46 and 52 agents had no covering epoch before, and 51 and 53 after.
+  One run before it ended with three relaxed attempts open, and those after it with none and one. But two or three joint attempts over most members remained, beside six or more turns.
 - **Tests.** `tests/core/test_search_contention.py`. They do not cover the recovery time.

@@ -8,7 +8,7 @@ Found by a review of loosened checks (a model).
 
 **Fix.** The 30 s are gone. The joint attempt still searches alone for 16 s, until the first turn.
 
-**Cost.** The turns leave a decidable joint attempt about a third of the CPU, and now start 30 s sooner after each yield.
+**Cost.** The turns leave a decidable joint attempt about a third of the CPU, and now start 30 s sooner after each yield. That cost is not measured: [the chaos runs](small-operators-miss-recovery-timeout.md) timed out with and without the delay.
 
 **Test.** `tests/core/test_merges.py::test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one[without delay]` has the original limits.
 
