@@ -3,13 +3,15 @@
 import pytest
 from msgspec.msgpack import decode, encode
 
+from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.agent.storage.rows import HEADER_KEY, RESTORED_KEY
 from chanmesh.migration.consent import ConvertingAgent
 from chanmesh.migration.store import convert_store
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator import agent_driver
 from chanmesh.testing.simulator.store import SimulatedStore
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
+from chanmesh.wire.control import NO_REVISION
+from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import commit_patch
 
@@ -60,6 +62,46 @@ def test_backup_from_before_a_constraint_regains_the_implied_consent():
     cooperative.run_for(20)
     assert cooperative.read_statuses() == {"solved"}
     assert list(cooperative.agents["a"].agent.document.accepted) == ["b/far"]
+
+
+@pytest.mark.parametrize("variant", ["plain", "unapplied", "retuned", "saved_meanwhile", "refuted_meanwhile"])
+@pytest.mark.parametrize("is_standing", [False, True])
+def test_backup_with_outdated_links_adds_no_consent(is_standing, variant):
+    """The conversion of the backup gives consent to `request`, which that of the store did not."""
+    document = create_document("a", [1, 9], differs_from="b")
+    constraints = {"far": create_separation("x", "a/x", 3), "request": create_separation("x", "a/x", 2)}
+    b = create_document("b", [5], "a") | {"constraints": constraints}
+    cooperative = Cooperative(document | {"accepted": FAR}, b)
+    backup = update_header(cooperative.agents["a"].store.rows, has_implied_consent=True)
+    (key,) = (key for key in backup if key.startswith("document/"))
+    if variant == "unapplied":
+        backup = update_header(backup, applied_epoch=0, state_epoch=0, in_force=NO_REVISION, values={})
+        del backup["link/b"]
+    converted = (
+        create_document("a", [1, 9], "b", "b")
+        if is_standing
+        else document | {"accepted": FAR | {"b/request": create_separation("x", "b/x", 2)}}
+    )
+    channel = cooperative.read_latest("a").assignment["x"] if variant == "retuned" else 6
+    for each in (channel, 5):
+        commit_patch(cooperative, "b", {"cells": {"x": {"channels": [each]}}})
+    cooperative.run_for(60)
+    cooperative.stop_agent("a", backup | {key: encode(parse_document(converted)), RESTORED_KEY: b""})
+    if is_offline := variant.endswith("meanwhile"):
+        cooperative.stop_agent("b")
+    cooperative.start_agent("a")
+    if is_offline:
+        patch = CONTRADICTION if variant == "refuted_meanwhile" else {"cells": {"p": {"channels": [1]}}}
+        save_document(cooperative, merge_patch(converted, patch), is_replacement=False)
+        cooperative.run_for(20)
+        cooperative.agents["b"].start()
+    agent, neighbour = (cooperative.agents[name].agent for name in "ab")
+    expected_end = neighbour.links["a"].peer.declaration
+    assert not cooperative.run_until(lambda: neighbour.links["a"].peer.declaration != expected_end, 60)
+    result = cooperative.read_latest("b")
+    assert (result.unbound, result.unverified) == (("request",), ())
+    assert (list(agent.document.accepted), agent.document.cells["x"].shared_with) == (["b/far"], ())
+    assert "p" in agent.document.cells if is_offline else agent.saved_revision == 1
 
 
 @pytest.mark.parametrize("is_returned", [False, True])

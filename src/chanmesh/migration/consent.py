@@ -67,6 +67,28 @@ def _merge_consent(saved: Document, old: Document, converted: Document) -> Docum
     return replace(saved, cells=saved.cells | cells, accepted=saved.accepted | accepted)
 
 
+def _remove_uncopied_consent(
+    document: Document, old: Document, copies: Mapping[str, Declaration]
+) -> Document:
+    """Return `document` without the consent that it shares with `old` and that the own ends `copies` lack.
+
+    Only a converted store has restricted cells, so their copies are later than any store of format 1.
+    """
+    cells, accepted = dict(document.cells), dict(document.accepted)
+    for peer, copy in copies.items():
+        for name in cells.keys() & old.cells.keys() & set(copy.restricted):
+            if peer in old.cells[name].shared_with:
+                others = tuple(each for each in cells[name].shared_with if each != peer)
+                cells[name] = replace(cells[name], shared_with=others)
+    restricted = {(peer, name) for peer, copy in copies.items() for name in copy.restricted}
+    copied = {f"{peer}/{name}": entry for peer, copy in copies.items() for name, entry in copy.accepted}
+    for key, entry in old.accepted.items():
+        is_known = (split_reference(key)[0], entry.cells[0]) in restricted
+        if is_known and accepted.get(key) == entry and not have_same_terms(copied.get(key), entry):
+            del accepted[key]
+    return replace(document, cells=cells, accepted=accepted)
+
+
 def _select_bound(own: Declaration, other: Declaration | None, operator: str) -> Declaration | None:
     """Return the `other` end with only the constraints that the copy `own` consents to. None is unknown."""
     constraints = tuple((name, mirror_constraint(entry, operator)) for name, entry in own.accepted)
@@ -77,7 +99,8 @@ class ConvertingAgent(Agent):
     """Finishes the conversions that need the registry's log or the neighbours.
 
     Link updates that a store of format 1 has not applied can hold constraints that were bound by implication.
-    If the log has lost them, the neighbours' copies of the own ends show that consent.
+    If the log has lost them, the neighbours' copies of the own ends show that consent. They also show
+    the consent that the conversion of a backup has wrongly derived from its outdated links.
     """
 
     @cached_property
@@ -107,14 +130,14 @@ class ConvertingAgent(Agent):
         # A later revision may be one that this release has acknowledged, so its content must stay.
         old = rows.documents.get(header.in_force.number, Document(self.operator, {}))
         if (converted := add_implied_consent(old, ends)) is not old:
-            documents = rows.documents | {header.in_force.number: converted}
-            rows.retain_documents(set())
-            for number in sorted(documents):
-                rows.add_document(number, documents[number])
+            self.revisions.rewrite_document(header.in_force.number, converted)
         self._committed.set_state(header.in_force, header.values)
         header.has_implied_consent = False
         if not self._committed.is_in_force or self._committed.link_digests:
-            self._store_unconverted_peers(set(self._committed.index.declarations))
+            # A missed epoch may have put any stored revision into force.
+            constraints = (each for stored in rows.documents.values() for each in stored.constraints.values())
+            named = {split_reference(each.cells[1])[0] for each in constraints}
+            self._store_unconverted_peers(named.union(self._committed.index.declarations))
         if (document := _merge_consent(self.document, old, converted)) != self.document:
             self.save_document(document, is_replacement=False)
 
@@ -123,20 +146,34 @@ class ConvertingAgent(Agent):
 
     def _compare_copies(self) -> Document | None:
         if (peers := self._unconverted_peers) and (old := self.document_in_force).cells:
-            ends = {
-                peer: _select_bound(end, self.get_copy(peer).sender_declaration, self.operator)
-                for peer, end in self.copied_ends.items()
-                if peer in peers
-            }
+            copies = {peer: end for peer, end in self.copied_ends.items() if peer in peers}
             unverified = peers & self._committed.link_digests.keys()
             self._store_unconverted_peers(unverified - self._recovery.copier.replies.keys())
-            if (
-                ends
-                and (document := _merge_consent(self.document, old, add_implied_consent(old, ends)))
-                != self.document
-            ):
+            if copies and (document := self._adopt_copied_consent(old, copies)) != self.document:
                 return document
         return super()._compare_copies()
+
+    def _adopt_copied_consent(self, old: Document, copies: Mapping[str, Declaration]) -> Document:
+        """Return the saved document with the consent in `copies`. `old` is the document in force."""
+        committed, header, saved = self._committed, self._committed.header, self.document
+        ends = {
+            peer: _select_bound(end, self.get_copy(peer).sender_declaration, self.operator)
+            for peer, end in copies.items()
+        }
+        whole = self.revisions.rows.documents[header.in_force.number]
+        reduced = _remove_uncopied_consent(whole, whole, copies)
+        # Beside a recovering registry, a copy that differs counts as a lost revision.
+        if reduced == whole or header.restored_epoch:
+            return _merge_consent(saved, old, add_implied_consent(old, ends))
+        # A repair commits the revision in force, so a further revision would come too late.
+        converted = add_implied_consent(reduced, ends)
+        self.attempts.leave_all_attempts()
+        self.revisions.rewrite_document(header.in_force.number, converted)
+        committed.set_state(header.in_force, header.values)
+        for peer in copies:
+            committed.set_link(peer, self.links[peer])
+        self._context.transaction.require_sync()
+        return _merge_consent(_remove_uncopied_consent(saved, whole, copies), reduced, converted)
 
     def _build_copy(self, peer: str) -> CopyReply:
         """0.3.0 dropped the link of a neighbour that lost its disk, and kept only its `accepted`."""

@@ -81,6 +81,14 @@ class RevisionLog:
                 self.save(self.saved_document, self.saved.number + 1, None, is_repeat=True)
         return self.saved != previous
 
+    def rewrite_document(self, number: int, document: Document) -> None:
+        """Replace the content of revision `number`. Only the conversion of an old format may do that."""
+        documents = self.rows.documents | {number: document}
+        self.rows.retain_documents(set())
+        for each in sorted(documents):
+            self.rows.add_document(each, documents[each])
+        self._reduced = {}
+
     def find_idempotent_revision(self, key: str, fingerprint: bytes) -> int | None:
         number = next((number for number, (name, _) in self._requests.items() if name == key), None)
         if number is None or self._requests[number][1] == fingerprint:
