@@ -8,6 +8,8 @@ from chanmesh.coordinator.rotation import Phase
 from chanmesh.core.leader.status import ChangeStatus, EpochSummary, LeaderStatus
 from chanmesh.model.band_plan import BandPlan
 
+BACKUP_TIMEOUT_S = 600.0
+"""For the rows to reach a following replica. The members' logs alone can hold 256 MiB."""
 DEFAULT_INVITATION_LIFETIME_S = 7 * 86_400
 CHANGE_STATES: tuple[str, ...] = get_args(get_type_hints(ChangeStatus)["state"])
 

@@ -131,7 +131,7 @@ class CooperativeClient:
         return await self._call("POST", "authority/rotation", admin.AuthorityStatus, body)
 
     async def download_backup(self) -> bytes:
-        return await self._send_request("GET", "backup", None)
+        return await self._send_request("GET", "backup", None, admin.BACKUP_TIMEOUT_S)
 
     async def _call(
         self, method: str, resource: str, result_type: type[Result], body: object = None
@@ -141,7 +141,9 @@ class CooperativeClient:
         except msgspec.DecodeError as error:
             raise ChanmeshError(f"unexpected response from {self.url}: {error}") from error
 
-    async def _send_request(self, method: str, resource: str, body: object) -> bytes:
+    async def _send_request(
+        self, method: str, resource: str, body: object, extra_timeout_s: float = 0.0
+    ) -> bytes:
         path, _, query = resource.partition("?")
         try:
             response = await send_signed_request(
@@ -150,7 +152,7 @@ class CooperativeClient:
                 self.url,
                 f"/v1/{path}",
                 self.token,
-                timeout_s=self._timeout_s,
+                timeout_s=self._timeout_s + extra_timeout_s,
                 query=dict(parse_qsl(query)),
                 body=None if body is None else msgspec.json.encode(body),
             )

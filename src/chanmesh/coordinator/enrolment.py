@@ -7,6 +7,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -64,9 +65,9 @@ def hash_authority(authority_pem: bytes) -> bytes:
     return b"".join(hashlib.sha256(pem).digest() for pem in pki.split_certificates(authority_pem))
 
 
-def _select_pinned_certificates(authority_pem: bytes, token: Token) -> bytes:
-    """Return the certificates in `authority_pem` that `token` pins, or raise ConnectionError."""
-    hashes = (token.authority_hash[:_HASH_BYTES], token.authority_hash[_HASH_BYTES:])
+def _select_pinned_certificates(authority_pem: bytes, pinned_hash: bytes) -> bytes:
+    """Return the certificates in `authority_pem` that `pinned_hash` covers, or raise ConnectionError."""
+    hashes = [pinned_hash[start : start + _HASH_BYTES] for start in range(0, len(pinned_hash), _HASH_BYTES)]
     with suppress(ValueError):
         if pinned := [pem for pem in pki.split_certificates(authority_pem) if hash_authority(pem) in hashes]:
             return b"".join(pinned)
@@ -77,9 +78,11 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
     """Make a key in `path`, exchange `token` for its certificate, and complete the data directory.
 
     The key is saved before it is sent, and the coordinator accepts a used token again for the same key,
-    so an interrupted call can be repeated. An existing store is kept.
+    so an interrupted call can be repeated. Each token gets its own key, because the directory may have been
+    stolen since an earlier call. An existing store is kept.
     """
-    pending_path = path / "pending-key.pem"
+    token_id = hashlib.sha256(token.secret).hexdigest()[:16]
+    pending_path, authority_path = path / f"pending-key-{token_id}.pem", path / f"pending-ca-{token_id}.pem"
     try:
         if (path / pki.IDENTITY_FILE).exists():
             operator = _read_enrolled_operator(path)
@@ -92,30 +95,55 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
         if not pending_path.exists():
             write_private_file(pending_path, pki.encode_key(Ed25519PrivateKey.generate()))
         key = pki.decode_key(pending_path.read_bytes())
+        learned_hash = hash_authority(authority_path.read_bytes()) if authority_path.exists() else b""
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
     except ValueError as error:
         raise InputError(
-            f"{path}: {pki.AUTHORITY_FILE} or {pending_path.name} is damaged: {error}"
+            f"{path}: {pki.AUTHORITY_FILE}, {pending_path.name} or {authority_path.name} is damaged: {error}"
         ) from error
-    request = wire.Enrol(token.secret, key.public_key().public_bytes_raw())
 
-    async def enrol_at(address: str) -> bytes:
+    async def enrol_at(key: Ed25519PrivateKey, address: str) -> bytes:
         # This connection is unverified. It carries no secret, and its answer is checked against the token.
         offered_pem = await fetch_authority(address)
-        pinned_pem = _select_pinned_certificates(offered_pem, token)
+        pinned_pem = _select_pinned_certificates(offered_pem, token.authority_hash + learned_hash)
         if stored_id not in (None, pki.parse_cooperative_id(pinned_pem)):
             raise InputError(f"{path} belongs to another cooperative than the token")
-        return await _exchange_frames(address, TlsContext(pinned_pem), request)
+        context = TlsContext(pinned_pem)
+        if offered_pem != pinned_pem:  # A used token does not delay the end of a rotation.
+            verified_pem = await _exchange_frames(address, context, wire.FetchAuthority())
+            try:
+                write_private_file(authority_path, verified_pem)
+            except OSError as error:
+                raise InputError(f"{authority_path}: {error.strerror}") from error
+        request = wire.Enrol(token.secret, key.public_key().public_bytes_raw())
+        return await _exchange_frames(address, context, request)
 
-    reply = await _try_replicas(token.coordinators, enrol_at, timeout_s)
+    try:
+        reply = await _try_replicas(token.coordinators, partial(enrol_at, key), timeout_s)
+    except (InputError, UndecidedError):
+        raise
+    except ChanmeshError:
+        if (legacy_key := _read_legacy_key(path)) is None:
+            raise
+        key = legacy_key
+        reply = await _try_replicas(token.coordinators, partial(enrol_at, key), timeout_s)
     certificate, policy = msgspec.msgpack.decode(reply, type=tuple[bytes, Policy])
     credentials = pki.Credentials(path, key, certificate)
-    if (credentials.operator, credentials.identity.public_key) != (token.operator, request.public_key):
+    public_key = key.public_key().public_bytes_raw()
+    if (credentials.operator, credentials.identity.public_key) != (token.operator, public_key):
         raise ChanmeshError(f"the coordinator's certificate is not for the new key of {token.operator!r}")
     save_band_plan(path, policy.band_plan)
     credentials.save(policy.authority_pem, token.coordinators)
-    pending_path.unlink()
+    for each in (*path.glob("pending-key*.pem"), *path.glob("pending-ca-*.pem")):
+        each.unlink(missing_ok=True)
+
+
+def _read_legacy_key(path: Path) -> Ed25519PrivateKey | None:
+    """Return the key with which an interrupted `join` of 0.5.0 or earlier may have used its token."""
+    with suppress(OSError, ValueError):
+        return pki.decode_key((path / "pending-key.pem").read_bytes())
+    return None
 
 
 def _read_enrolled_operator(path: Path) -> str:

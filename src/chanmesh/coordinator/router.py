@@ -153,16 +153,19 @@ class Router:
 
     async def call_leader(self, request: admin.AnyRequest, result_type: type[Result]) -> Result:
         """Raise UndecidedError if no leader answers. The request may then have taken effect."""
-        call_id = next(self._identifiers)
+        call_id, timeout_s = next(self._identifiers), CALL_TIMEOUT_S
         try:
-            async with asyncio.timeout(CALL_TIMEOUT_S):
+            async with asyncio.timeout(timeout_s) as deadline:
                 while not self.has_leader.is_set():
                     await self.has_leader.wait()
+                if isinstance(request, admin.ReadRows):  # The uplink's heartbeats detect a lost leader.
+                    timeout_s = admin.BACKUP_TIMEOUT_S
+                    deadline.reschedule(asyncio.get_running_loop().time() + timeout_s)
                 self._calls[call_id] = asyncio.get_running_loop().create_future()
                 self._relay_event(uplink.Call(call_id, request))
                 reply = await self._calls[call_id]
         except TimeoutError:
-            raise UndecidedError(f"no leader answered within {CALL_TIMEOUT_S:g} s") from None
+            raise UndecidedError(f"no leader answered within {timeout_s:g} s") from None
         finally:
             self._calls.pop(call_id, None)
         if reply is None:

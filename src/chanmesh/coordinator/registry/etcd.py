@@ -136,6 +136,7 @@ class EtcdLease:
         self._sequences: OrderedDict[str, int] = OrderedDict()
         """The log entry that last wrote each row, oldest first."""
         self._uncompacted_bytes = 0
+        self._committed_revision = 0
         # A rebuilt cluster repeats revision numbers, so the lease id must match too.
         self._fence_comparisons: list[dict[str, Any]] = [
             {"key": self._leader_key, "target": "CREATE", "create_revision": fence},
@@ -176,7 +177,7 @@ class EtcdLease:
         if first_sequence > self._head.first_sequence:
             start_key, end_key = map(self._get_entry_key, (self._head.first_sequence, first_sequence))
             operations.append({"request_delete_range": {"key": start_key, "range_end": end_key}})
-        revision = await self._write_head(first_sequence, sequence, operations)
+        self._committed_revision = revision = await self._write_head(first_sequence, sequence, operations)
         self._uncompacted_bytes += len(entry)
         if self._uncompacted_bytes > _COMPACTION_INTERVAL_BYTES or sequence % _MAX_LOG_ENTRY_COUNT == 0:
             self._uncompacted_bytes = 0
@@ -197,11 +198,16 @@ class EtcdLease:
             await asyncio.sleep(_RENEWAL_INTERVAL_S)
 
     async def release(self) -> None:
-        if self._compaction is not None:
-            self._compaction.cancel()
         with contextlib.suppress(RegistryError):
             deadline = asyncio.get_running_loop().time() + 1
             await self._gateway.call_until(deadline, "lease/revoke", {"ID": self._lease_id})
+            # The next holder counts its bytes from 0, so restores and short terms would never be compacted.
+            if self._uncompacted_bytes > _CHUNK_BYTES:
+                await self._compact_history(self._committed_revision)
+            elif self._compaction is not None:
+                await asyncio.wait([self._compaction])
+        if self._compaction is not None:
+            self._compaction.cancel()
 
     def _get_entry_key(self, sequence: int) -> bytes:
         return b"%s%020d/" % (self._log_key, sequence)
