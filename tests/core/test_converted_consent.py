@@ -104,6 +104,24 @@ def test_backup_with_outdated_links_adds_no_consent(is_standing, variant):
     assert "p" in agent.document.cells if is_offline else agent.saved_revision == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no remaining disk has the converted end")
+def test_backup_of_format_1_adds_no_consent_after_the_neighbour_loses_its_disk():
+    b = create_document("b", [5], "a") | {"constraints": {"request": create_separation("x", "a/x", 2)}}
+    cooperative = Cooperative(DOCUMENT, b)
+    backup = update_header(cooperative.agents["a"].store.rows, has_implied_consent=True)
+    (key,) = (key for key in backup if key.startswith("document/"))
+    converted = parse_document(create_document("a", [1], "b", "b"))
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [6]}}})
+    cooperative.run_for(60)
+    cooperative.stop_agent("a", backup | {key: encode(converted), RESTORED_KEY: b""})
+    cooperative.stop_agent("b", {})
+    for operator in "ab":
+        cooperative.start_agent(operator)
+    cooperative.clients.save_document(cooperative.documents["b"])
+    cooperative.run_for(60)
+    assert cooperative.read_latest("b").status != "solved"
+
+
 @pytest.mark.parametrize("is_returned", [False, True])
 def test_recovery_of_0_3_0_continues(is_returned):
     """b has dropped the link, and holds only the acceptance. One that it has returned before is withdrawn."""

@@ -31,6 +31,7 @@ from chanmesh.net.pki import Authority, parse_cooperative_id
 _RESTORE_ADDRESS = "restore.invalid:1"
 """Published as the leader's address during a restore. The name is reserved and never resolves."""
 _ROTATION_KEY = "rotation/latest"
+_FEATURE_LEVEL_KEY = "feature-level/current"
 _SIGNATURE = b"\x84\xaeformat_version"
 """The start of a decompressed backup, so that another large archive is refused without reading it."""
 
@@ -115,14 +116,20 @@ def _is_renewal(member: Member, earlier: Member) -> bool:
     return member.generation == earlier.generation and new > old
 
 
+def _read_feature_level(rows: dict[str, bytes]) -> int:
+    return msgspec.msgpack.decode(rows[_FEATURE_LEVEL_KEY], type=int) if _FEATURE_LEVEL_KEY in rows else 0
+
+
 def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, bytes | None]:
-    """Return the writes that keep the later members, revocations and rotation of the `replaced` registry."""
+    """Return the writes that keep the later members, revocations, rotation and level of `replaced`."""
     writes: dict[str, bytes | None] = {}
     try:
         rotation = msgspec.msgpack.decode(replaced[_ROTATION_KEY], type=Rotation)
         if parse_cooperative_id(rotation.certificate_pem) != backup.authority_hash:
             return {}
         newer = Membership(replaced, {})
+        if _read_feature_level(replaced) > _read_feature_level(backup.rows):
+            writes[_FEATURE_LEVEL_KEY] = replaced[_FEATURE_LEVEL_KEY]
     except (KeyError, ValueError, msgspec.DecodeError):
         return {}  # It is empty or damaged.
     restored_row = backup.rows.get(_ROTATION_KEY)

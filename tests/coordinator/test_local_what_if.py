@@ -1,0 +1,35 @@
+"""What the coordinator receives during a what-if with `local=true`."""
+
+import pytest
+
+from chanmesh.agent.api.backend import Edit
+from chanmesh.coordinator.client import ControlClient
+from chanmesh.wire.control import Sync
+from tests.coordinator.helpers import create_document, wait_until
+from tests.coordinator.test_lost_membership import RestorableCooperative
+from tests.core.test_lost_histories import mark_open_bug
+from tests.net.helpers import run_async
+
+
+@pytest.mark.parametrize(
+    "neighbour",
+    ["birch", pytest.param("cedar", marks=mark_open_bug("only the leader knows of pending links"))],
+)
+@run_async
+async def test_local_what_if_sends_nothing_that_depends_on_its_document(tmp_path, monkeypatch, neighbour):
+    messages, send = [], ControlClient.send
+
+    def record_message(client, operator, message):
+        messages.append(message)
+        return send(client, operator, message)
+
+    monkeypatch.setattr(ControlClient, "send", record_message)
+    async with RestorableCooperative(tmp_path) as cooperative:
+        alder, _ = await cooperative.start_pair()
+
+        async def is_fitting():
+            edit = Edit(lambda _: create_document("alder", neighbour))
+            return (await alder.run_what_if(edit, True, 60)).status == "fits"
+
+        await wait_until(is_fitting)
+        assert {each.requests_naming_peers for each in messages if isinstance(each, Sync)} == {False}
