@@ -4,7 +4,9 @@ import pytest
 
 from chanmesh.cli.cooperative.policy import describe_authority
 from chanmesh.coordinator import member_files
+from chanmesh.coordinator.membership import Membership
 from chanmesh.errors import ConflictError
+from chanmesh.net.revocations import RemovalRecord
 from chanmesh.versions import get_build
 from tests.coordinator.helpers import Cooperative, create_token, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, fail_write
@@ -81,3 +83,10 @@ async def test_rotation_waits_for_a_member_that_only_its_neighbour_knows(tmp_pat
         await cooperative.stop_agent("birch")
         await cooperative.restart_after_loss("disk")
         await assert_rotation_waits_for(cooperative, "birch")
+
+
+def test_offline_member_with_a_replaced_key_needs_the_authority():
+    membership = Membership({}, {})
+    membership.list_offline_members = lambda: ["birch"]
+    membership.merge_revocations({"birch": 2}, {"birch": RemovalRecord(2, has_valid_key=True)})
+    assert membership.list_unrecorded_members() == {"birch"}

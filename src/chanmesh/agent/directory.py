@@ -1,5 +1,6 @@
 """The agent's own files in an operator's data directory. `net.pki` defines the credentials beside them."""
 
+import contextlib
 import secrets
 from dataclasses import dataclass
 from pathlib import Path
@@ -79,12 +80,26 @@ class OperatorDirectory:
             raise InputError(f"{path}: {error.strerror}") from error
 
 
+def _list_enrolled_children(path: Path) -> list[OperatorDirectory]:
+    children = [OperatorDirectory(child) for child in sorted(path.iterdir())] if path.is_dir() else []
+    return [child for child in children if child.is_enrolled]
+
+
+def refuse_parent_directory(path: Path) -> None:
+    """Raise if credentials in `path` would hide the operators in its subdirectories from the agent."""
+    with contextlib.suppress(PermissionError):  # Such as for `lost+found`.
+        if not OperatorDirectory(path).is_enrolled and (children := _list_enrolled_children(path)):
+            raise InputError(
+                f"{path} holds operators' directories, such as {children[0].path}; "
+                "pass --data-dir with a subdirectory for this operator, or move them away"
+            )
+
+
 def find_operator_directories(path: Path) -> list[OperatorDirectory]:
     """Return `path` if it is an operator's directory, and otherwise its subdirectories that are."""
     if OperatorDirectory(path).is_enrolled:
         return [OperatorDirectory(path)]
-    children = [OperatorDirectory(child) for child in sorted(path.iterdir())] if path.is_dir() else []
-    directories = [child for child in children if child.is_enrolled]
+    directories = _list_enrolled_children(path)
     if not directories:
         raise InputError(f"{path}: no {IDENTITY_FILE} here or one level below; enrol with `chanmesh join`")
     return directories

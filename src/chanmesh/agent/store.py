@@ -167,13 +167,14 @@ class Store:
         self._staged_prefixes: list[str] = []
         self._staged: dict[str, bytes | None] = {}
         with self._translate_errors(), contextlib.ExitStack() as resources:
-            resources.callback(os.close, lock_directory(path.parent))
+            self._directory_descriptor = lock_directory(path.parent)
+            resources.callback(os.close, self._directory_descriptor)
             if not path.exists():
                 _create_store(path, operator, cooperative_id)
             else:
                 # SQLite gives the log and the shared-memory file the mode of the database.
                 path.chmod(0o600)
-            has_log = Path(f"{path}-wal").exists()
+            has_log, self._inode = Path(f"{path}-wal").exists(), path.stat().st_ino
             self._connection = sqlite3.connect(
                 path, isolation_level=None, check_same_thread=False, cached_statements=0
             )
@@ -246,6 +247,7 @@ class Store:
         prefixes, writes = list(dict.fromkeys(self._staged_prefixes + self._tombstones)), self._staged
         self.discard_staged_writes()
         with self._translate_errors(), self._connection:
+            self._check_file_identity()
             rows, tombstones = self._plan_deletions(prefixes, writes)
             rows += [
                 (_DELETE if value is None else _PUT, key.encode(), value or b"")
@@ -268,6 +270,13 @@ class Store:
         self._tombstones = tombstones
         if prefixes and not tombstones:
             self._release_free_pages()
+
+    def _check_file_identity(self) -> None:
+        """In WAL mode, SQLite goes on writing to a deleted file, which no restart would read."""
+        with contextlib.suppress(FileNotFoundError):
+            if os.stat(self.path.name, dir_fd=self._directory_descriptor).st_ino == self._inode:
+                return
+        raise StorageError(f"{self.path} was deleted or replaced while the agent ran; restart the agent")
 
     def _plan_deletions(
         self, prefixes: list[str], written_keys: Collection[str]

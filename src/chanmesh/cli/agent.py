@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 import click
 import uvloop
 
-from chanmesh.agent.directory import OperatorDirectory, find_operator_directory
+from chanmesh.agent.directory import OperatorDirectory, find_operator_directory, refuse_parent_directory
 from chanmesh.agent.process import catch_stop_signals, disable_system_certificates, tune_interpreter
 from chanmesh.cli.parameters import get_environment_operator
 from chanmesh.cli.settings import (
@@ -118,5 +118,6 @@ def restore_command(backup_path: Path, data_directory: Path, force: bool) -> Non
     """
     from chanmesh.agent.backup import restore_backup
 
+    refuse_parent_directory(data_directory)
     operator = restore_backup(backup_path, OperatorDirectory(data_directory), force)
     click.echo(f"Restored {operator} into {data_directory}. Start `chanmesh agent` to catch up.")

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from chanmesh.agent.directory import find_operator_directory
+from chanmesh.agent.directory import find_operator_directory, refuse_parent_directory
 from chanmesh.cli.parameters import create_timeout_option, get_environment_operator
 from chanmesh.cli.settings import add_data_directory_option
 from chanmesh.coordinator.enrolment import Token, join_cooperative, leave_cooperative
@@ -27,6 +27,7 @@ def join_command(token_text: str, data_directory: Path, timeout_s: float) -> Non
     The private key is made on this machine and never leaves it.
     """
     token = Token.decode(sys.stdin.read() if token_text == "-" else token_text)
+    refuse_parent_directory(data_directory)
     try:
         asyncio.run(join_cooperative(token, data_directory, timeout_s))
     except OSError as error:

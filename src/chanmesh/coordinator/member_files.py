@@ -44,6 +44,8 @@ class MemberFiles:
         self.identity = pki.HostIdentity(primary)
         self.coordinators = tuple(coordinators or pki.read_coordinators(primary.directory))
         self.is_overridden = bool(coordinators)
+        self._cooperative_id = pki.parse_cooperative_id((primary.directory / pki.AUTHORITY_FILE).read_bytes())
+        self._directory_inodes = {entry.operator: entry.directory.stat().st_ino for entry in credentials}
         self._identity_pems: dict[str, bytes] = {}
         """The content of each identity file when `reload_credentials` last found no new key in it."""
         self._policy = Policy()
@@ -72,10 +74,16 @@ class MemberFiles:
             if pem == self._identity_pems.get(operator):
                 return False
             new = pki.Credentials.load(old.directory)
-            if new.operator != operator or new.identity.public_key == old.identity.public_key:
+            authority_pem = (new.directory / pki.AUTHORITY_FILE).read_bytes()
+            matches_open_store = (
+                new.operator == operator
+                and new.directory.stat().st_ino == self._directory_inodes[operator]
+                and pki.parse_cooperative_id(authority_pem) == self._cooperative_id
+            )
+            if not matches_open_store or new.identity.public_key == old.identity.public_key:
                 self._identity_pems[operator] = pem
                 return False
-            self.identity.context.load_authorities((new.directory / pki.AUTHORITY_FILE).read_bytes())
+            self.identity.context.load_authorities(authority_pem)
             if not self.is_overridden:
                 self.coordinators = tuple(pki.read_coordinators(new.directory))
         except (OSError, ValueError, InputError):

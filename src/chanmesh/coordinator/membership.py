@@ -306,9 +306,7 @@ class Membership:
 
     def list_unrecorded_members(self) -> frozenset[str]:
         """Return the members whose row, with their certificate and build, was lost with a registry."""
-        # A revocation of 0.2.0 does not show whether the name has a new key, so it alone names no member.
-        offline = (name for name in self.list_offline_members() if name not in self.revocations)
-        names = self.member_names.union(offline).difference(self.members)
+        names = self.member_names.union(self.list_offline_members()).difference(self.members)
         return frozenset(name for name in names if not self._is_removed(name))
 
     def assume_renewals(self, retired_numbers: range) -> None:
