@@ -1,4 +1,4 @@
-# One constraint that the declarer cannot repair retunes the acceptor for two others (open)
+# One constraint that the declarer cannot repair retunes the acceptor for two others
 
 Found by the `clients5` tester (a model).
 
@@ -6,6 +6,6 @@ Found by the `clients5` tester (a model).
 
 **Cause.** The declarer repairs all accepted constraints together or one at a time, and no subset.
 
-**Fix.** None yet. The test is an expected failure.
+**Fix.** If the joint repair fails, the declarer adds the cells that its repair leaves in conflict one by one, up to 64, and keeps each extension that succeeds.
 
 **Test.** `tests/product/test_partial_repair.py`

@@ -4,10 +4,8 @@ import pytest
 
 from tests.core.cooperative import create_separation
 
-ALL_OR_ONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair takes all or one")
 
-
-@pytest.mark.parametrize("fixed_channel", [22, pytest.param(20, marks=ALL_OR_ONE)])
+@pytest.mark.parametrize("fixed_channel", [22, 20])
 def test_declarer_moves_for_two_constraints_beside_one_that_it_cannot_repair(live, fixed_channel):
     for index, distances in enumerate([(1, 2), (2, 1)]):
         own = {"north": {"channels": [1, 9], "current": 1}, "south": {"channels": [20, 21], "current": 20}}

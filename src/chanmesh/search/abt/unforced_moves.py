@@ -100,25 +100,38 @@ class UnforcedMoves:
         if self._must_yield(arc):
             repair = self._repair_alone([(arc.cell,)], set())
             if repair is not None and not repair.remaining_conflicts:
-                repair = self._extend_repair(repair)
+                repair = self._extend_repair(arc.cell, repair)
             if repair is None or not repair.remaining_conflicts:
                 self._yielded_arcs.add(arc)
             return repair
         return None
 
-    def _extend_repair(self, repair: Repair) -> Repair:
-        """If `repair` moves the cell of another declared arc and leaves that violated, try all at once."""
-        assignment = self._scope.assignment
-        if any(
-            arc.mask & value and self._must_yield(arc)
+    def _list_unrepaired_cells(self, repair: Repair) -> list[Cell]:
+        """Return the cells that `repair` moves to a value that still violates a declared arc."""
+        values = self._scope.assignment.values
+        return [
+            cell
             for cell, value in repair.values.items()
-            if value != assignment.values[cell]
-            for arc in cell.arcs
+            if value != values[cell] and any(arc.mask & value and self._must_yield(arc) for arc in cell.arcs)
+        ]
+
+    def _extend_repair(self, first: Cell, repair: Repair) -> Repair:
+        """Extend the `repair` of `first` to its unrepaired cells: all at once, or else one by one."""
+        if not self._list_unrepaired_cells(repair):
+            return repair
+        arcs = filter(self._must_yield, self._scope.assignment.changed_arcs)
+        joint = self._repair_alone([(arc.cell,) for arc in arcs], set())
+        if joint is not None and not joint.remaining_conflicts:
+            return joint
+        repaired, tried = [first], {first}
+        while len(tried) < MAX_SOLVER_CALL_COUNT and (
+            cells := [cell for cell in self._list_unrepaired_cells(repair) if cell not in tried]
         ):
-            arcs = filter(self._must_yield, assignment.changed_arcs)
-            joint = self._repair_alone([(arc.cell,) for arc in arcs], set())
+            tried.add(cells[0])
+            joint = self._repair_alone([(cell,) for cell in (*repaired, cells[0])], set())
             if joint is not None and not joint.remaining_conflicts:
-                return joint
+                repair = joint
+                repaired.append(cells[0])
         return repair
 
     def _repair_alone(
