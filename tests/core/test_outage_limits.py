@@ -40,7 +40,6 @@ def test_withdrawn_consent_does_not_move_a_cell_behind_a_refuted_revision():
     assert cooperative.read_latest("b").channels["x"] == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the answer `fits` is kept only in memory")
 def test_save_after_a_restart_retunes_no_neighbour_if_its_what_if_fits():
     documents = create_network("b", "a", [1, 3], 1, None)
     documents["a"]["cells"]["y"] = {"channels": [7], "shared_with": ["b"]}

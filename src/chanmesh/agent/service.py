@@ -433,6 +433,14 @@ class AgentService:
             if answer.status == "undecided" and core.saved_revision != revision:
                 return None
             result = replace(answer, unbound=result.unbound, requests=result.requests)
+        if result.assignment is not None:
+            result = replace(result, released_neighbours=core.list_released_neighbours(document))
+        if result.status == "fits":
+            # The answer is valid even if its channels cannot be stored for a save after a restart.
+            with contextlib.suppress(ChanmeshError, TimeoutError):
+                remaining_s = deadline - asyncio.get_running_loop().time()
+                async with asyncio.timeout(min(REFRESH_TIMEOUT_S, remaining_s)):
+                    await self._runner.wait_until_durable()
         return replace(result, consent_changes=tuple(changes))
 
     async def _wait_for_links(self, core: Agent, peers: set[str], deadline: float) -> str:

@@ -56,6 +56,8 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     They move first if they can, and the cell then stays.
     """
     requests: dict[str, NeighbourRequest] = {}
+    released_neighbours: tuple[str, ...] = ()
+    """The neighbours in a refutation that a save would end. The retried change can retune any own cell."""
 
 
 def describe_swap(operators: Iterable[str]) -> str:

@@ -100,6 +100,11 @@ def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPl
         count = answer.retuned_neighbour_count
         condition = f"if {output.format_count(count, 'neighbour')} retune{'s' * (count == 1)}"
         moves = f"{len(answer.retuned) or 'None'} of your cells would be retuned."
+        if answer.released_neighbours:
+            moves = (
+                f"{moves.removesuffix('.')} at first. Saving it retries a refuted change that involves "
+                f"{output.format_names(answer.released_neighbours)}, which may then retune your cells."
+            )
         click.echo(f"Fits {_FIT_CONDITIONS.get(answer.status, condition)}. {moves}")
         assignment = answer.assignment or {}
         output.print_channel_changes(

@@ -318,6 +318,9 @@ class Agent:
             raise EpochUnavailableError(f"epoch {epoch} refutes no revision, so it has no explanation")
         return build_explanation(self.operator, epoch, revision, self._auditor.list_standing_cores())
 
+    def list_released_neighbours(self, document: Document) -> tuple[str, ...]:
+        return self._auditor.list_released_neighbours(self.declarations.derive_index(document))
+
     def start_what_if(self, document: Document) -> WhatIf:
         """A later step sets its `result`. `what_ifs.remove_what_if` must release it."""
         if not (self.is_ready and self._is_available and self._committed.is_in_force):

@@ -22,10 +22,16 @@ from chanmesh.wire.peer import AttemptKind
 
 MAX_OPEN_COUNT = 2
 MAX_FITTED_COUNT = 16
+_FITTED_KEY = "fitted"
 
 
 def _hash_document(document: Document) -> bytes:
     return blake2b(encode(document, order="deterministic"), digest_size=16).digest()
+
+
+def _hash_state(links: Mapping[str, Link], values: Mapping[str, int]) -> bytes:
+    ends = [(peer, links[peer].own, links[peer].peer) for peer in sorted(links)]
+    return blake2b(encode((ends, sorted(values.items()))), digest_size=16).digest()
 
 
 @dataclass(eq=False, slots=True)
@@ -44,10 +50,11 @@ class WhatIfTable:
         self._context = context
         self._attempts = attempts
         self.finished_count = 0
-        self._fitted: dict[bytes, Mapping[str, int]] = {}
+        row = context.transaction.load(_FITTED_KEY, tuple[bytes, dict[bytes, dict[str, int]]])
+        self._fitted = row[1] if row else {}
         """The channels of the last answers that are `fits`, by the digest of their document."""
-        self._fitted_state: tuple[Mapping[str, Link], Mapping[str, int]] = ({}, {})
-        """The committed links and values on which they hold."""
+        self._fitted_state = row[0] if row else b""
+        """The digest of the committed links and values on which they hold."""
         self._what_ifs: list[WhatIf] = []
 
     def add_what_if(self, document: Document) -> WhatIf:
@@ -101,12 +108,18 @@ class WhatIfTable:
         assignment: Mapping[str, int],
     ) -> None:
         """`document` fits with `assignment`, while the committed state has `links` and `values`."""
-        if self._fitted_state != (links, values):
-            self._fitted, self._fitted_state = {}, (dict(links), values)
-        self._fitted.pop(digest := _hash_document(document), None)
-        self._fitted[digest] = assignment
+        if self._fitted_state != (state := _hash_state(links, values)):
+            self._fitted, self._fitted_state = {}, state
+        previous = self._fitted.pop(digest := _hash_document(document), None)
+        self._fitted[digest] = dict(assignment)
         if len(self._fitted) > MAX_FITTED_COUNT:
             del self._fitted[next(iter(self._fitted))]
+        if previous != assignment:
+            self._store_answers()
+
+    def _store_answers(self) -> None:
+        self._context.transaction.put(_FITTED_KEY, (self._fitted_state, self._fitted))
+        self._context.transaction.require_sync()
 
     def reuse_answer(self) -> None:
         """Start a save from the channels with which its document `fits`. Another search may miss them."""
@@ -115,11 +128,10 @@ class WhatIfTable:
             is_own = attempt.id.kind is AttemptKind.CHANGE and self._context.operator in attempt.id.initiators
             if not is_own or attempt.is_searching or attempt.revision.number != saved.number:
                 continue
-            if self._fitted_state != (
-                committed.links,
-                committed.header.values if committed.is_in_force else {},
-            ):
-                self._fitted, self._fitted_state, attempt.start_values = {}, ({}, {}), None
+            values = committed.header.values if committed.is_in_force else {}
+            if self._fitted_state != _hash_state(committed.links, values):
+                self._fitted, self._fitted_state, attempt.start_values = {}, b"", None
+                self._context.transaction.delete(_FITTED_KEY)
             else:
                 attempt.start_values = self._fitted.get(_hash_document(committed.get_index(saved).document))
 
@@ -138,7 +150,8 @@ class WhatIfTable:
         context, values, retuned_count = self._context, attempt.voted_values, closure.retuned_count
         if closure.outcome is Outcome.SOLVED and values is not None:
             if retuned_count:
-                self._fitted.pop(_hash_document(attempt.index.document), None)
+                if self._fitted.pop(_hash_document(attempt.index.document), None):
+                    self._store_answers()
                 return WhatIfResult("retunes_neighbours", dict(values), retuned_neighbour_count=retuned_count)
             committed = context.committed
             self.record_answer(attempt.index.document, committed.links, committed.header.values, values)

@@ -230,6 +230,17 @@ class Auditor:
         """Return the accepted proofs that this operator's saved revision fails alone."""
         return [each.notice for each in self._list_owned() if each.notice and not each.notice.is_joint]
 
+    def list_released_neighbours(self, index: DeclarationIndex) -> tuple[str, ...]:
+        """Return the neighbours in the proofs against others' revisions that `index` would end."""
+        in_force = self._context.committed.held_revision
+        peers = {
+            peer
+            for proof in self.proofs.values()
+            if proof.notice and self._is_contained(proof, in_force) and not proof.core.is_contained_in(index)
+            for peer in proof.core.constraints
+        }
+        return tuple(sorted(peers))
+
     def list_standing_cores(self) -> list[UnsatCore]:
         """Cores can differ in an entry of one name. Those that hold on all saved revisions come last."""
         saved, ranked = self._context.revisions.saved, {}
