@@ -16,15 +16,15 @@ from tests.core.test_completion import NEEDS_HUB, defer_members
 from tests.core.test_declarer_moves_first import create_network
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an offline declarer's channels are fixed")
-def test_acceptor_does_not_move_for_an_offline_declarer_that_could_move():
+def test_acceptance_commits_beside_an_offline_declarer_with_one_retuning():
     cooperative = Cooperative(*create_network("a", "b", [1, 9], 1, None).values())
     cooperative.stop_agent("a")
     cooperative.patch_document("b", {"accepted": {"a/k": create_separation("x", "a/x")}})
     cooperative.run_for(10)
+    assert cooperative.read_latest("b").assignment == {"x": 5}
     cooperative.start_agent("a")
     cooperative.run_for(60)
-    assert [cooperative.read_latest(name).channels["x"] for name in "ab"] == [9, 1]
+    assert [cooperative.read_latest(name).channels["x"] for name in "ab"] == [1, 5]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withdrawal waits for its revision")
