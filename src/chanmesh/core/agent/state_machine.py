@@ -305,6 +305,8 @@ class Agent:
             if channels.setdefault(name, cell.channels) != cell.channels:
                 kept = (each for each in cell.channels if is_stopped or each == values.get(name))
                 channels[name] = {*channels[name], *kept}
+        for state in self.attempts.open.values():
+            state.record_shown_values()
         shown = log.count_channels(channels, self._committed.links)
         return {
             name: CellDisclosure(len(listed), shown.get(name, {}), log.lost_at is not None)

@@ -203,7 +203,7 @@ class Exchange:
             self._record_shown(peer, previous, session.sent_values or {})
 
     def record_last_values(self) -> None:
-        """At the end of the attempt: note the values that were sent last and that no committed link has."""
+        """Note the values that were sent last and that no committed link has."""
         links = self._context.committed.links
         for peer, session in self.sessions.items():
             if session.sent_values:

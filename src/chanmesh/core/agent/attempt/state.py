@@ -227,6 +227,9 @@ class AttemptState:
     def _is_behind(self) -> bool:
         return self.id.is_global and self._context.load.inbox_delay_s > self._context.options.peer_timeout_s
 
+    def record_shown_values(self) -> None:
+        self._exchange.record_last_values()
+
     def close(self) -> None:
         self._context.searches.cancel_request(self.id.number)
         self._exchange.record_last_values()
