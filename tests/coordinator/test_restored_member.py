@@ -1,5 +1,7 @@
 """A restored store beside a restored registry lists the members that only a replica's copy knows."""
 
+import pytest
+
 from chanmesh.agent.backup import create_backup, restore_backup
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.model.parsing import parse_document
@@ -16,8 +18,9 @@ async def start_member(cooperative, operator):
     await solve_channels(service, "y", [2])
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
 @run_async
-async def test_restored_member_lists_an_offline_member_that_joined_after_both_backups(tmp_path):
+async def test_restored_member_lists_an_offline_member_that_joined_after_both_backups(tmp_path, has_failover):
     async with RestorableCooperative(tmp_path) as cooperative:
         await start_member(cooperative, "alder")
         await cooperative.stop_agent("alder")
@@ -33,6 +36,9 @@ async def test_restored_member_lists_an_offline_member_that_joined_after_both_ba
         alder = await cooperative.restart_agent("alder")
         await wait_until(alder.read_assignment)
         assert (await solve_channels(alder, "y", [3])).unverified == ("birch", "cedar", "dogwood")
+        if has_failover:
+            await cooperative.stop_replica()
+            await cooperative.start_replica()
         for operator in ("birch", "cedar"):
             await cooperative.restart_agent(operator)
         await cooperative.client.revoke_member("dogwood")

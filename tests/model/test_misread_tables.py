@@ -352,7 +352,24 @@ def test_unsigned_offset_over_a_saved_negative_one_is_refused():
         merge_texts("rule,type,cells,distance\nduplex,offset,a;b,5")
 
 
-@pytest.mark.parametrize("title", ["unit,,,MHz", ",,,(in kHz)", "Plan\n单位,,,兆赫"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "unit,,,MHz",
+        ",,,x 200 kHz",
+        ",,,\u041c\u0413\u0446",
+        "Unit: MHz",
+        "All distances in MHz",
+        ",,,(in kHz)",
+        "Plan\n单位,,,兆赫",
+    ],
+)
 def test_row_of_units_above_the_header_is_refused(title):
     with pytest.raises(InputError, match="row of units"):
         merge_texts(f"{title}\nrule,type,cells,distance\nr,separation,a;b,2")
+
+
+@pytest.mark.parametrize(("title", "distance"), [(",,,MHz", "2 MHz"), ("Plan for the 410 MHz band", "160")])
+def test_title_that_gives_no_value_its_unit_is_skipped(title, distance):
+    merged = merge_texts(f"{title}\nrule,type,cells,distance\nr,separation,a;b,{distance}")
+    assert merged.rules["r"].distance == 160

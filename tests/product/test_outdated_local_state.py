@@ -31,7 +31,9 @@ def test_revert_saves_no_document_that_left_force_during_the_request(
     assert alder.call_client(lambda client: client.get_document())[1].cells["y"] == Cell((2,))
 
 
-@pytest.mark.parametrize("resource", ["neighbour-constraints", "requests", "retunings", "band-plan"])
+@pytest.mark.parametrize(
+    "resource", ["constraints", "neighbour-constraints", "requests", "retunings", "band-plan"]
+)
 def test_listing_without_a_coordinator_is_unconfirmed(live, monkeypatch, resource):
     alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
     alder.run_command(f"get {resource}")

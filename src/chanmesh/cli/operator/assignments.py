@@ -100,6 +100,7 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         if doubt:
             raise UndecidedError(f"this listing may be outdated: {doubt}")
         return
+    doubt = await _confirm_latest_epoch(client) if resource == "constraints" and not is_json else ""
     if (await client.get_status()).is_restored:
         await refresh_local_state(client)
     _, document = await client.get_document()
@@ -130,6 +131,8 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         )
     if status.is_restored:
         raise UndecidedError(f"this document may be outdated: {RESTORED_REASON}")
+    if doubt:
+        raise UndecidedError(f"the neighbours' constraints may be outdated: {doubt}")
 
 
 @click.command("get")

@@ -14,6 +14,7 @@ restarted on a disk that may be old. That pins nothing. `models/recovery.pml` ch
 from collections import defaultdict
 from collections.abc import Collection
 from enum import Enum, auto
+from functools import cached_property
 from math import inf
 
 from chanmesh.core.leader.registry_state import RegistryState
@@ -21,6 +22,7 @@ from chanmesh.core.leader.removals import is_removed_link, is_removed_state, rec
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import MemberSession
 from chanmesh.core.leader.tables import LeaderTables
+from chanmesh.core.transaction import Table
 from chanmesh.wire.control import ReportAnswer, SkipReason, Standing, StateSummary, Sync
 
 BATCH_INTERVAL_S = 0.25
@@ -54,15 +56,13 @@ class RegistryRecovery:
     def __init__(self, tables: LeaderTables) -> None:
         self._registry, self._sessions, self._changes = tables.registry, tables.sessions, tables.changes
         self.member_names: Collection[str] = ()
-        self._restored: dict[str, None] = {}
+        self._restored = Table(self._registry.transaction, "restored_member/", str, bool)
         """The members that list every unreported one, because they may lack any neighbour."""
-        self._unrecorded: set[str] = set()
+        self._unrecorded = Table(self._registry.transaction, "unrecorded/", str, bool)
         """The members that have reported since, and of which no store, record or link has shown a state."""
         self._pending: dict[str, None] = {}
         self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
         """Each member's unmatched link digests, with the state epoch that they belong to."""
-        self._naming: defaultdict[str, list[str]] = defaultdict(list)
-        """For each unreported name, the members whose reports name it."""
         self._batch_at = self._quiet_at = -inf
         self._is_copying = False
         self._first_epoch = self._registry.header.epoch + 1
@@ -74,6 +74,17 @@ class RegistryRecovery:
             if record.standing is _LOST and self._has_unknown_neighbours(name)
         }
         """The members that lost a state whose neighbours the registry does not know."""
+
+    @cached_property
+    def _naming(self) -> defaultdict[str, list[str]]:
+        """For each unreported name, the members whose reports name it, also to an earlier leader."""
+        registry, naming = self._registry, defaultdict(list)
+        for operator, record in registry.records.items() if registry.header.base_epoch else ():
+            if record.standing is _CURRENT and record.report_epoch >= registry.header.base_epoch:
+                for peer in registry.find_neighbours(operator) or ():
+                    if registry.get_standing(peer) is _UNREPORTED:
+                        naming[peer].append(operator)
+        return naming
 
     def _has_unknown_neighbours(self, operator: str) -> bool:
         return self._registry.is_in_force(operator) and not self._registry.has_summary(operator)
@@ -94,9 +105,9 @@ class RegistryRecovery:
     def start_recovery(self, highest_epoch: int) -> None:
         self._registry.announce_recovery(highest_epoch)
         self._digests, self._is_copying = {}, True
-        self._naming.clear()
-        self._restored.clear()
-        self._unrecorded.clear()
+        self._naming = defaultdict(list)
+        self._restored.remove(*self._restored)
+        self._unrecorded.remove(*self._unrecorded)
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
             self._apply_event(operator, Event.REGISTRY_BEHIND, unconfirmed=())
@@ -216,12 +227,12 @@ class RegistryRecovery:
 
     def _answer_report(self, operator: str, sync: Sync, summary: StateSummary) -> None:
         registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
-        standing = registry.get_standing(operator)
+        standing, naming = registry.get_standing(operator), self._naming.pop(operator, ())
         was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
         may_lack_neighbours = self._may_lack_neighbours(operator, sync, summary)
         if self._restored and not state_epoch and operator not in registry.records:
-            self._unrecorded.add(operator)
-            self._pending |= self._restored
+            self._unrecorded.put(operator, True)
+            self._pending |= dict.fromkeys(self._restored)
         # A restored record can hold a state that a later history revoked, or undid before it was applied.
         first_epoch = max(record.state_epoch + 1, registry.removal_epochs.get(operator, 0))
         is_later = max(state_epoch, summary.held_epoch) >= first_epoch
@@ -245,14 +256,14 @@ class RegistryRecovery:
         reported = (sync.gap_id, state_epoch, summary.in_force)
         entry.answer = ReportAnswer(reported, record.standing, record.state_epoch, record.in_force)
         entry.refuted, entry.unconfirmed = record.refuted, record.unconfirmed
-        naming = self._naming.pop(operator, ())
         if is_held and not may_lack_neighbours:  # An old disk may predate their links.
             unnamed = set(filter(registry.is_in_force, naming)).difference(named or ())
             entry.possible_links |= dict.fromkeys(sorted(unnamed), True)
         if not (is_held or is_lost):
             return  # It is known to have no state, so a neighbour's copy of a link is from before a reset.
         if may_lack_neighbours:
-            self._restored[operator], names = None, (*registry.records, *sorted(self.member_names))
+            self._restored.put(operator, True)
+            names = (*registry.records, *sorted(self.member_names))
             unreported = (name for name in names if registry.get_standing(name) is _UNREPORTED)
             entry.possible_links |= dict.fromkeys(unreported, False)
         if may_lack_neighbours or not (is_held and was_unreported):

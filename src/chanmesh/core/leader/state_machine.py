@@ -74,10 +74,10 @@ class Leader:
         self._proofs = ProofTable(registry, self._sessions)
         self._changes = ChangeTable(registry, self._sessions, wall_clock)
         self._cancellations = CancellationTable(registry.transaction, self._sessions, self._attempts)
-        rows.clear()  # The tables are loaded, and the transaction would keep outdated rows alive.
         state = (registry, self._sessions, self._attempts, self._proofs, self._changes)
         self._tables = tables = LeaderTables(*state, options, self.counters)
         self._recovery = RegistryRecovery(tables)
+        rows.clear()  # The tables are loaded, and the transaction would keep outdated rows alive.
         rule = CommitRule(registry)
         self._decider = AttemptDecider(tables, self._recovery, rule)
         self._link_comparison = LinkComparison(tables, rule)

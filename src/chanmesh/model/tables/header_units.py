@@ -21,8 +21,10 @@ _FACTOR = re.compile(
     r"|(?<![a-z])(?:ten|hundred|thousand|million)(?:th)?s?(?![a-z])|[十百千仟万亿兆吉毫][-_. ]*[kmg]?hz"
     rf"|(?:{_LETTER}[kmg]|(?![kmg]){_LETTER})hz|(?<!{_LETTER})(?:{_LETTER}|kilo|mega|giga)[-_. ]+hz"
 )
-_ANY_UNIT = re.compile(r"hz|\u0433\u0446|(?<![a-z])[kmg]?c/s|[(\[] ?[千仟兆吉]+周? ?[)\]]")
-"""Also matches spellings that are not converted: the Cyrillic one, cycles per second, and a prefix alone."""
+_ANY_UNIT = re.compile(
+    r"hz|ヘルツ|\u0433(?:\u0435\u0440)?\u0446|(?<![a-z])[kmg]?c/s|[(\[] ?(?:[千仟兆吉]+周?|[kmg]c) ?[)\]]"
+)
+"""Also matches spellings that are not converted: Japanese, Russian, cycles per second, and a prefix alone."""
 
 
 def _normalize_header(header: str) -> str:
@@ -38,11 +40,17 @@ def find_unit(header: str) -> FrequencyUnit | None:
     return UNITS_BY_FOLDED_NAME[units.pop()] if len(units) == 1 else None
 
 
+def mentions_unit(text: str, counts_frequency: bool = False) -> bool:
+    """Return whether `text` has a unit in any spelling, by default apart from a frequency such as "2 MHz"."""
+    text = _normalize_header(text)
+    return bool(_ANY_UNIT.search(text if counts_frequency else _FREQUENCY.sub("", text)))
+
+
 def check_multiplier(header: str, column: str, numbers: NumberFormat) -> None:
     """Refuse a `header` whose unit or multiplier would be lost if `column` were read with `numbers`."""
     text = _normalize_header(header)
     frequency, has_factor = _FREQUENCY.search(text), _UNIT.search(text) and _FACTOR.search(text)
-    if not has_factor and numbers.unit is None and _ANY_UNIT.search(_FREQUENCY.sub("", text)):
+    if not has_factor and numbers.unit is None and mentions_unit(header):
         raise InputError(
             f"the header {format_value(header)} does not name exactly one unit of Hz, kHz, MHz and GHz; "
             f"rename it, as in '{column} (MHz)'"

@@ -15,7 +15,7 @@ from chanmesh.model.notation import (
 )
 from chanmesh.model.parsing import RULE_TYPES
 from chanmesh.model.tables.csv_files import DELIMITERS, MONTHS, EscapedText, Record
-from chanmesh.model.tables.header_units import find_unit
+from chanmesh.model.tables.header_units import mentions_unit
 from chanmesh.model.tables.headers import (
     COLUMNS,
     FREQUENCY_COLUMNS,
@@ -112,24 +112,35 @@ def _is_header(texts: Sequence[str], mapping: ColumnMapping) -> bool:
     return has_name_column or has_column_names(texts, mapping)
 
 
-def _has_lost_unit(header: Header, values: Sequence[str]) -> bool:
-    """Return whether `values` has a unit above a column of frequencies whose header has none."""
-    return any(
-        column in FREQUENCY_COLUMNS and column not in header.units and find_unit(value)
-        for column, value in zip(header.columns, values, strict=False)
-    )
+def check_title_units(header: Header, titles: Sequence[Record], rows: Sequence[Mapping[str, str]]) -> None:
+    """Refuse a unit or multiplier among `titles` that may be meant for a number of `rows` without one."""
+    has_header_unit = any(map(mentions_unit, header.texts))
+    for index, column in enumerate(header.columns if titles else ()):
+        if column not in FREQUENCY_COLUMNS or header.units.keys() & {column, "channels"}:
+            continue
+        if not any(re.search(r"\d", row[column]) and not has_unit(row[column]) for row in rows):
+            continue
+        for number, values in titles:
+            # A merged title repeats its text in each column.
+            above = values[index] if 0 < index < len(values) and values[index] != values[0] else ""
+            if mentions_unit(above, counts_frequency=column == "distance") or (
+                not has_header_unit and any(map(mentions_unit, values))
+            ):
+                raise InputError(
+                    f"row {number}: {format_value(list(filter(None, values)))} looks like a row of units, "
+                    f"but is above the header in row {header.number}; put the unit of {column} in its "
+                    "header, or delete the row"
+                )
 
 
 def check_title_rows(header: Header, titles: Sequence[Record], mapping: ColumnMapping) -> None:
-    """Refuse an entry, another table or a lost unit among `titles`, the unread rows above `header`."""
+    """Refuse an entry or another table among `titles`, the rows above `header`, which are not read."""
     split = [list(filter(None, re.split(f"[{DELIMITERS}]", ",".join(values)))) for _, values in titles]
     for (number, values), texts, following in zip(titles, split, [*split[1:], []], strict=False):
         if _is_entry(header, values):
             kind, remedy = "an entry", "move the header above it, or delete the row"
         elif len(following) > 1 and _is_header(texts, mapping):
             kind, remedy = "another table", "put each table in its own file or sheet"
-        elif _has_lost_unit(header, values):
-            kind, remedy = "a row of units", "put each unit in its column's header"
         else:
             continue
         raise InputError(

@@ -134,6 +134,7 @@ def _build_table(
                 check_entry_count(header.section, len(rows))
     for row in channel_rows.values():
         row.fields["channels"] = "\n".join(row.channel_texts)
+    misreadings.check_title_units(header, titles, [row.fields for row in rows])
     return Table(header, rows, source, grouped_numbers)
 
 
