@@ -6,6 +6,10 @@
 
 **Cause.** A deferred link is completed whole, which would share the withdrawn cell.
 
-**Open.** It needs deferral by cell, and not by neighbour.
+**Failed attempt.** A prototype completed the revision in force without the constraint that the saved one removes. The other constraint bound. But the epoch then has the whole
+revision in force: with `a/v` and `b/x` both on 9, `b` reported `solved` although that revision separates them, and the checker of P1 failed. It stayed so after `a` undid the removal.
+
+**Open.** It needs deferral by cell, and not by neighbour. `Revision` would have to identify the omitted entries without giving the registry a cell's name (V4), and the order of
+revisions, the commit rule, recovery and both checkers would have to follow.
 
 **Test.** `tests/core/test_outage_limits.py::test_blocked_removal_of_one_deferred_constraint_does_not_keep_another_unbound`, an expected failure.

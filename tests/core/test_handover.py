@@ -49,3 +49,35 @@ def test_member_that_shares_a_cell_with_a_non_member_is_solved_after_a_restart()
     cooperative.run_for(60)
     result = cooperative.read_latest("a")
     assert (result.status, result.unverified) == ("solved", ())
+
+
+@pytest.mark.parametrize("is_vote_held", [True, False], ids=["during the failover", "after it"])
+def test_running_member_that_shares_a_cell_with_a_non_member_is_solved_after_a_retuning(is_vote_held):
+    """The first case is that of `simulate --faults --seeds 9830000098`."""
+    document = create_document("a", [1, 3], ["b", "future"])
+    document["cells"]["x"]["current"] = 1
+    cooperative = Cooperative(document, create_document("b", [2], differs_from="a"))
+    if is_vote_held:
+        hold = cooperative.hold_messages("a", LEADER, Vote)
+        cooperative.set_channels("b", [1])
+        cooperative.run_for(0.5)
+        hold.discard()
+    cooperative.replace_leader()
+    cooperative.run_for(10)
+    if not is_vote_held:
+        cooperative.set_channels("b", [1])
+    cooperative.run_for(60)
+    result = cooperative.read_latest("a")
+    assert (result.status, result.unverified, result.channels) == ("solved", (), {"x": 3})
+    cooperative.check_promises()
+
+
+def test_voter_lists_a_name_without_a_link_if_a_lost_epoch_may_have_linked_it():
+    cooperative = Cooperative(create_document("a", [1], ["future"]))
+    cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.add_member(create_document("future", [2], differs_from="a"))
+    cooperative.run_for(0.5)
+    cooperative.stop_agent("future")
+    cooperative.replace_leader()
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").unverified == ("future",)

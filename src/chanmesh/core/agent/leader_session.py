@@ -178,7 +178,6 @@ class LeaderSession:
             self._withdrawn.setdefault(vote_id, self.sequence)
         self._was_outside_band_plan = bool(committed.restrictions.find_withdrawn(header.values))
         stored = {} if self.is_answered else committed.candidates
-        voted_peers = {peer for candidate in committed.candidates.values() for peer in candidate.links}
         is_sealing_answered = self.answered_sequence >= self._exclusions_sequence
         is_published = is_sealing_answered and header.refuted == context.revisions.saved
         return Sync(
@@ -206,7 +205,7 @@ class LeaderSession:
             link_digests=committed.link_digests.copy(),
             unbound_count=context.history.unbound_count,
             session_id=self.id,
-            voted_peers=tuple(sorted(voted_peers)) if self.id else None,
+            voted_peers=committed.list_voted_peers() if self.id else None,
             gap_id=header.gap_id if self._recovery.is_report_due else b"",
             link_report=None if self.is_answered else committed.build_link_report(),
             requests_naming_peers=self._naming_request_count > 0,

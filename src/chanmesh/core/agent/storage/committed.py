@@ -215,6 +215,20 @@ class CommittedState:
         listed = {peer for peer in self.header.unconfirmed if peer in self.index.declarations}
         return tuple(sorted(listed.union(self.link_digests, self._suspending, self.header.in_force.deferred)))
 
+    def list_voted_peers(self) -> tuple[str, ...]:
+        """Return the peers that may rely on a stored vote if a lost epoch has committed it.
+
+        A name that is declared in force and has no link gets an end only from a vote that creates the link.
+        """
+        declared = self.index.declarations if self.is_in_force else {}
+        peers = {
+            peer
+            for candidate in self.candidates.values()
+            for peer, change in candidate.links.items()
+            if peer in self.links or peer not in declared or change is None or change.peer is not None
+        }
+        return tuple(sorted(peers))
+
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""
         excluded = []
