@@ -18,4 +18,5 @@
 - **Not changed.** Ordinary joint attempts yield only [an extra engine](search-waits-behind-undecidable-ones.md). They can commit, and the own attempts yield to them.
 - **Result.** That is not enough. With `--recovery-timeout 180`, on a shared machine, two runs before the fix and two after it all failed: 46 and 52 agents had no covering epoch before, and 51 and 53 after.
   One run before it ended with three relaxed attempts open, and those after it with none and one. But two or three joint attempts over most members remained, beside six or more turns.
-- **Tests.** `tests/core/test_search_contention.py`. They do not cover the recovery time.
+- **Tests.** `tests/core/test_search_contention.py`. What remains is the expected failure in `tests/core/test_shared_cpu.py`, where a hub's searches share one simulated CPU.
+  Five changes commit in 100 s one after the other, and in 200 s if they are saved 2 s apart. It models the repeated work, and does not replay the chaos run.
