@@ -188,6 +188,10 @@ class Cooperative:
         return "".join(sorted(self.history.epochs[-1].refuted))
 
     def check_promises(self):
+        violations = self.list_violations()
+        assert not violations, violations
+
+    def list_violations(self):
         """Start every agent, read all its epochs and run the simulator's checkers."""
         for operator, driver in self.agents.items():
             if not driver.is_running:
@@ -195,8 +199,7 @@ class Cooperative:
         self.read_statuses()
         for driver in self.agents.values():
             self.recorder.read_past_epochs(driver)
-        violations = check_history(self.history)
-        assert not violations, violations
+        return check_history(self.history)
 
 
 def create_document(operator, channels, shared_with=(), differs_from=()):

@@ -36,10 +36,9 @@ class Model:
 
 
 class Run:
-    def __init__(self, seed):
+    def __init__(self, seed, has_double_losses):
         self.random, self.model, self.cooperative = Random(seed), Model(), create_cooperative()
-        self.has_ambiguous_loss = False
-        """Both disks were lost while an acceptance did not bind (`test_lost_links.py` shows that bug)."""
+        self.disk_losses = ("a", "b", "ab", "ba") if has_double_losses else ("a", "b")
 
     def edit_constraint(self):
         distance = self.random.choice((None, None, None, *DISTANCES))
@@ -74,9 +73,8 @@ class Run:
         self.cooperative.patch_document("a", CORRECTION)
 
     def replace_disks(self):
-        operators = self.random.choice(("a", "b", "ab", "ba"))
+        operators = self.random.choice(self.disk_losses)
         if len(operators) == 2 and (model := self.model).declared:
-            self.has_ambiguous_loss |= model.accepted not in {None, *model.in_force}
             model.saved = {model.declared, model.accepted} - {None}
         for operator in operators:
             self.cooperative.stop_agent(operator, {})
@@ -94,9 +92,20 @@ class Run:
         assert (terms and terms.distance) == (model.accepted if is_earlier else None)
 
 
-@pytest.mark.parametrize("seed", range(40))
-def test_bound_terms_match_the_model(seed):
-    run = Run(seed)
+REVIVING_SEEDS = (3, 4, 5, 14, 20, 33)
+"""They lose both disks while an acceptance does not bind, as the expected failure in `test_lost_links.py`."""
+REVIVES_TERMS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no remaining disk tells a removal from an edit"
+)
+
+
+@pytest.mark.parametrize(
+    ("seed", "has_double_losses"),
+    [(seed, False) for seed in range(40)]
+    + [pytest.param(seed, True, marks=REVIVES_TERMS if seed in REVIVING_SEEDS else ()) for seed in range(40)],
+)
+def test_bound_terms_match_the_model(seed, has_double_losses):
+    run = Run(seed, has_double_losses)
     edits = (run.edit_constraint, run.edit_acceptance, run.edit_in_partition)
     for operation in run.random.choices(
         (*edits, *edits, run.edit_while_refuted, run.restart_agent, run.replace_disks), k=16
@@ -105,5 +114,7 @@ def test_bound_terms_match_the_model(seed):
         run.check_binding()
     run.cooperative.set_channels("a", [5])
     assert run.cooperative.wait_for_commit("a", 20) == (run.model.accepted not in run.model.in_force)
-    if not run.has_ambiguous_loss:
-        run.cooperative.check_promises()
+    violations = run.cooperative.list_violations()
+    assert [each for each in violations if "revives removed terms" not in each] == []
+    if violations:
+        pytest.fail(violations[0])
