@@ -3,6 +3,7 @@
 A seed's faults depend on the protocol, because a crash draws from their generator once for each outcome that
 it can have. Its options depend on which options exist. `pinned_seeds.jsonl` therefore holds both. A fault is
 its name, its operator, and how many 32-bit words the generator had produced before the fault's own draws.
+In `timed_seeds.jsonl` it also has its time, and `commit` is a commit at which that scenario fails.
 """
 
 import dataclasses
@@ -15,11 +16,12 @@ import pytest
 from chanmesh.testing.simulator import seed_run
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from chanmesh.testing.simulator.events import EventPlan
-from chanmesh.testing.simulator.faults import FaultInjector
+from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
 from chanmesh.testing.simulator.seeds import run_seed
 from tests.core.cooperative import wrap_method
 
 SCENARIOS = [json.loads(line) for line in Path(__file__).with_name("pinned_seeds.jsonl").open()]
+TIMED_SCENARIOS = [json.loads(line) for line in Path(__file__).with_name("timed_seeds.jsonl").open()]
 SEEDS = {
     "plain": [2008000170, 4000083760],
     "faults": [
@@ -43,7 +45,7 @@ def apply_options(options, values):
     return dataclasses.replace(options, **changes)
 
 
-def pin_scenario(monkeypatch, scenario):
+def pin_scenario(monkeypatch, scenario, is_timed=False):
     """Return the list that receives the seed's edits."""
     faults, states, edits = iter(scenario["faults"]), [], []
 
@@ -53,6 +55,9 @@ def pin_scenario(monkeypatch, scenario):
     def record_state(initialize, injector, *arguments):
         initialize(injector, *arguments)
         states.append(injector._random.getstate())
+        scheduler = injector._cluster.scheduler
+        for *fault, time in faults if is_timed else ():
+            scheduler.call_at(time, scheduler.call_soon, inject_fault, injector, fault)
 
     def inject_fault(injector, fault=None):
         if (fault := fault or next(faults)) is None:
@@ -71,7 +76,8 @@ def pin_scenario(monkeypatch, scenario):
         apply_edit(plan, edit)
 
     monkeypatch.setattr(seed_run, "draw_options", draw_options)
-    monkeypatch.setattr(FaultInjector, "inject_fault", inject_fault)
+    for injector_type in (FaultInjector, LossInjector):
+        monkeypatch.setattr(injector_type, "inject_fault", (lambda _: None) if is_timed else inject_fault)
     wrap_method(FaultInjector, "__init__", record_state)(monkeypatch)
     wrap_method(EventPlan, "_apply_edit", record_edit)(monkeypatch)
     return edits
@@ -84,7 +90,14 @@ def test_fault_seed_that_once_failed_passes(scenario, monkeypatch):
     assert zlib.crc32(json.dumps(edits).encode()) == scenario["edit_checksum"]
 
 
+@pytest.mark.parametrize("scenario", TIMED_SCENARIOS, ids=lambda scenario: str(scenario["seed"]))
+def test_timed_faults_that_once_failed_pass(scenario, monkeypatch):
+    edits = pin_scenario(monkeypatch, scenario, is_timed=True)
+    assert run_seed(scenario["seed"], has_faults=True, has_losses=scenario["has_losses"]).violations == []
+    assert zlib.crc32(json.dumps(edits).encode()) == scenario["edit_checksum"]
+
+
 @pytest.mark.parametrize(("mode", "seed"), [(mode, seed) for mode, seeds in SEEDS.items() for seed in seeds])
 def test_seed_that_once_failed_passes(mode, seed):
-    """It keeps its instance and edits, but not its faults. tests/core has a scripted race for each cause."""
+    """It keeps its instance and edits, and draws new faults. `timed_seeds.jsonl` has most of the old ones."""
     assert run_seed(seed, has_faults=mode != "plain", has_losses=mode == "losses").violations == []
