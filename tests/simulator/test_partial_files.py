@@ -1,6 +1,6 @@
 """P12 on random instances, if the file that replaces a lost disk has no `accepted` or `declined` section.
 
-The seeds' clients always supply their whole document, which needs no entry from a neighbour.
+`test_partial_file_seeds.py` supplies such files under the faults of the loss mix.
 """
 
 from random import Random
