@@ -3,7 +3,9 @@
 import pytest
 
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
+from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.core.cooperative import wrap_method
+from tests.core.test_lost_links import replace_disks
 from tests.core.test_superseded_terms import create_cooperative, declare_distance
 
 
@@ -38,3 +40,32 @@ def test_checker_reports_revived_terms(monkeypatch):
     wrap_method(SupersededLog, "add_revision", add_successor)(monkeypatch)
     with pytest.raises(AssertionError, match="revives removed terms"):
         replace_disk_after_edits([None, 1], has_backup=True).check_promises()
+
+
+@pytest.mark.parametrize("earlier_loss", ["registry", "neighbour's disk"])
+def test_checker_reports_forgotten_terms_after_an_earlier_recovery(monkeypatch, earlier_loss):
+    def run_losses():
+        cooperative = create_cooperative()
+        declare_distance(cooperative, 2)
+        if earlier_loss == "registry":
+            cooperative.replace_registry({RESTORED_KEY: b""})
+            cooperative.run_for(60)
+        else:
+            replace_disks(cooperative, "b")
+        cooperative.read_statuses()
+        replace_disks(cooperative, "a")
+        cooperative.check_promises()
+
+    run_losses()
+    monkeypatch.setattr(SupersededLog, "adopt_entries", lambda *_: False)
+    with pytest.raises(AssertionError, match="forgets the terms of 'k' that bound b"):
+        run_losses()
+
+
+def test_checker_reports_terms_that_are_forgotten_with_both_disks(monkeypatch):
+    monkeypatch.setattr(SupersededLog, "adopt_entries", lambda *_: False)
+    cooperative = create_cooperative()
+    declare_distance(cooperative, 2)
+    replace_disks(cooperative, "ab")
+    with pytest.raises(AssertionError, match="forgets the terms of 'k' that bound b"):
+        cooperative.check_promises()

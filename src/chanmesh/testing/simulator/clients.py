@@ -4,7 +4,6 @@ from collections.abc import Callable
 from functools import partial
 
 from chanmesh.checkers.problem import JsonObject, merge_patch, remove_history
-from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import parse_document
@@ -65,9 +64,6 @@ class Clients:
     def forget_saves(self, operator: str) -> None:
         """The operator's disk was replaced, so its acknowledgements no longer bind the agent."""
         self._recorder.history.lost_disks.setdefault(operator, []).append(self._cluster.scheduler.now)
-        self._recorder.history.restored_disks.pop(operator, None)
-        if self._cluster.agents[operator].store.get(RESTORED_KEY) is not None:
-            self._recorder.history.restored_disks[operator] = self._cluster.scheduler.now
         self._replaced.discard(operator)
         self._acknowledged.pop(operator, None)
         self._unacknowledged.pop(operator, None)

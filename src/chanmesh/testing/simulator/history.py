@@ -230,8 +230,6 @@ class History:
     """Attempts that the leader retried for silence, although nothing was lost and nobody left."""
     unexplained_recovery_count: int = 0
     """Agents and registries that found their state behind, although no disk was replaced."""
-    restored_disks: dict[str, float] = field(default_factory=dict)
-    """When `restore` made each operator's present disk, if it did."""
     lost_disks: dict[str, list[float]] = field(default_factory=dict)
     """The times at which each operator's disk was replaced by an old or empty one."""
     locks: list[Lock] = field(default_factory=list)

@@ -131,11 +131,11 @@ def _check_told_states(history: History) -> Iterator[str]:
 
 
 def _check_lost_consent(history: History) -> Iterator[str]:
-    """An older revision that `restore` brings back withdraws no consent from an intact neighbour in force.
+    """An older revision that an old disk brings back withdraws no consent from an intact neighbour.
 
-    An unmarked old disk, a silent rollback and an unrecorded neighbour are known issues.
+    A silent rollback and an unrecorded neighbour are known issues.
     """
-    for operator, restored_at in history.restored_disks.items():
+    for operator, (*_, restored_at) in history.lost_disks.items():
         before = [each for each in history.epochs if each.time < restored_at]
         for neighbour in history.saves.keys() - history.lost_disks.keys() if not history.rollbacks else ():
             read_epochs = {each.result.epoch for each in history.reads if each.result.operator == neighbour}
@@ -161,7 +161,7 @@ def _find_lost_constraint(
     revisions = [
         each.in_force[operator]
         for each in history.epochs
-        if old.time <= each.time < history.restored_disks[operator] and operator in each.in_force
+        if old.time <= each.time < history.lost_disks[operator][-1] and operator in each.in_force
     ]
     for result in history.results.get((operator, epoch.number), ())[:1]:
         for state in islice(history.iterate_states(neighbour, epoch), 1):

@@ -37,10 +37,20 @@ def _covers_link(epoch: Epoch, operator: str, neighbour: str) -> bool:
     )
 
 
+def _is_link_verified(history: History, epoch: Epoch, operator: str, peer: str) -> bool:
+    """Return whether `operator` answered for `epoch` with channels, and did not list `peer` as unverified."""
+    return any(
+        result.channels is not None and peer not in result.unverified
+        for result in history.results.get((operator, epoch.number), ())
+    )
+
+
 def _is_link_lost(history: History, epoch: Epoch, operator: str, neighbour: str) -> bool:
-    """Return whether both ends lost their disks, and the declarer says that it has not regained the link."""
-    return all(history.was_disk_lost(name, 0.0, epoch.time) for name in (operator, neighbour)) and any(
-        neighbour in result.unverified for result in history.results.get((operator, epoch.number), ())
+    """Return whether both ends lost their disks, and neither tells its client that the link holds (P12)."""
+    return (
+        all(history.was_disk_lost(name, 0.0, epoch.time) for name in (operator, neighbour))
+        and any(neighbour in each.unverified for each in history.results.get((operator, epoch.number), ()))
+        and not _is_link_verified(history, epoch, neighbour, operator)
     )
 
 
@@ -76,8 +86,16 @@ def _check_successor(
         next(time for time, each in history.saves[operator] if each is (revision.whole or revision))
         for revision in (old, new)
     )
-    # After a lost registry, the neighbour can hold another revision than `old`.
-    if old == new or history.was_registry_lost(since, epoch.time):
+    verified_times = [
+        each.time
+        for each in history.epochs
+        if each.time <= previous.time
+        and each.in_force.get(operator) is old
+        and _is_link_verified(history, each, operator, neighbour)
+        and _is_link_verified(history, each, neighbour, operator)
+    ]
+    # After a lost registry, the neighbour can hold another revision than `old` until both verify the link.
+    if old == new or history.was_registry_lost(max(verified_times, default=since), epoch.time):
         return
     saved = [
         _collect_terms(each.document, neighbour, has_history=False)
@@ -96,7 +114,9 @@ def _check_successor(
     is_unverified = any(
         operator in each.unverified for each in history.results.get((neighbour, previous.number), ())
     )
-    has_copy = not history.was_disk_lost(neighbour, 0.0 if is_unverified else saved_at, epoch.time)
+    had_copy = _is_link_verified(history, previous, neighbour, operator)
+    copied_at = previous.time if had_copy else 0.0 if is_unverified else saved_at
+    has_copy = not history.was_disk_lost(neighbour, copied_at, epoch.time)
     accepted = {
         (key, get_terms(reverse_constraint(neighbour, terms)))
         for key, terms in epoch.in_force[neighbour].document.get("accepted", {}).items()
