@@ -39,6 +39,33 @@ That tester found 03161ee not independent: the recorder read the revision in for
 In 102 seeds the two agreed after all but 6 of 77,161 steps of agents with intact disks. In those 6 the agent had not reported to a recovering registry yet.
 `tests/core/test_undone_removal.py::test_checker_does_not_follow_a_wrong_header` fails with the old recorder.
 
+## Changes after 71e99f5
+
+Another model, which wrote none of them, read these. Its corrections had no further reader. A verdict is by reading, unless it names a run.
+
+| Commit | Was the old check wrong? | The new check |
+| --- | --- | --- |
+| a7888b9 | Yes. It demanded terms that no disk or file holds. | Was too wide: the declarer's `unverified` alone excused an epoch. Now neither end may tell its client that the link holds. That list is part of the answer that P12 promises. A seeded bug with both disks lost is found. |
+| 218ca85 | No | Was weaker: it changed the 40 seeds' faults, and ran no checker in seven. The 40 are restored. Double losses are 40 more, all checked, of which six are expected failures. |
+| ed88f35 | Yes. The old disk is now detected. | The same assertions, on links of 0.5.0. With today's links, the main scenario reported the lost revision and passed the checkers. |
+| b3be8f8 | Yes. No promise needs the repeats. | Exact, and stricter on disclosure. |
+| 47c37c9 | Too wide | Stricter and independent. It still excuses the expected failure in `test_restored_rules.py`, and any withdrawn channel after a lost registry. |
+| c591c82 | Yes. It counted the recorder's memory. | The same bound, and all changes must commit. It is narrower: it holds only under a memory limit, which the test installs in the runner's place. |
+| ff044b1 | Yes. It read the agent's header. | Independent, except for the applied epoch's number. |
+| c51f196 | Incomplete | It follows the documented rule, from its own records. `test_terms_model.py` is a second model. |
+| a762e4e | Yes. Its input is now refused as ambiguous. | As strict: `k1` keeps its direction under a new distance. |
+| b9c09fb | Yes. V10 and P8 let the acceptor move for an offline declarer. | Exact. |
+| 56a0c87, 1422d0f | Yes. A new cooperative starts at the highest level. | As strict. |
+| a0417cf, c195e77, 0c164ad, ab83d20, 94bd204, 00f8226, 533d8d7, eb0adcf | Incomplete | Stricter. The short polls that a0417cf lengthened belonged to expected failures. |
+| 33d63e8, 549db77, a39774b, 7bd61c0, 2dbc3b0, 51175b1, a82ea4e, 523b085 | No assertion was lost. | Ports, drivers, and moved or added tests. |
+| 1826041, a43a0c9, 717c3ed, fc73c53, ec936d0, 1d8cab2, f8f3892, 0de7f44, and 62eebbc with 3bc8fd6 | No | Expected failures became ordinary tests. |
+| 43e91a5 | It restores two checks. | The limits are the original ones. The backlog test fails without the runner's deadline. It allows 30 real seconds, where the deleted test allowed 2.4 simulated ones. |
+| 1cd33a1 | | It skipped every revision saved before a lost registry, and missed a seeded bug there. Now it skips only until both ends have verified the link. Without any skip, 13 of about 600 seeds failed, which were not traced. Deferred epochs are bridged, and not excused: the epochs around them are compared. |
+
+`history_checker.py` let a loss excuse earlier events, or other members': a 401, a decreasing revision, skipped revision numbers, a 412, and a constraint on a member without a state.
+Each now needs an earlier loss of that store, or for the last three of the registry. A 404 after a full disk is known only if the agent also restarted. One run with seven losses passed.
+Any loss still turns off its checks of gaps (A7) and of listed retunings (C9) for the whole run, and it ignores `undecided` what-ifs.
+
 ## Checks that had been loosened before 0.5.0
 
 | Commits | Now | Result |
@@ -48,11 +75,11 @@ In 102 seeds the two agreed after all but 6 of 77,161 steps of agents with intac
 | 8f47059 | Message loss returns after the one save. | No failure. |
 | 2c2d346, 4406ac5 | The store's rows alone say whether a document is lost. | No failure. The oracle still takes a restored member on a withdrawn channel for lost, which `test_restored_rules.py` shows as an expected failure. P6 allows `blocked` where only the lost list refutes a change. |
 | 19eb86e, 0d328e2 | In the simulator, a failover excuses a listed non-member only after the member's own restart or save (O15). | No failure. The rest is the expected failure in `test_handover.py`, and both checkers still excuse it. The harness revokes names only after it has judged snapshots that have them. |
-| bdffa1c | `test_partial_files.py` replaces disks from files without consent, and judges by the lost documents. | It passes, and fails if consent is not regained. The seeds still supply whole files, and excuse consent that an unmarked old disk drops. |
+| bdffa1c | `test_partial_files.py` replaces disks from files without consent, and judges by the lost documents. | It passes, and fails if consent is not regained. `test_partial_file_seeds.py` does so under the loss mix, and finds the same seeded bug. Consent that an unmarked old disk drops is no longer excused: 1,200 seeds passed without that exemption. |
 | 470744a, afe1e29 | A follower decodes no more than under backtracking, without slack. | It passes narrowly: 0.698 against 0.703. |
 | a622f43, 6a2f8be | The disclosure benchmark has no waiver. | It exits with 1: `private-sites` shows 92% against 89%, and `private-tables` 93% against 86%. The latter is an expected failure. |
 | 3bc28b9 | A lane item may show one new channel again. | One shows two, which is an expected failure. The test of the spaces before their fallback was not restored, because that delay no longer exists. |
-| 98fe8db | Unchanged | The 28 seeds' faults were never recorded. |
+| 98fe8db | `timed_seeds.jsonl` holds the faults and options of 21 of the 28, recorded at commits where they fail. Two more have no faults. | They pass. No failing commit was found for 900079547, 2002000373, 2003000498, 2023002212 and 4000000317, among some 30 that were tried. |
 
 "No failure" is from 300 loss seeds and 200 fault seeds with these checkers. A draft of `regained_terms.py` failed loss seeds 9700001311 and 9700001543
 of another 3,000 seeds, because it confused equal revisions of two disks. Both are among the 300.
