@@ -75,7 +75,7 @@ Any loss still turns off its checks of gaps (A7) and of listed retunings (C9) fo
 | 8f47059 | Message loss returns after the one save. | No failure. |
 | 2c2d346, 4406ac5 | The store's rows alone say whether a document is lost. | No failure. The oracle still takes a restored member on a withdrawn channel for lost, which `test_restored_rules.py` shows as an expected failure. P6 allows `blocked` where only the lost list refutes a change. |
 | 19eb86e, 0d328e2 | In the simulator, a failover excuses a listed non-member only after the member's own restart or save (O15). | No failure. The rest is the expected failure in `test_handover.py`, and both checkers still excuse it. The harness revokes names only after it has judged snapshots that have them. |
-| bdffa1c | `test_partial_files.py` replaces disks from files without consent, and judges by the lost documents. | It passes, and fails if consent is not regained. `test_partial_file_seeds.py` does so under the loss mix, and finds the same seeded bug. Consent that an unmarked old disk drops is no longer excused: 1,200 seeds passed without that exemption. |
+| bdffa1c | `test_partial_files.py` replaces disks from files without consent, and judges by the lost documents. | It passes, and fails if consent is not regained. `test_partial_file_seeds.py` does so under the loss mix, and finds the same seeded bug. Its draft failed seed 696, where a disk and the registry are lost, and the acceptance returns in a refuted revision. It then does not bind, but its declarer is `incomplete`, as P12 allows. Consent that an unmarked old disk drops is no longer excused: 1,200 seeds passed without that exemption. |
 | 470744a, afe1e29 | A follower decodes no more than under backtracking, without slack. | It passes narrowly: 0.698 against 0.703. |
 | a622f43, 6a2f8be | The disclosure benchmark has no waiver. | It exits with 1: `private-sites` shows 92% against 89%, and `private-tables` 93% against 86%. The latter is an expected failure. |
 | 3bc28b9 | A lane item may show one new channel again. | One shows two, which is an expected failure. The test of the spaces before their fallback was not restored, because that delay no longer exists. |

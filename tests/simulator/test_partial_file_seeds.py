@@ -101,14 +101,19 @@ def check_returned_acceptances(history, requests):
 
 
 def check_acceptances(history, operator, epoch, expected):
-    """Remove from `expected` each acceptance whose constraint has changed, and require the others."""
+    """Remove from `expected` each acceptance whose constraint has changed, and require the others.
+
+    One may have returned in a refuted revision. `check_validity` then requires its declarer to list it.
+    """
+    revisions = [each[operator] for each in (epoch.in_force, epoch.refuted) if operator in each]
+    accepted = {key for each in revisions for key in each.document.get("accepted", {})}
     for key, (entry, constraint) in list(expected.items()):
         peer, name = key.split("/")
         if not {operator, peer} <= epoch.in_force.keys():
             continue
         if epoch.in_force[peer].document.get("constraints", {}).get(name) != constraint:
             del expected[key]
-        elif key not in epoch.in_force[operator].document.get("accepted", {}) and any(
+        elif key not in accepted and any(
             entry["cells"][0] in (each.channels or ()) and peer not in each.unverified
             for each in history.results.get((operator, epoch.number), ())
         ):
