@@ -270,7 +270,7 @@ class Recorder(Observer):
                     saved = self._add_revision(driver, revision, msgpack.decode(document))
                     self.history.saves.setdefault(driver.operator, []).append((self._scheduler.now, saved))
             elif table == "attempt" and data and name.partition("/")[2].startswith(LOG_PREFIX):
-                self._record_derivation(int(name.partition("/")[0]), data)
+                self._record_derivation(int(name.partition("/")[0].partition(".")[0]), data)
             elif table == "vote" and data:
                 if (values := msgpack.decode(data, type=agent_rows.Candidate).values) is not None:
                     self._vote_channels[bytes.fromhex(name)] = values
