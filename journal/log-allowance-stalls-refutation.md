@@ -16,8 +16,9 @@ Compression was rejected: zlib saved 21% of a row.
 **Test.** `tests/search/test_extra_log_allowance.py`, `tests/agent/test_spare_disk_space.py`
 
 **Deletion.** One transaction deleted the whole log. A commit now deletes 1,000 rows, and a stored tombstone hides the rest. A store of 202 MiB took 100 commits of at most 0.19 s.
-On real processes, 60 unrelated changes each took under 1 s while logs of 621 and 1,067 MiB were being deleted, which took over 71 s. An agent that writes rows of the same attempt again
-deletes the rest at once. A store with over 128 MiB in use is no longer vacuumed. Tests: `tests/agent/test_log_deletion.py`, `tests/product/test_pending_deletion.py`.
+On real processes, 60 unrelated changes each took under 1 s while logs of 621 and 1,067 MiB were being deleted, which took over 71 s. An agent that rejoined the same attempt
+deleted the rest at once, because the tombstone would have hidden its new rows. Those now get a new prefix, from a generation that is stored for 64 deleted attempts.
+A store with over 128 MiB in use is no longer vacuumed. Tests: `tests/agent/test_log_deletion.py`, `tests/product/test_pending_deletion.py`.
 
 **The bound on real processes.** The Mycielski graph of 95 cells on 6 channels stays undecided. After 720 s the stores had those sizes, and were still growing within the allowance.
 With the extra allowance lowered from 3 GiB to 32 MiB, they had 76 and 81 MiB after 180 s, 85 and 91 MiB after 390 and 420 s, and 1 MiB after the `revert`.

@@ -10,9 +10,13 @@ from chanmesh.search.derivation import LOG_PREFIX, Derivation, format_log_key
 from chanmesh.wire.control import Revision
 from chanmesh.wire.peer import AttemptId
 
+MAX_GENERATION_COUNT = 64
+"""The generation is stored for this many attempts whose rows are deleted."""
 
-def _get_prefix(number: int) -> str:
-    return f"attempt/{format_number(number)}/"
+
+def _get_prefix(number: int, generation: int = 0) -> str:
+    suffix = f".{generation}" if generation else ""
+    return f"attempt/{format_number(number)}{suffix}/"
 
 
 class AttemptRows:
@@ -20,25 +24,36 @@ class AttemptRows:
         self._transaction = transaction
         self.stored = Table(transaction, "joined/", int, tuple[AttemptId, Revision])
         """The attempts that have rows, each with the revision at which this agent joined."""
+        self._generations = Table(transaction, "attempt_generation/", int, int)
+        """A rejoined attempt gets a new prefix, because a write to a deleted one waits for the deletion."""
+
+    def _get_current_prefix(self, number: int) -> str:
+        return _get_prefix(number, self._generations.get(number, 0))
 
     def load_state(self, number: int) -> dict[str, bytes]:
         """Return the rows from which the search resumes, which exclude its derivation log."""
         if number not in self.stored:
             return {}
-        prefix = f"{_get_prefix(number)}state/"
+        prefix = f"{self._get_current_prefix(number)}state/"
         return {key[len(prefix) :]: data for key, data in self._transaction.store.scan(prefix)}
 
     def load_derivation(self, number: int, nogood_id: bytes) -> Derivation | None:
-        return self._transaction.load(_get_prefix(number) + format_log_key(nogood_id), Derivation)
+        return self._transaction.load(
+            self._get_current_prefix(number) + format_log_key(nogood_id), Derivation
+        )
 
     def write_rows(self, attempt: AttemptId, revision: Revision, rows: Mapping[str, bytes | None]) -> None:
         if attempt.number not in self.stored:
             self.stored.put(attempt.number, (attempt, revision))
-        prefix = _get_prefix(attempt.number)
+        prefix = self._get_current_prefix(attempt.number)
         for key, data in rows.items():
             name = key if key.startswith(LOG_PREFIX) else f"state/{key}"
             self._transaction.put(prefix + name, None if data is None else Raw(data))
 
     def delete_rows(self, number: int) -> None:
         self.stored.remove(number)
-        self._transaction.delete_prefix(_get_prefix(number))
+        self._transaction.delete_prefix(self._get_current_prefix(number))
+        generations = self._generations
+        generations.put(number, generations.pop(number, 0) + 1)
+        deleted = [each for each in generations if each not in self.stored]
+        generations.remove(*deleted[:-MAX_GENERATION_COUNT])
