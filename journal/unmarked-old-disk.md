@@ -13,7 +13,12 @@ A member that reports after a neighbour which it does not name now lists that ne
 
 **Cost.** A row for each link during a recovery, and a round trip before a repair. An old disk that is detected pays what a restored one pays.
 
-**Limits.** A link that 0.5.0 wrote last has no epoch, and one that a lost revision removed has no copy. An old disk that has applied epochs of a silently
-rolled-back registry looks later than the copy.
+**Two further variants.** An old disk shared a cell again on a link that its lost revision had removed, because no copy existed. A neighbour that had no link in a later,
+lost epoch now reveals it, unless the store voted for the removal. An old disk that followed a silently rolled-back registry looked later than the copy. That registry
+skips the numbers of its lost epochs, so an epoch after the store's state that has no verdict now counts as never applied.
+
+**Limits.** A link that 0.5.0 wrote last has no epoch. An old disk that has committed a change under the rolled-back registry stays undetected (an expected failure).
+An intact store beside a neighbour's old disk can also have a later state and no verdict for the copy's epoch, after a gap or once that has expired.
+An intact store can be asked for its document again, if a neighbour's old disk predates their link and has applied an epoch that the store lacks a verdict for.
 
 **Test.** `tests/core/test_unmarked_disks.py`, and `tests/core/test_lost_entries.py::test_unmarked_old_disk_drops_no_consent_beside_a_restored_registry`.

@@ -12,6 +12,7 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
+from tests.core.test_lost_histories import mark_open_bug
 
 RESTORED = {RESTORED_KEY: b""}
 
@@ -138,3 +139,66 @@ def test_later_channel_that_the_store_forbids_shows_a_lost_revision(marker, rest
     assert [cooperative.read_latest(name).assignment["x"] for name in "ab"] == [3, neighbour_channel]
     assert cooperative.read_statuses() == {"solved"}
     cooperative.check_promises()
+
+
+def test_old_disk_shares_no_cell_on_a_link_that_a_lost_revision_removed():
+    cooperative = Cooperative(create_document("a", [1, 2], "b"), create_document("b", [1]))
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    commit_patch(cooperative, "a", {"cells": {"x": {"shared_with": None}}})
+    assert "a" not in cooperative.agents["b"].agent.links
+    restore_backups(cooperative, old_disk, RESTORED)
+    cooperative.run_for(10)
+    assert get_status(cooperative).lost_revisions == (2, 2)
+    link = cooperative.agents["b"].agent.links.get("a")
+    assert link is None or not link.peer.declaration.cells
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(10)
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("is_shared_again", [False, True])
+def test_intact_disk_is_not_old_although_it_missed_the_removal_of_a_link(is_shared_again):
+    cooperative = Cooperative(create_document("a", [1, 2], "b"), create_document("b", [1]))
+    cooperative.read_statuses()
+    updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": None}}})
+    cooperative.run_for(2)
+    cooperative.read_latest("b")
+    assert "a" not in cooperative.agents["b"].agent.links
+    cooperative.stop_agent("b")
+    if is_shared_again:
+        cooperative.patch_document("a", LOST_PATCHES["standing"])
+    cooperative.replace_registry(RESTORED)
+    updates.discard()
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert cooperative.read_statuses() == {"solved"}
+    assert not cooperative.sum_counters()["old_disk_count"]
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("is_link_new", [False, True])
+@pytest.mark.parametrize(
+    "has_committed", [False, pytest.param(True, marks=mark_open_bug("its state is later than the copy"))]
+)
+def test_old_disk_that_followed_a_silent_rollback_drops_no_consent(is_link_new, has_committed):
+    cooperative = Cooperative(OTHER_DOCUMENT, create_document("b", [1]))
+    constraint = {"constraints": {"a": create_separation("x", "a/x")}}
+    if not is_link_new:
+        commit_patch(cooperative, "b", constraint)
+    old_disk, snapshot = dict(cooperative.agents["a"].store.rows), dict(cooperative.cluster.registry)
+    if is_link_new:
+        commit_patch(cooperative, "b", constraint)
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, old_disk, snapshot)
+    if has_committed:
+        cooperative.patch_document("a", {"cells": {"private": {"channels": [9]}}})
+        cooperative.run_for(10)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert get_status(cooperative).lost_revisions
+    assert not cooperative.agents["b"].agent.get_status().lost_revisions
+    save_document(cooperative, OTHER_DOCUMENT, keeps_consent=True, is_confirmed=False)
+    assert_bound(cooperative, True)

@@ -26,6 +26,7 @@ from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
 from chanmesh.wire.control import NO_REVISION, ReportAnswer, Standing, StateSummary, Update
+from chanmesh.wire.peer import CopyReply
 
 
 class Event(Enum):
@@ -107,24 +108,35 @@ class StoreRecovery:
             for peer, change in candidate.links.items():
                 if change and (change.peer or peer in ends):
                     ends.setdefault(peer, []).append(change.own)
+                if peer in ends and not (change and change.own.declaration.cells):
+                    ends[peer].append(UNKNOWN_END)
         for peer, own_ends in ends.items():
             if peer not in committed.held_ends:
-                committed.held_ends.put(peer, HeldEnds(epoch).add_ends(own_ends))
+                committed.held_ends.put(peer, HeldEnds(epoch, (), header.state_epoch).add_ends(own_ends))
 
     def _drop_held_ends(self) -> None:
         self._committed.held_ends.remove(*self._committed.held_ends)
         self._header.unchecked_epoch = 0
 
+    def _is_from_later_disk(self, peer: str, copy: CopyReply, held: HeldEnds) -> bool:
+        committed, has_verdict = self._committed, self._context.history.has_verdict
+        if not held.is_removed_in(copy, has_verdict):
+            return held.is_outdated_by(copy, has_verdict)
+        link, saved = committed.links.get(peer), committed.get_index(self._context.revisions.saved)
+        is_shared = all(index.get_declaration(peer).cells for index in (committed.index, saved))
+        return is_shared and link is not None and link.peer != UNKNOWN_END
+
     def _detect_old_disk(self) -> None:
         """Report again as a restored store, if a neighbour's copy is from a later disk."""
         for peer, copy in self.copier.replies.items():
-            if (held := self._committed.held_ends.get(peer)) and held.is_outdated_by(copy):
+            if (held := self._committed.held_ends.get(peer)) and self._is_from_later_disk(peer, copy, held):
+                epoch = min(held.epoch, copy.written_epoch - 1) if copy.written_epoch else held.epoch
                 self._context.counters["old_disk_count"] += 1
                 self.on_gap(self._header.applied_epoch + 1)
                 self._drop_held_ends()
-                self.lost_entries.on_unconfirmed_restore(held.epoch)
+                self.lost_entries.on_unconfirmed_restore(epoch)
                 last = self._context.transaction.load(_REPLACEMENT_KEY, _Replacement)
-                if last is not None and last.epoch > held.epoch:
+                if last is not None and last.epoch > epoch:
                     document = self._context.revisions.saved_document
                     self.lost_entries.on_save(document, True, True, last.kept, last.is_confirmed)
                 self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
@@ -173,8 +185,8 @@ class StoreRecovery:
                 own = UNKNOWN_END if may_share else empty
                 committed.set_link(peer, Link(own, UNKNOWN_END, LinkState.UNVERIFIED))
                 if may_share and self._header.unchecked_epoch and peer not in committed.held_ends:
-                    held = HeldEnds(self._header.unchecked_epoch).add_ends([committed.links[peer].own])
-                    committed.held_ends.put(peer, held)
+                    held = HeldEnds(self._header.unchecked_epoch, (), self._header.state_epoch)
+                    committed.held_ends.put(peer, held.add_ends([committed.links[peer].own]))
 
     def on_contradiction(self, peers: set[str]) -> None:
         """A proof on the revisions in force uses the links to `peers`. Suspending one of them ends it."""

@@ -101,6 +101,10 @@ class History:
     def unbound_count(self) -> int:
         return len(self._entries[-1].unbound) if self._entries else 0
 
+    def has_verdict(self, epoch: int) -> bool:
+        """False for an epoch that was skipped, that only a lost registry decided, or that has expired."""
+        return self._verdicts.get_verdict(epoch) != UNKNOWN
+
     def get_refuted_count(self, epoch: int) -> int:
         return max(self._verdicts.get_verdict(epoch), 0)
 
