@@ -11,6 +11,9 @@ and no lost epoch is known to exceed that floor. The lead exceeds the epochs of 
 **Failed attempts.** A first version counted microseconds, and [locked members out](recovery-with-fast-clock-locks-out-members.md). A second took the lead
 in every recovery. Any later rollback to an earlier snapshot then gave lower numbers, which 0.5.0 did not.
 
+Two more tried to remove the cost below. One took the lead only if a member or the marker showed a higher epoch, and one gave it to every term.
+Each passed `test_epochs_grow_after_a_silent_rollback_to_before_a_lost_disk`, and failed three cases of a restore after a fast clock.
+
 **Cost.** Epoch numbers have 13 digits after a recovery on a lost or copied directory. An unnoticed rollback to a snapshot from before such a recovery
 gives lower numbers, though no repeated ones, until a member that knows a later epoch connects.
 
@@ -19,6 +22,9 @@ tell them apart, so the restore's floor must exceed the ordinary floor of t + 1 
 an ordinary start, whose floor is then below the restore's. One of the two must go back, and the documented procedure is the one
 that is protected. A clock that is ahead during a recovery, followed by a second loss within that error, also remains. So does a
 snapshot from before the fast clock, if `restore` then gets a backup that is no newer than it.
+
+The variant that is kept does less harm. It repeats no number, and needs both a lost directory and an undocumented rollback. Every member that has applied an epoch since
+the recovery reveals the rollback when it connects, and reports no lower number. Only the others can see one, until the first such member connects.
 
 **Test.** `tests/coordinator/test_lost_membership.py::test_epochs_continue_above_the_lost_ones`, `test_epochs_grow_after_a_silent_rollback_to_before_a_restore` and
 `tests/coordinator/test_snapshot_epochs.py`. The expected failure `tests/coordinator/test_repeated_recovery.py::test_epochs_grow_after_a_recovery_with_a_fast_clock_is_lost` shows what remains.

@@ -10,4 +10,7 @@
 and its disk then went back. The store and the registry are equal, and a listing would change the second's answers. A registry write for each member
 in each term does not suffice: a snapshot from before that write makes the two equal again, and the 404 would become a changed answer. It was rejected on reading.
 
+**Failed attempt.** Listing from the first unchecked epoch passed the expected failure, and changed an epoch that n had reported as `solved`
+(`test_listing_changes_no_result_that_a_lost_disk_gave_under_an_earlier_leader`). It was undone, because a 404 contradicts no answer.
+
 **Test.** `tests/core/test_lost_histories.py::test_member_that_lists_an_offline_neighbour_has_the_first_epochs_of_a_new_leader`. Its case with two leaders is an expected failure.

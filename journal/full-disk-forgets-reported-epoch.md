@@ -4,11 +4,14 @@
 
 **Cause.** The agent gave the epoch from memory, so only the registry's log held it.
 
-**Fix.** A running process hands those results to each new core, which stores the last 1,000 with its next write. They answer where the log has no result, and expire with the history; at first they outlasted it (loss seed 5102355).
+**Fix.** A running process hands those results to each new core, which stores the last 1,000 with its next write. They answer where the log has no result, and expire with the history; at first they outlasted it (loss seeds 5102355 and 11000000960,
+fault seeds 9300120, 11100000933 and 11100001560).
 
 **Open, if the process also ends before a write succeeds.** Answering 503 for every epoch that is not on disk is one line. It failed the three tests of reads from memory, and one of a long poll. An
 operator with a full disk would have no confirmed result from the next unrelated epoch on, although the docs of 0.5.0 promise one. It was not kept.
 Once the agent has restarted, no other fix exists: two executions whose lost epochs differ leave equal disks.
+Answering only what the stored rows reproduce is the same rule, because they reproduce no later epoch once the registry is lost. It would replace a 404 after three faults,
+which contradicts no answer, by a 503 for the latest epoch after one.
 
 Neither the simulator nor the history checker excuses this any longer.
 

@@ -223,3 +223,17 @@ def test_past_epochs_list_a_name_that_has_joined_again_before_the_member_returns
     cooperative.start_agent("n")
     assert find_result(cooperative, "n", epoch).unverified == ("m",)
     cooperative.check_promises()
+
+
+def test_listing_changes_no_result_that_a_lost_disk_gave_under_an_earlier_leader():
+    cooperative = create_cooperative()
+    old_disk = dict(cooperative.agents["n"].store.rows)
+    cooperative.stop_agent("m")
+    cooperative.replace_leader()
+    result = cooperative.read_latest("n")
+    assert result.status == "solved"
+    cooperative.stop_agent("n", old_disk)
+    cooperative.replace_leader()
+    cooperative.start_agent("n")
+    assert cooperative.read_latest("n").unverified == ("m",)
+    assert find_result(cooperative, "n", result.epoch) in (result, None)
