@@ -57,7 +57,7 @@ Another model, which wrote none of them, read these. Its corrections had no furt
 | b9c09fb | Yes. V10 and P8 let the acceptor move for an offline declarer. | Exact. |
 | 56a0c87, 1422d0f | Yes. A new cooperative starts at the highest level. | As strict. |
 | a0417cf, c195e77, 0c164ad, ab83d20, 94bd204, 00f8226, 533d8d7, eb0adcf | Incomplete | Stricter. The short polls that a0417cf lengthened belonged to expected failures. |
-| 33d63e8, 549db77, a39774b, 7bd61c0, 2dbc3b0, 51175b1, a82ea4e, 523b085 | No assertion was lost. | Ports, drivers, and moved or added tests. |
+| 33d63e8, 549db77, a39774b, 7bd61c0, 2dbc3b0, 51175b1, a82ea4e, 523b085, 6dabd25, f233921, f188d5e, c29a18b | No assertion was lost. | Ports, drivers, and moved or added tests. |
 | 1826041, a43a0c9, 717c3ed, fc73c53, ec936d0, 1d8cab2, f8f3892, 0de7f44, and 62eebbc with 3bc8fd6 | No | Expected failures became ordinary tests. |
 | 43e91a5 | It restores two checks. | The limits are the original ones. The backlog test fails without the runner's deadline. It allows 30 real seconds, where the deleted test allowed 2.4 simulated ones. |
 | 1cd33a1 | | It skipped every revision saved before a lost registry, and missed a seeded bug there. Now it skips only until both ends have verified the link. Without any skip, 13 of about 600 seeds failed, which were not traced. Deferred epochs are bridged, and not excused: the epochs around them are compared. |
