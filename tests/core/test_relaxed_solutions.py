@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.wire.control import Vote
-from tests.core.cooperative import Cooperative, create_document, create_separation
+from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 from tests.core.test_blocked_changes import FAULTS, fix_member
 
 
@@ -79,3 +79,19 @@ def test_joint_relaxed_search_is_repeated_only_for_a_new_revision():
     assert count_relaxed_solutions(cooperative, "ab") == 1
     add_cell("q", 1)
     assert cooperative.run_until(lambda: cooperative.list_refuted() == "a", 20)
+
+
+def test_lock_behind_a_refuted_revision_ends_a_relaxed_solution():
+    cooperative = Cooperative(
+        create_document("a", [1], differs_from="mz"), *(create_document(name, [2], "a") for name in "mz")
+    )
+    for name in "mz":
+        cooperative.set_channels(name, [2, 3])
+    cooperative.run_for(5)
+    cooperative.patch_document("m", CONTRADICTION)
+    cooperative.stop_agent("z")
+    cooperative.run_for(5)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(100)
+    cooperative.patch_document("m", {"cells": {"x": {"locked": 2}}})
+    assert cooperative.run_until(lambda: "a" in cooperative.list_refuted(), 130)

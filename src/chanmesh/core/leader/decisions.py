@@ -156,17 +156,23 @@ class AttemptDecider:
         return wake_at
 
     def _record_relaxed_solution(self, attempt: OpenAttempt, votes: Mapping[str, Vote]) -> None:
-        """It holds until a vote is stale, a member that it omits returns, or the band plan changes."""
+        """It holds until a vote is stale, a voter saves, an omitted member returns, or the plan changes."""
         sessions, get_saved, get_record = self._sessions, self._changes.get_saved, self._registry.get_record
         revisions = {name: votes[name].revision for name in attempt.id.initiators}
         omitted = {name for vote in votes.values() for name in vote.waiting_for}
         if attempt.id.is_joint:
             omitted.update(*(revision.deferred for revision in revisions.values()))
         plan_version = min(attempt.vote_syncs[name].band_plan_version for name in votes)
+        # A saved lock holds without a commit, so it makes no vote stale.
+        saved_numbers = {name: attempt.vote_syncs[name].saved.number for name in votes}
 
         def is_current() -> bool:
             return (
                 plan_version >= sessions.band_plan_version
+                and all(
+                    (sync := sessions.find_sync(name)) is None or sync.saved.number == number
+                    for name, number in saved_numbers.items()
+                )
                 and all(sessions.get_presence(name) in _FIXED_PRESENCES for name in omitted)
                 and all(
                     revision.number in (get_saved(name).number, get_record(name).in_force.number)

@@ -89,7 +89,7 @@ class ProofTable:
     def build_proof(self, attempt: AttemptId, digests: Mapping[str, bytes], depth: int) -> ProofRecord:
         syncs = {name: self._sessions.find_sync(name) for name in digests}
         audits = {name: (sync.boot_id, digests[name]) for name, sync in syncs.items() if sync}
-        proof = ProofRecord(attempt, depth, {}, audits)
+        proof = ProofRecord(attempt, depth, {}, audits, has_plan_versions=True)
         proof.members = {name: self._get_role(name, proof) for name in digests}
         for name in digests:
             self._update_plan_version(name, proof)
@@ -128,6 +128,10 @@ class ProofTable:
         return [name for name, each in proof.plan_versions.items() if self._plans.is_outdated(each)]
 
     def set_band_plan(self, bands: list[range] | None, version: int) -> None:
+        for number, proof in self.proofs.items():
+            if not proof.has_plan_versions:
+                proof.plan_versions, proof.has_plan_versions = dict.fromkeys(proof.members, version), True
+                self.proofs.put(number, proof)
         used_versions = {each for proof in self.proofs.values() for each in proof.plan_versions.values()}
         self._plans.set_plan(version, bands, used_versions)
         self._unchecked = set(self.proofs)

@@ -96,6 +96,8 @@ class ProofRecord(Struct, array_like=True):
     """For each participant whose entries include the band plan: the version that it last reported for."""
     paused: tuple[Revision, tuple[str, ...]] | None = None
     """The only owner's revision whose refutation a pending relaxation ended, and who had its exclusions."""
+    has_plan_versions: bool = False
+    """False in a row of 0.5.0 or earlier, where any participant may have used the band plan."""
 
 
 def format_log_key(operator: str, epoch: int) -> str:

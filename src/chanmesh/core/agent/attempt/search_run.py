@@ -18,6 +18,8 @@ from chanmesh.wire.search.abt import PriorityUpdate
 SYNC_INTERVAL_S = 1.0
 """A crash loses the rows of this long. A refutation that needs one fails its audit, and is repeated."""
 
+LONG_LOCAL_SOLVE_S = 10.0
+
 
 @dataclass(eq=False)
 class SearchRun:
@@ -31,7 +33,8 @@ class SearchRun:
         self.wake_at = -inf
         self.is_batching = False
         self.assumed_peers: set[str] = set()
-        """The peers that were unreachable at the start, and whose channels a nogood of this agent assumes."""
+        """The peers that were unreachable at the start, and that a nogood or a long local solve assumes."""
+        self._solving_since = inf
         self._context = self._overlay.context
         self._attempt = self._overlay.attempt
         self._committed_values = self._context.committed.header.values
@@ -120,6 +123,12 @@ class SearchRun:
         self.wake_at = inf if output.wake_at is None else output.wake_at
         self.is_batching = output.is_batching
         self._unwritten.update(output.writes)
+        self._solving_since = min(self._solving_since, now) if self.wake_at <= now else inf
+        if now >= self._solving_since + LONG_LOCAL_SOLVE_S:
+            self.assumed_peers |= self._unreachable.intersection(self._context.committed.links).difference(
+                self._omitted
+            )
+            self._solving_since = now
         if output.assumed_peers:
             self.assumed_peers |= self._unreachable.intersection(output.assumed_peers)
         if self._attempt.kind is AttemptKind.WHAT_IF and not self._try_charge_budget(output):
