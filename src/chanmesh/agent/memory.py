@@ -37,6 +37,10 @@ _MIN_ENGINE_COUNT = 2
 """One undecided search then blocks no other."""
 _MIN_CHECKED_ENGINE_BYTES = 2**18
 _ENGINE_CHECK_INTERVAL_S = 1.0
+_REGULAR_ENGINE_FRACTION = 2 / 3
+"""The remaining memory is for the exempt and extra engines of `SearchPool`."""
+_RESERVED_BYTES = 8 * 2**20
+"""A new engine leaves this much for messages, votes and commits."""
 
 
 class InsufficientMemoryError(InputError):
@@ -122,9 +126,20 @@ class EngineLimit:
         self._get_documents = get_documents
         self._max_count = sys.maxsize
         self._check_at = 0.0
+        self._engine_bytes = 0
+        self._last_check: tuple[int, bool] | None = None
+        """The latest argument and result of `can_add_engine`, until `_check_at`."""
+
+    def can_add_engine(self, engine_count: int) -> bool:
+        """Return whether one more engine fits into memory now, besides the `engine_count` that exist."""
+        if engine_count < _MIN_ENGINE_COUNT or self.get_max_count(engine_count) == sys.maxsize:
+            return True
+        if self._last_check is None or self._last_check[0] != engine_count:
+            self._last_check = (engine_count, get_available_bytes() >= self._engine_bytes + _RESERVED_BYTES)
+        return self._last_check[1]
 
     def get_max_count(self, engine_count: int) -> int:
-        """Return how many engines fit into memory, including the `engine_count` that exist."""
+        """Return how many regular engines fit into memory, including the `engine_count` that exist."""
         if engine_count >= _MIN_ENGINE_COUNT and (now := time.monotonic()) >= self._check_at:
             self._check_at, self._max_count = (
                 now + _ENGINE_CHECK_INTERVAL_S,
@@ -136,10 +151,12 @@ class EngineLimit:
         documents = {id(each): each for each in self._get_documents()}.values()
         rule_bytes = max(map(_estimate_problem_bytes, documents))
         engine_bytes = rule_bytes + max(map(_estimate_solver_bytes, documents))
+        self._engine_bytes, self._last_check = engine_bytes, None
         if engine_bytes < _MIN_CHECKED_ENGINE_BYTES:
             return sys.maxsize
         # The existing engines have their rules, and may still build their solvers.
-        return max((get_available_bytes() + engine_count * rule_bytes) // engine_bytes, _MIN_ENGINE_COUNT)
+        total_count = (get_available_bytes() + engine_count * rule_bytes) / engine_bytes
+        return max(int(total_count * _REGULAR_ENGINE_FRACTION), _MIN_ENGINE_COUNT)
 
 
 def _estimate_problem_bytes(document: Document) -> int:

@@ -467,9 +467,9 @@ class AgentRunner:
             self.core.history.keep_results(self._history, self.core.applied_epoch)
         self._history = self.core.history
         self.core.load.has_spare_disk_space = self._store.has_spare_disk_space
-        self.core.load.get_max_engine_count = EngineLimit(
-            lambda: (self.get_core().document, self.get_core().document_in_force)
-        ).get_max_count
+        engine_limit = EngineLimit(lambda: (self.get_core().document, self.get_core().document_in_force))
+        self.core.load.get_max_engine_count = engine_limit.get_max_count
+        self.core.load.can_add_engine = engine_limit.can_add_engine
         self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
         self._record_durable_state(self.core)
         if self._follower_count:

@@ -113,6 +113,9 @@ class SearchEngine:
     def end_attempt(self) -> None:
         self._attempt = self.values = None
 
+    def close(self) -> None:
+        self._problem.clear_rules()
+
     def receive(self, peer: str, priority: Priority, items: Sequence[SearchItem]) -> None:
         if self._attempt is None:
             return

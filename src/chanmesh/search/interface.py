@@ -122,6 +122,9 @@ class Search(Protocol):
     def end_attempt(self) -> None:
         """Drop the attempt's state. The core then restores or commits the document, links and views."""
 
+    def close(self) -> None:
+        """Free the rules without waiting for the garbage collector. No attempt may follow."""
+
     def receive(self, peer: str, priority: Priority, items: Sequence[SearchItem]) -> None:
         """Take one frame, after its link and view were applied. An empty `priority` is unknown.
 

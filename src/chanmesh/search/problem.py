@@ -201,6 +201,12 @@ class LocalProblem:
         """The split rules. A separation whose pairs exceed `MAX_SPLIT_RULE_COUNT` stays whole."""
         return [part for parts in self._rule_parts.values() for part in parts]
 
+    def clear_rules(self) -> None:
+        """Break the reference cycles between cells, which only a full garbage collection would free."""
+        self._rule_parts, self._part_count = {}, 0
+        for cell in self.cells.values():
+            cell.rules, cell.rule_masks = [], {}
+
     def _replace_rule(self, name: str, rule: Rule | None) -> dict[Cell, None]:
         """Return the cells of the rule `name`, before and after it becomes `rule`."""
         parts = self._rule_parts.pop(name, ())

@@ -26,7 +26,9 @@ class LoadMeter(Struct, gc=False):
     is_cpu_busy: bool = False
     has_spare_disk_space: Callable[[], bool] = lambda: True
     get_max_engine_count: Callable[[int], int] = lambda _: maxsize
-    """Given the number of existing search engines, it returns how many fit into memory."""
+    """Given the number of existing search engines, it returns how many regular ones fit into memory."""
+    can_add_engine: Callable[[int], bool] = lambda _: True
+    """Given the same number, it returns whether one more engine of any kind fits."""
     pace_ms: int = 0
     _frame_count: int = 0
     _started_at: float = 0.0

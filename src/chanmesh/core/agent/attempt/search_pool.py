@@ -7,6 +7,10 @@ waits lasts. Numbers are random, so the excess grows with the logarithm of the n
 Undecidable searches may hold all those engines. So an attempt that has waited gets one of a few *extra*
 engines, for a turn that doubles with each yield. Each yield count has its own, so no new attempt waits for a
 long turn.
+
+While no further engine fits into memory, attempts share the existing ones by *rank*: yield count, then
+number. One that has waited preempts a search whose turn has ended, or else the newest search if its rank is
+below that of every search. So the lowest rank proceeds, and the oldest search keeps its turn.
 """
 
 from bisect import bisect_left
@@ -32,6 +36,8 @@ EXEMPT_FRACTION = 1 / 6
 """This fraction of `max_search_count` is how many of the lowest numbers are exempt from that limit."""
 EXTRA_ENGINE_DELAY_S = 2.0
 _PLACEHOLDER_CELL = "(unknown)"
+
+_Rank = tuple[int, int]
 
 
 class SearchAdapter:
@@ -90,6 +96,10 @@ class SearchPool(Struct):
     """Attempt numbers, sorted."""
     _turns: dict[int, tuple[int, float]] = {}
     """For each attempt on an extra engine, oldest first: its yield count, and when its turn ends."""
+    _preemptible: dict[int, tuple[float, _Rank]] = {}
+    """For each attempt that has an engine and can yield, oldest first: when its turn ends, and its rank."""
+    _memory_waiters: dict[int, _Rank] = {}
+    """The attempts that were queued while no further engine fitted into memory."""
     preempted: list[int] = []
     """Those that have to yield, until the attempt table takes them."""
 
@@ -99,9 +109,21 @@ class SearchPool(Struct):
         """Return an engine for `attempt`. With None, it is queued until `cancel_request`."""
         number, is_overdue = attempt.number, now >= requested_at + EXTRA_ENGINE_DELAY_S
         index = bisect_left(self._waiting, number)
-        if not (self._is_admissible(index, number) or (is_overdue and self._try_start_turn(attempt, now))):
+        rank = (attempt.yield_count, number)
+        if attempt.is_global or self._load.can_add_engine(len(self._busy) + len(self.idle)):
+            if not (
+                self._is_admissible(index, number) or (is_overdue and self._try_start_turn(attempt, now))
+            ):
+                self._waiting.insert(index, number)
+                return None
+        elif not self.idle or sum(each < rank for each in self._memory_waiters.values()) >= len(self.idle):
             self._waiting.insert(index, number)
+            self._memory_waiters[number] = rank
+            if is_overdue and not self.idle:
+                self._preempt_search(rank, now)
             return None
+        if not attempt.is_global:
+            self._preemptible[number] = (now + FIRST_TURN_S * 2**attempt.yield_count, rank)
         if self.idle:
             adapter = self.idle.pop()
         else:
@@ -110,6 +132,12 @@ class SearchPool(Struct):
             adapter = SearchAdapter(engine, linked_peers)
         self._busy[adapter] = number
         return adapter
+
+    def _preempt_search(self, waiter_rank: _Rank, now: float) -> None:
+        if expired := [number for number, (ends_at, _) in self._preemptible.items() if now >= ends_at]:
+            self.preempted.append(expired[0])
+        elif all(waiter_rank < rank for _, rank in self._preemptible.values()):
+            self.preempted += list(self._preemptible)[-1:]
 
     def _try_start_turn(self, attempt: AttemptId, now: float) -> bool:
         """Return whether `attempt` gets an extra engine. Otherwise preempt one whose turn has ended."""
@@ -126,16 +154,16 @@ class SearchPool(Struct):
         return False
 
     def cancel_request(self, number: int) -> None:
+        self._memory_waiters.pop(number, None)
         index = bisect_left(self._waiting, number)
         if self._waiting[index : index + 1] == [number]:
             del self._waiting[index]
 
     def list_admissible(self) -> list[int]:
         """Return the numbers of the queued attempts that can have an engine now."""
-        return [
-            number
-            for _, number in takewhile(lambda each: self._is_admissible(*each), enumerate(self._waiting))
-        ]
+        admissible = takewhile(lambda each: self._is_admissible(*each), enumerate(self._waiting))
+        numbers = [number for _, number in admissible if number not in self._memory_waiters]
+        return numbers + [number for _, number in sorted(self._memory_waiters.values())[: len(self.idle)]]
 
     def _get_max_count(self) -> int:
         engine_count = len(self._busy) + len(self.idle)
@@ -148,12 +176,18 @@ class SearchPool(Struct):
         return queue_index + sum(each < number for each in self._busy.values()) < max_count * EXEMPT_FRACTION
 
     def release_adapter(self, adapter: SearchAdapter, changed_peers: Iterable[str]) -> None:
-        self._turns.pop(self._busy.pop(adapter), None)
+        number = self._busy.pop(adapter)
+        self._turns.pop(number, None)
+        self._preemptible.pop(number, None)
         if self._turns and len(self._busy) - len(self._turns) < self._get_max_count():
             del self._turns[next(iter(self._turns))]  # Its engine is now within the limit.
         adapter.outdated = dict.fromkeys(changed_peers)
         self.idle.append(adapter)
-        del self.idle[: -MAX_IDLE_COUNT * (1 + len(self._busy))]
+        self.discard_idle_engines(MAX_IDLE_COUNT * (1 + len(self._busy)))
+
+    def discard_idle_engines(self, kept_count: int = 0) -> None:
+        while len(self.idle) > kept_count:
+            self.idle.pop(0).search.close()
 
     def on_links_changed(self, peers: dict[str, None]) -> None:
         for adapter in self.idle:

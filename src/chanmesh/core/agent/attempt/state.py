@@ -187,7 +187,7 @@ class AttemptState:
             self._run.write_rows(self.revision)
         overlay.reset_links(detached)
         self.close()
-        self._context.searches.idle.clear()  # Their seeds number the items that are in flight.
+        self._context.searches.discard_idle_engines()  # Their seeds number the items that are in flight.
         peers = [peer for peer in self._exchange.sessions if peer not in detached]
         self._exchange = Exchange(overlay, incarnation, now)
         self._exchange.resend_ends(peers)
