@@ -80,6 +80,20 @@ def _find_dropped_terms(
             yield cell, f"withdraws consent to constraint {name!r} of {peer} on {cell!r}"
 
 
+def _list_remirrored_cells(copy: CopyReply, end: Declaration, peer: str, new: Declaration) -> set[str]:
+    """Return the cells on which `new` may mirror a constraint of `peer` that had no consent in `end`."""
+    other, standing = copy.sender_declaration, set(end.cells).difference(end.restricted)
+    requested = {
+        get_terms(mirror_constraint(terms, peer)) for _, terms in (other.constraints if other else ())
+    }
+    consented = {get_terms(terms) for _, terms in (*end.constraints, *end.accepted)}
+    return {
+        terms.cells[0]
+        for _, terms in new.constraints
+        if get_terms(terms) not in consented and (other is None or get_terms(terms) in requested)
+    } - standing
+
+
 def describe_resharing(cell: str, peer: str) -> ConsentChange:
     return ConsentChange(
         "reshare", f"gives {peer} consent on {cell!r}, which a lost revision may have withdrawn"
@@ -115,6 +129,7 @@ def find_omissions(
                 "unbind" if cell in needed else "drop", f"removes {peer} from shared_with of {cell!r}"
             )
     regranted = standing.difference(set(end.cells).difference(end.restricted))
+    regranted |= _list_remirrored_cells(copy, end, peer, new)
     if not keeps_consent:
         names, consented = dict(end.accepted), set(end.cells).difference(end.restricted)
         regranted |= {terms.cells[0] for name, terms in new.accepted if name not in names} - consented
@@ -391,7 +406,7 @@ class LostEntries:
 
     def _adopt_earlier_terms(self, peer: str, entries: tuple[str, ...]) -> None:
         committed, header = self._committed, self._header
-        if committed.superseded.adopt_entries(peer, entries, header.replacement):
+        if committed.superseded.adopt_entries(peer, entries, header.replacement, not header.refuted.number):
             committed.set_state(header.in_force, header.values)
 
     def _adopt_unlisted_terms(self, replies: Mapping[str, CopyReply]) -> None:
@@ -467,7 +482,7 @@ class LostEntries:
         saved = self._committed.get_index(self._context.revisions.saved)
         own = saved.get_declaration(peer)
         is_unconfirmed = self._header.copy_check is CopyCheck.UNCONFIRMED and not row.is_compared
-        if is_unconfirmed and (self._owes_consent(peer) or not own.cells):
+        if is_unconfirmed:
             decided = dict(own.accepted + own.refusals)
             for name, terms in find_unbound(other, own):
                 cell = split_reference(terms.cells[1])[1]

@@ -63,6 +63,8 @@ class SupersededLog:
         revisions = self._revisions
         entries = self.get_entries(revisions.saved.number)
         first_number = header.in_force.number if is_successor else number
+        if is_successor and header.copy_check and (header.awaits_consent or header.restored_links):
+            first_number = min(first_number, header.replacement)  # A late copy may need them.
         self._removals.remove(*(each for each in self._removals if each < first_number))
         if is_successor:
             saved, changes = revisions.saved_document, self.derive_changes(document, header)
@@ -105,10 +107,24 @@ class SupersededLog:
                     terms.update(history)
                     yield name, tuple(each for each in history if each != declared)
 
-    def adopt_entries(self, peer: str, entries: Entries, first_number: int) -> bool:
+    def _drop_removed_entries(self, entries: Entries, present: set[str], numbers: range) -> Entries:
+        """Return `entries` without those of the constraints that a successor of one of `numbers` removed.
+
+        A save has undone the removal if the `present` histories have any terms of that constraint.
+        """
+        for number in sorted(each for each in self._removals if each in numbers):
+            histories = self._removals[number]
+            continued = set(map(get_entry_name, present & set(entries).union(*histories.values())))
+            ended = histories.keys() - continued
+            entries = tuple(each for each in entries if get_entry_name(each) not in ended)
+        return entries
+
+    def adopt_entries(
+        self, peer: str, entries: Entries, first_number: int, applies_removals: bool = False
+    ) -> bool:
         """Add each of `entries` to the revisions from `first_number` on, until one removes its constraint.
 
-        Return whether any revision lacked one.
+        With `applies_removals`, a pruned revision counts too. Return whether any revision lacked an entry.
         """
         changes = {}
         for number, document in sorted(self._revisions.rows.documents.items()):
@@ -117,6 +133,8 @@ class SupersededLog:
             entries, known = select_declared(entries, document, peer), self._get_peer_entries(peer, number)
             present = {build_entry(name, document.constraints[name]) for name in map(get_entry_name, entries)}
             present.update(known)
+            if applies_removals:
+                entries = self._drop_removed_entries(entries, present, range(first_number, number))
             if missing := [each for each in entries if each not in present]:
                 changes[number] = (*missing, *known)
                 self._cache.pop(number, None)
