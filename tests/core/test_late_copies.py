@@ -5,6 +5,7 @@ import pytest
 from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.core import test_superseded_terms
 from tests.core.cooperative import create_separation
+from tests.core.test_decisions_after_loss import save_patch
 from tests.core.test_lost_consent import ACCEPTED, NAMING_DOCUMENT, OTHER_DOCUMENT, save_document
 from tests.core.test_lost_entries import (
     commit_patch,
@@ -53,8 +54,9 @@ def test_late_copy_returns_no_removed_terms(registry, distances, expected):
     for distance in distances:
         cooperative.run_for(5)
         terms = distance and create_separation("x", "b/x", distance)
-        cooperative.patch_document("a", {"constraints": {"k": terms}})
+        save_patch(cooperative, {"constraints": {"k": terms}}, is_replacement=False)
     cooperative.run_for(5)
     cooperative.start_agent("b")
     cooperative.run_for(30)
-    test_superseded_terms.assert_earlier_distance(cooperative, expected)
+    earlier_terms = get_status(cooperative).earlier_terms.get("k")
+    assert (earlier_terms and earlier_terms.distance) == expected

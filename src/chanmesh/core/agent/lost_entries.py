@@ -17,12 +17,12 @@ from chanmesh.core.agent.link.binding import find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.agent.link.superseded import build_entry
+from chanmesh.core.agent.storage.decision_log import DecisionLog
 from chanmesh.core.agent.storage.rows import CopyCheck
 from chanmesh.core.agent.storage.superseded_log import list_end_entries
 from chanmesh.core.transaction import Table
 from chanmesh.errors import InputError
 from chanmesh.model.consent import ConsentChange, restore_accepted
-from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 from chanmesh.wire.control import Standing
@@ -165,6 +165,7 @@ class LostEntries:
         """For each neighbour of a lost document."""
         self._unlisted = Table(context.transaction, "unlisted/", str, bool)
         """The peers whose links a gap left unverified while the own end was one from before 0.6.0."""
+        self.decisions = DecisionLog(context.transaction)
         self._listed: object = None
         """The inputs of the last `_record_uncopied_peers`."""
         self._restored: Document | None = None
@@ -191,6 +192,7 @@ class LostEntries:
     def on_unconfirmed_restore(self, epoch: int) -> None:
         """The store is a backup from `epoch`, and the registry is too old to name its later revisions."""
         header, links = self._header, self._committed.links
+        self.decisions.discard_until(epoch)
         if header.copy_check is not CopyCheck.RESTORED:
             self._earlier_ends.remove(*self._earlier_ends)
         header.copy_check, header.restored_epoch = CopyCheck.RESTORED, header.restored_epoch or max(epoch, 1)
@@ -238,7 +240,6 @@ class LostEntries:
                 key for key, entry in document.accepted.items() if base.accepted.get(key) == entry
             )
             header.inherited_declined = tuple(document.declined)
-            header.withdrawn = () if header.lost_revision else header.withdrawn
             header.copy_check, is_repeat = CopyCheck.UNCONFIRMED, True
             self._earlier_ends.remove(*self._earlier_ends)
         elif header.copy_check in (CopyCheck.RESTORED, CopyCheck.UNCONFIRMED):
@@ -256,27 +257,21 @@ class LostEntries:
             header.removed_cells = tuple(
                 sorted((saved.cells.keys() - document.cells).union(header.removed_cells))
             )
-        if (
-            header.restored_consent is not None
-            and not header.lost_revision
-            and document is not self._restored
-        ):
-            self._record_decisions(saved, document)
 
-    def _record_decisions(self, saved: Document, document: Document) -> None:
-        """Keep the copies from undoing what the operator decides after the replacement."""
-        header, changed = self._header, find_changed_names(saved.accepted, document.accepted)
-        if not changed:
-            return
-        index = self._committed.get_index(self._context.revisions.saved).derive_index(document)
-        withdrawn = {each for each in header.withdrawn if f"{each[0]}/{each[2]}" not in document.accepted}
-        for key in changed.keys() - document.accepted.keys():
-            (peer, name), cell = split_reference(key), saved.accepted[key].cells[0]
-            withdrawn.add((peer, cell, name))
-            if cell not in index.get_declaration(peer).cells:
-                withdrawn.add((peer, cell, ""))
-        header.withdrawn = tuple(sorted(withdrawn))
-        header.inherited_accepted = tuple(key for key in header.inherited_accepted if key not in changed)
+    def record_decisions(
+        self, document: Document, epoch: int, is_replacement: bool, kept: Collection[str], is_confirmed: bool
+    ) -> None:
+        """Call it before `document` is saved."""
+        if document is not self._restored:
+            saved = self._committed.get_index(self._context.revisions.saved)
+            is_unverified = epoch > self._header.applied_epoch or bool(self._committed.link_digests)
+            self.decisions.record_save(
+                saved, document, epoch, is_replacement, kept, is_confirmed, is_unverified
+            )
+
+    def list_withdrawals(self) -> list[tuple[str, str, str]]:
+        """Return (peer, cell, name) of each withdrawn acceptance that the copies would otherwise return."""
+        return [] if self._header.restored_consent is None else self.decisions.list_withdrawals()
 
     # Copies
 
@@ -352,7 +347,12 @@ class LostEntries:
         earlier = self._earlier_ends.get(peer, ())
         if header.copy_check is CopyCheck.UNCONFIRMED and end is not None:
             keeps_consent = header.restored_consent is not None or header.awaits_consent
-            stated_refusals = set(saved.document.declined).difference(header.inherited_declined)
+            inherited = self.decisions.select_undecided("declined", header.inherited_declined)
+            stated_refusals = {
+                key
+                for key in saved.document.declined.keys() - inherited
+                if not self.decisions.is_confirmed("declined", key)
+            }
             arguments = (saved.document.cells, header.removed_cells, keeps_consent, stated_refusals)
             # An entry that an earlier end had was removed by a later save, which passed the ordinary guards.
             omitted = [set(find_omissions(copy, peer, each, *arguments)) for each in earlier]
@@ -376,7 +376,9 @@ class LostEntries:
         """Return the channels of `copy`, if a later disk than this restored store voted for them."""
         if copy is None or copy.declaration is None or copy.written_epoch <= self._header.restored_epoch:
             return {}
-        return dict(zip(copy.declaration.cells, copy.values, strict=True))
+        values = zip(copy.declaration.cells, copy.values, strict=True)
+        # The store allowed a channel that the operator has removed since, so that one shows no loss.
+        return {cell: each for cell, each in values if not self.decisions.is_channel_removed(cell, each)}
 
     def _allows_values(self, values: dict[str, int]) -> bool:
         """Return whether the lists and locks of a stored revision allow `values`."""
@@ -423,17 +425,21 @@ class LostEntries:
     def _restore_consent(self, held: dict[str, NamedConstraints]) -> Document | None:
         header, saved = self._header, self._context.revisions.saved_document
         header.restored_consent = (*(header.restored_consent or ()), *held)
-        withdrawn = set(header.withdrawn)
+        withdrawn = set(self.list_withdrawals())
         held = {
             peer: tuple(
                 (name, entry)
                 for name, entry in entries
                 if withdrawn.isdisjoint((peer, entry.cells[0], each) for each in (name, ""))
+                and not self.decisions.is_stated("accepted")
             )
             for peer, entries in held.items()
         }
         is_old = header.restored_epoch or not self._context.revisions.contains(header.in_force)
-        inherited = (header.inherited_accepted, header.inherited_declined) if is_old else ((), ())
+        inherited = (
+            self.decisions.select_undecided("accepted", header.inherited_accepted if is_old else ()),
+            self.decisions.select_undecided("declined", header.inherited_declined if is_old else ()),
+        )
         try:
             document = self._restored = restore_accepted(saved, held, *inherited)
         except InputError:

@@ -23,7 +23,6 @@ from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ConflictError, UndecidedError
-from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
 from chanmesh.wire.control import NO_REVISION, ReportAnswer, Standing, StateSummary, Update
 from chanmesh.wire.peer import CopyReply
@@ -267,12 +266,15 @@ class StoreRecovery:
                 if lost >= revisions.saved.number:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
+            last_epoch = first_epoch - 1 if header.lost_revision else header.replacement_epoch - 1
+            self.lost_entries.decisions.discard_until(last_epoch if self._is_checked else self._stored_epoch)
         is_recorded = any(each.number >= header.replacement and revisions.contains(each) for each in named)
         # A registry without an epoch may stand in for one that knows the earlier disks.
         header.has_unchecked_replacement &= not (self._is_restored or (is_recorded and update.epoch))
         header.is_replacement_dated |= header.has_unchecked_replacement and bool(update.epoch)
         if self._is_restored:
             self._context.transaction.delete(RESTORED_KEY)
+            self.lost_entries.decisions.discard_until(inf)
             if update.standing is _UNREPORTED or not update.epoch:
                 self.lost_entries.on_unconfirmed_restore(self._stored_epoch)
         self._is_checked, self._is_restored = True, False
@@ -303,14 +305,14 @@ class StoreRecovery:
             raise ConflictError(self.describe_loss())
         number = max(revisions.saved.number, header.lost_revision) + 1
         is_recovery = bool(header.lost_revision) or not (self._is_checked and self._committed.is_in_force)
+        epoch = max(header.applied_epoch + (not self._is_checked), header.unchecked_epoch + 1)
+        self.lost_entries.record_decisions(document, epoch, is_replacement, kept, is_confirmed)
         self.lost_entries.on_save(document, is_replacement, is_recovery, kept, is_confirmed)
         if is_replacement:
             row = _Replacement(header.applied_epoch + (not self._is_checked), tuple(kept), is_confirmed)
             self._context.transaction.put(_REPLACEMENT_KEY, row)
             header.replacement_epoch = header.applied_epoch
             header.is_replacement_dated = self._is_checked and bool(header.applied_epoch)
-        elif find_changed_names(revisions.saved_document.accepted, document.accepted):
-            self._context.transaction.delete(_REPLACEMENT_KEY)  # No copy may undo that decision.
         if is_replacement and is_recovery:
             header.has_unchecked_replacement = True
             header.lost_revision, header.loss_cause, header.replacement = 0, "", number

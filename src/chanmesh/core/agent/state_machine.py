@@ -210,7 +210,8 @@ class Agent:
     @property
     def lost_state_withdrawals(self) -> list[tuple[str, str, str]]:
         """(peer, cell, name) of each acceptance that was withdrawn while a lost state is in force."""
-        return [each for each in self._committed.header.withdrawn if each[2] and self.in_force is None]
+        withdrawals = self._recovery.lost_entries.list_withdrawals() if self.in_force is None else []
+        return [each for each in withdrawals if each[2]]
 
     @property
     def state_epoch(self) -> int:

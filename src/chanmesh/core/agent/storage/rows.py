@@ -72,8 +72,6 @@ class Header(Struct, gc=False, omit_defaults=True):
     inherited_accepted: tuple[str, ...] = ()
     inherited_declined: tuple[str, ...] = ()
     """The keys that the replacement has from an old store, not from the operator. A copy overrides them."""
-    withdrawn: tuple[tuple[str, str, str], ...] = ()
-    """(peer, cell, name) of each acceptance withdrawn since the replacement. An empty name stands for all."""
     loss_cause: str = ""
     """A clause that says how a copy showed `lost_revision`. Empty if the registry names it."""
     key_generation: int = 1

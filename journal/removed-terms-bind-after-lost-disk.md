@@ -1,0 +1,12 @@
+# After a lost disk, a removed constraint's terms bound under its reused name
+
+**Found by** the `core5` tester (a model).
+
+**Symptom.** The operator applied its file, removed a constraint and reused the name. When the neighbour returned, the removed terms bound.
+
+**Cause.** `adopt_entries` saw a removal only in a stored document, and that revision had been pruned.
+
+**Fix.** It reads the recorded removals too, which are kept while a copy is awaited. While a revision is refuted, the terms still return.
+Only removals after the last replacement of the lost document count.
+
+**Test.** `test_late_copy_returns_no_removed_terms`.
