@@ -10,3 +10,5 @@
 Only removals after the last replacement of the lost document count.
 
 **Test.** `test_late_copy_returns_no_removed_terms`.
+
+**Open.** If the registry is lost too, the terms still return, although the removals are kept longer. Those cases are expected failures.
