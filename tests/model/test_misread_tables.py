@@ -373,3 +373,17 @@ def test_row_of_units_above_the_header_is_refused(title):
 def test_title_that_gives_no_value_its_unit_is_skipped(title, distance):
     merged = merge_texts(f"{title}\nrule,type,cells,distance\nr,separation,a;b,{distance}")
     assert merged.rules["r"].distance == 160
+
+
+@pytest.mark.parametrize("title", ["GSM900MHz plan", "WiFi5GHz", "HZ-Telecom sites", "Hertz Wireless Ltd"])
+def test_name_in_a_title_is_no_unit(title):
+    assert merge_texts(f"{title}\nrule,type,cells,distance\nr,separation,a;b,2").rules["r"].distance == 2
+
+
+@pytest.mark.parametrize(
+    "title", ["MHz", "Distances in steps of 200 kHz", "Rules " * 30 + "in MHz", "Spacings [kHz]", "单位 兆赫"]
+)
+def test_unit_in_a_title_is_refused_beside_an_ignored_column_with_a_unit(title):
+    text = f"{title}\ndistance,rule,type,cells,Centre (MHz)\n2,r,separation,a;b,450"
+    with pytest.raises(InputError, match="row of units"):
+        merge_texts(text, renamed={"Centre (MHz)": "notes"})

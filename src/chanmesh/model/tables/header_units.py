@@ -25,10 +25,15 @@ _ANY_UNIT = re.compile(
     r"hz|ヘルツ|\u0433(?:\u0435\u0440)?\u0446|(?<![a-z])[kmg]?c/s|[(\[] ?(?:[千仟兆吉]+周?|[kmg]c) ?[)\]]"
 )
 """Also matches spellings that are not converted: Japanese, Russian, cycles per second, and a prefix alone."""
+_WHOLE_UNIT = re.compile(
+    r"(?<![a-z0-9])(?<![0-9][ _-])(?:[kmg]hz|(?<=[(\[])hz|(?<=in )hz|(?<=: )hz)(?![a-z])"
+)
+_STEP = re.compile(r"(?:steps|units|multiples) of [0-9.,]+ ?[kmg]?hz|in [0-9.,]+ ?[kmg]?hz (?:steps|units)")
+_MAX_TITLE_LENGTH = 4096
 
 
-def _normalize_header(header: str) -> str:
-    text = " ".join(convert_full_width(header[: limits.MAX_NAME_LENGTH]).split())
+def _normalize_header(header: str, max_length: int = limits.MAX_NAME_LENGTH) -> str:
+    text = " ".join(convert_full_width(header[:max_length]).split())
     text = re.sub("(?<=[a-z])(?=[KMG]Hz)", " ", text).casefold()
     return _UNIT_WORD.sub(lambda match: f"{_PREFIXES.get(match[1], '')}hz", text)
 
@@ -44,6 +49,12 @@ def mentions_unit(text: str, counts_frequency: bool = False) -> bool:
     """Return whether `text` has a unit in any spelling, by default apart from a frequency such as "2 MHz"."""
     text = _normalize_header(text)
     return bool(_ANY_UNIT.search(text if counts_frequency else _FREQUENCY.sub("", text)))
+
+
+def states_unit(title: str, counts_step: bool) -> bool:
+    """Return whether the prose `title` has a unit that is no part of a name or a frequency."""
+    text = _normalize_header(title, _MAX_TITLE_LENGTH)
+    return bool(_WHOLE_UNIT.search(text) or (counts_step and _STEP.search(text)))
 
 
 def check_multiplier(header: str, column: str, numbers: NumberFormat) -> None:

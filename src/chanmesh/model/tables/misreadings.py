@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Collection, Container, Mapping, Sequence
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value
@@ -15,7 +15,7 @@ from chanmesh.model.notation import (
 )
 from chanmesh.model.parsing import RULE_TYPES
 from chanmesh.model.tables.csv_files import DELIMITERS, MONTHS, EscapedText, Record
-from chanmesh.model.tables.header_units import mentions_unit
+from chanmesh.model.tables.header_units import mentions_unit, states_unit
 from chanmesh.model.tables.headers import (
     COLUMNS,
     FREQUENCY_COLUMNS,
@@ -114,18 +114,22 @@ def _is_header(texts: Sequence[str], mapping: ColumnMapping) -> bool:
 
 def check_title_units(header: Header, titles: Sequence[Record], rows: Sequence[Mapping[str, str]]) -> None:
     """Refuse a unit or multiplier among `titles` that may be meant for a number of `rows` without one."""
-    has_header_unit = any(map(mentions_unit, header.texts))
     for index, column in enumerate(header.columns if titles else ()):
         if column not in FREQUENCY_COLUMNS or header.units.keys() & {column, "channels"}:
             continue
         if not any(re.search(r"\d", row[column]) and not has_unit(row[column]) for row in rows):
             continue
         for number, values in titles:
+            # Above a skipped column, a unit is that column's.
+            texts = {
+                text
+                for position, (text, name) in enumerate(zip_longest(values, header.columns))
+                if text and not (position and name in (NOTES, IGNORED))
+            }
             # A merged title repeats its text in each column.
             above = values[index] if 0 < index < len(values) and values[index] != values[0] else ""
-            if mentions_unit(above, counts_frequency=column == "distance") or (
-                not has_header_unit and any(map(mentions_unit, values))
-            ):
+            is_distance = column == "distance"
+            if mentions_unit(above, is_distance) or any(states_unit(text, is_distance) for text in texts):
                 raise InputError(
                     f"row {number}: {format_value(list(filter(None, values)))} looks like a row of units, "
                     f"but is above the header in row {header.number}; put the unit of {column} in its "
