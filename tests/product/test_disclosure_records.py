@@ -1,10 +1,17 @@
 """The disclosure counts and the what-if budgets never understate what a neighbour was shown."""
 
 import json
+from contextlib import closing
 
 import pytest
 
+from chanmesh.agent.runner import AgentRunner
+from chanmesh.agent.store import Store
+from chanmesh.core.agent import Agent
+from chanmesh.model.consent import CellDisclosure
 from chanmesh.model.parsing import apply_patch
+from chanmesh.wire.control import Vote
+from chanmesh.wire.peer import Frame
 from tests.core.cooperative import CONTRADICTION, Cooperative
 from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
@@ -82,3 +89,30 @@ def test_running_change_counts_its_own_list_and_the_channel_in_force():
     core.save_document(apply_patch(core.document, {"cells": {"x": {"channels": [9]}}}))
     disclosure = core.build_cell_disclosures()["x"]
     assert (disclosure.channel_count, disclosure.shown) == (2, {"b": 1})
+
+
+def test_restored_counts_are_lower_bounds_before_any_update(live):
+    a, _ = add_neighbours(live)
+    a.run_command("backup a.backup")
+    delete_store(a)
+    a.run_command("restore a.backup --force")
+    with closing(Store(a.directory / "store.sqlite", "a")) as store:
+        assert Agent("a", store).build_cell_disclosures()["x"] == CellDisclosure(8, {"b": 1}, True)
+
+
+def test_clean_stop_keeps_the_counts_of_an_open_attempt(live, monkeypatch):
+    a, b = add_neighbours(live)
+    save_patch(b, {"constraints": {"k": {"type": "offset", "cells": ["y", "a/x"], "distance": 0}}})
+    a.get_result()
+    send_messages, sent_channels = AgentRunner._send_messages, set()
+
+    def send_without_votes(runner, peer, control):
+        sent_channels.update((each.values or {}).get("x") for _, each in peer if isinstance(each, Frame))
+        send_messages(runner, peer, [each for each in control if not isinstance(each, Vote)])
+
+    monkeypatch.setattr(AgentRunner, "_send_messages", send_without_votes)
+    b.run_command("patch - --force", None, json.dumps({"cells": {"y": {"channels": [2]}}}))
+    poll_until(lambda: 2 in sent_channels)
+    a.stop_agent()
+    with closing(Store(a.directory / "store.sqlite", "a")) as store:
+        assert Agent("a", store).get_disclosure() == {"x": {"b": 2}}

@@ -57,3 +57,26 @@ def test_restore_refuses_the_parent_of_operators_directories(live, tmp_path):
     (line,) = (each for each in invitation.splitlines() if each.startswith("chanmesh join"))
     alder.run_command(f"join {line.split()[-1]} --data-dir host", exit_code=2)
     assert [path.name for path in (tmp_path / "host").iterdir()] == ["alder"]
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_store_without_its_wal_file_acknowledges_no_write(tmp_path, is_reopened):
+    path = tmp_path / "store.sqlite"
+    if is_reopened:
+        Store(path, "a").close()
+    with closing(Store(path, "a")) as store:
+        (tmp_path / "store.sqlite-wal").unlink()
+        store.stage((), {"key": b"1"})
+        with pytest.raises(StorageError, match="deleted or replaced"):
+            store.commit()
+
+
+def test_moved_store_acknowledges_no_write_once_its_path_has_another(tmp_path):
+    (directory := tmp_path / "a").mkdir()
+    with closing(Store(directory / "store.sqlite", "a")) as store:
+        directory.rename(tmp_path / "moved")
+        directory.mkdir()
+        Store(store.path, "a").close()
+        store.stage((), {"key": b"1"})
+        with pytest.raises(StorageError, match="deleted or replaced"):
+            store.commit()

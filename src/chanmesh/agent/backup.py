@@ -7,6 +7,7 @@ table `files`, and a checksum of both. It holds the private key and the private 
 import contextlib
 import os
 import sqlite3
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -20,7 +21,11 @@ from chanmesh.agent.store import (
     remove_wal_files,
 )
 from chanmesh.core.agent import Agent
-from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE, collect_disclosure_rows
+from chanmesh.core.agent.storage.disclosure import (
+    RESTORED_WITH_DISCLOSURE,
+    build_loss_rows,
+    collect_disclosure_rows,
+)
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ChanmeshError, ConflictError, InputError
 from chanmesh.files import (
@@ -177,7 +182,7 @@ def _collect_added_rows(store_path: Path, backup: sqlite3.Connection) -> dict[st
     with contextlib.suppress(*_READ_ERRORS), _open_existing(store_path, "rw") as store:
         if (rows := collect_disclosure_rows(DatabaseReader(store), DatabaseReader(backup))) is not None:
             return rows | {RESTORED_KEY: RESTORED_WITH_DISCLOSURE}
-    return {RESTORED_KEY: b"1"}
+    return build_loss_rows(time.time()) | {RESTORED_KEY: b"1"}
 
 
 def _compare_with_store(backup: sqlite3.Connection, backup_path: Path, store_path: Path) -> None:

@@ -235,10 +235,12 @@ class AgentRunner:
         if self._is_closed:
             return
         self._is_closed = True
+        disclosure_rows = {} if self.core is None else self.core.attempts.collect_unsaved_disclosure()
         self._retire_core(ChanmeshError(f"the agent of {self.operator!r} is stopping"))
         if self._is_committing:
             self._committing_waiters.append(waiter := asyncio.get_running_loop().create_future())
             await asyncio.gather(waiter, return_exceptions=True)
+        self._store.stage((), disclosure_rows)
         await asyncio.to_thread(self._close_store)
 
     def _close_store(self) -> None:

@@ -123,6 +123,13 @@ def remove_wal_files(path: Path) -> None:
         Path(f"{path}{suffix}").unlink(missing_ok=True)
 
 
+def _find_inode(path: Path | str, directory_descriptor: int | None = None) -> int | None:
+    try:
+        return os.stat(path, dir_fd=directory_descriptor).st_ino
+    except FileNotFoundError:
+        return None
+
+
 def _create_store(path: Path, operator: str, cooperative_id: bytes) -> None:
     """The file must be durable before its first commit: SQLite deletes the log of an empty database."""
     temporary_path = path.with_name(f".{path.name}.new")
@@ -198,6 +205,7 @@ class Store:
                 raise StorageError(f"{path}: another process, such as a backup, is reading the store")
             with contextlib.suppress(sqlite3.OperationalError):
                 self._upgrade_file()
+            self._wal_inode = _find_inode(f"{path}-wal")
             self._resources = resources.pop_all()
 
     @property
@@ -272,11 +280,20 @@ class Store:
             self._release_free_pages()
 
     def _check_file_identity(self) -> None:
-        """In WAL mode, SQLite goes on writing to a deleted file, which no restart would read."""
-        with contextlib.suppress(FileNotFoundError):
-            if os.stat(self.path.name, dir_fd=self._directory_descriptor).st_ino == self._inode:
-                return
-        raise StorageError(f"{self.path} was deleted or replaced while the agent ran; restart the agent")
+        """In WAL mode, SQLite goes on writing to a deleted file, which no restart would read.
+
+        The directory may move, unless another store takes its place at `path`.
+        """
+        wal_inode = _find_inode(f"{self.path.name}-wal", self._directory_descriptor)
+        if (
+            _find_inode(self.path.name, self._directory_descriptor) != self._inode
+            or _find_inode(self.path) not in (None, self._inode)
+            or self._wal_inode not in (None, wal_inode)
+        ):
+            raise StorageError(
+                f"{self.path} or its WAL file was deleted or replaced while the agent ran; restart the agent"
+            )
+        self._wal_inode = wal_inode
 
     def _plan_deletions(
         self, prefixes: list[str], written_keys: Collection[str]

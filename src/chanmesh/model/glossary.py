@@ -1,7 +1,7 @@
 """The meaning of each state and cause that users meet. The commands and both pages print these texts."""
 
 AGENT_STATES = {
-    "connecting": "no session with a coordinator; changes are saved and solved later",
+    "connecting": "no session with a coordinator; saved changes are solved later",
     "idle": "no change is waiting",
     "queued": "a saved change waits for an attempt",
     "searching": "an attempt is in progress",

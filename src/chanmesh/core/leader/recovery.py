@@ -230,7 +230,12 @@ class RegistryRecovery:
         standing, naming = registry.get_standing(operator), self._naming.pop(operator, ())
         was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
         may_lack_neighbours = self._may_lack_neighbours(operator, sync, summary)
-        if self._restored and not state_epoch and operator not in registry.records:
+        # A refuted first revision leaves a record without a state, which only an intact store can confirm.
+        is_intact = summary.held_epoch > 0 and not summary.is_restored
+        is_stateless = (
+            is_intact and standing is _UNREPORTED and not (record.state_epoch or record.linked_epoch)
+        )
+        if self._restored and not state_epoch and (is_stateless or operator not in registry.records):
             self._unrecorded.put(operator, True)
             self._pending |= dict.fromkeys(self._restored)
         # A restored record can hold a state that a later history revoked, or undid before it was applied.

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping
 
 from msgspec import DecodeError, Struct
+from msgspec.msgpack import encode
 
 from chanmesh.core.agent.link.state import Link, map_values
 from chanmesh.core.agent.storage.rows import HEADER_KEY, LINK_PREFIX, RESTORED_KEY, Header
@@ -39,6 +40,11 @@ def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str
         return None
     rows = dict(row for prefix in (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY) for row in store.scan(prefix))
     return rows | {key: data for key, data in transaction.take_writes().items() if data is not None}
+
+
+def build_loss_rows(wall_time: float) -> dict[str, bytes]:
+    """Return the rows that mark the counts of a restored store as lower bounds from its first start."""
+    return {_LOSS_KEY: encode(wall_time)}
 
 
 class DisclosureLog:
@@ -91,6 +97,9 @@ class DisclosureLog:
         while self._unsaved:
             cell, _ = self._unsaved.popitem()
             self._cells.put(cell, self._cells[cell])
+
+    def encode_unsaved_rows(self) -> dict[str, bytes]:
+        return {_CELL_PREFIX + cell: encode(self._cells[cell]) for cell in self._unsaved}
 
     def count_channels(
         self, channels: Mapping[str, Collection[int]], links: Mapping[str, Link]
