@@ -434,7 +434,9 @@ class AgentService:
                 return None
             result = replace(answer, unbound=result.unbound, requests=result.requests)
         if result.assignment is not None:
-            result = replace(result, released_neighbours=core.list_released_neighbours(document))
+            released = core.what_ifs.list_unblocked_neighbours(document)
+            released.update(core.list_released_neighbours(document))
+            result = replace(result, released_neighbours=tuple(sorted(released)))
         if result.status == "fits":
             # The answer is valid even if its channels cannot be stored for a save after a restart.
             with contextlib.suppress(ChanmeshError, TimeoutError):

@@ -57,7 +57,7 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     """
     requests: dict[str, NeighbourRequest] = {}
     released_neighbours: tuple[str, ...] = ()
-    """The neighbours in a refutation that a save would end. The retried change can retune any own cell."""
+    """The neighbours in a refuted or blocked change that a save can release, and that may retune cells."""
 
 
 def describe_swap(operators: Iterable[str]) -> str:

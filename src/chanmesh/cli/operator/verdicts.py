@@ -102,8 +102,9 @@ def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPl
         moves = f"{len(answer.retuned) or 'None'} of your cells would be retuned."
         if answer.released_neighbours:
             moves = (
-                f"{moves.removesuffix('.')} at first. Saving it retries a refuted change that involves "
-                f"{output.format_names(answer.released_neighbours)}, which may then retune your cells."
+                f"{moves.removesuffix('.')} at first. Saving it can release a refuted or blocked change "
+                f"that involves {output.format_names(answer.released_neighbours)}, "
+                "which may then retune your cells."
             )
         click.echo(f"Fits {_FIT_CONDITIONS.get(answer.status, condition)}. {moves}")
         assignment = answer.assignment or {}

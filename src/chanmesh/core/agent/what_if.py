@@ -8,7 +8,7 @@ from msgspec.msgpack import encode
 
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
-from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation
+from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation, list_usable_constraints
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
@@ -22,6 +22,8 @@ from chanmesh.wire.peer import AttemptKind
 
 MAX_OPEN_COUNT = 2
 MAX_FITTED_COUNT = 16
+BLOCKED_TTL_S = 300.0
+"""A change that is still blocked is retried several times within this."""
 _FITTED_KEY = "fitted"
 
 
@@ -56,6 +58,8 @@ class WhatIfTable:
         self._fitted_state = row[0] if row else b""
         """The digest of the committed links and values on which they hold."""
         self._what_ifs: list[WhatIf] = []
+        self._blocked: dict[str, tuple[float, list[str]]] = {}
+        """By the owner of a blocked change: the wall time of its last attempt, and the neighbours in it."""
 
     def add_what_if(self, document: Document) -> WhatIf:
         if len(self._what_ifs) >= MAX_OPEN_COUNT:
@@ -135,7 +139,31 @@ class WhatIfTable:
             else:
                 attempt.start_values = self._fitted.get(_hash_document(committed.get_index(saved).document))
 
+    def list_unblocked_neighbours(self, document: Document) -> set[str]:
+        """Return the neighbours in others' blocked changes, if `document` relaxes any entry in force.
+
+        A blocked change has no audited proof, so the entries that it depends on are unknown.
+        """
+        committed, oldest = self._context.committed, (self._context.wall_clock() or 0.0) - BLOCKED_TTL_S
+        peers = {peer for closed_at, names in self._blocked.values() if closed_at > oldest for peer in names}
+        if not peers:
+            return peers
+        index = committed.index
+        ends = {peer: link.peer.declaration for peer, link in committed.links.items()}
+        used = {peer: list_usable_constraints(index.get_declaration(peer), end) for peer, end in ends.items()}
+        entries = UnsatCore(index.document.cells, index.document.rules, used, ends)
+        return set() if entries.is_contained_in(index.derive_index(document)) else peers
+
+    def _track_blocked_change(self, attempt: AttemptState, closure: Closure) -> None:
+        for owner in set(attempt.id.initiators) - {self._context.operator}:
+            if closure.outcome is Outcome.ABORTED and closure.waiting_for:
+                self._blocked[owner] = (self._context.wall_clock() or 0.0, attempt.list_active_peers())
+            elif closure.outcome is Outcome.SOLVED:
+                self._blocked.pop(owner, None)
+
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, core: UnsatCore | None) -> None:
+        if attempt.id.kind is AttemptKind.CHANGE:
+            self._track_blocked_change(attempt, closure)
         for what_if in self._what_ifs:
             if what_if.attempt is attempt:
                 what_if.result = self._build_result(attempt, closure, core)

@@ -90,7 +90,7 @@ async function readForm(form, state) {
 function createVerdict({ change, answer }) {
   const released = formatNames(answer.released_neighbours ?? []);
   const suffix = released
-    ? ` at first. Saving it retries a refuted change that involves ${released}, which may then retune your cells.`
+    ? ` at first. Saving it can release a refuted or blocked change that involves ${released}, which may then retune your cells.`
     : ".";
   const moves = `${Object.keys(answer.retuned ?? {}).length || "None"} of your cells would be retuned${suffix}`;
   const neighbours = formatCount(answer.retuned_neighbour_count ?? 0, "neighbour");

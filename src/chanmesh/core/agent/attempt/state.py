@@ -227,6 +227,9 @@ class AttemptState:
     def _is_behind(self) -> bool:
         return self.id.is_global and self._context.load.inbox_delay_s > self._context.options.peer_timeout_s
 
+    def list_active_peers(self) -> list[str]:
+        return [peer for peer, link in self._overlay.links.items() if link.has_received_frame]
+
     def record_shown_values(self) -> None:
         self._exchange.record_last_values()
 
