@@ -6,6 +6,6 @@ Found by the `tools5` tester (a model).
 
 **Cause.** Only the first update recorded the loss.
 
-**Fix.** `restore` writes the loss row, unless it keeps the counts of the replaced store. The text of `connecting` no longer promises a save.
+**Fix.** `restore` writes the loss row, unless it keeps the counts of the replaced store. That alone left an empty table, so a cell without any count now has a row "at least 0". The text of `connecting` no longer promises a save.
 
 **Test.** `tests/product/test_disclosure_records.py::test_restored_counts_are_lower_bounds_before_any_update`

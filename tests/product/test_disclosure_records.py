@@ -7,6 +7,7 @@ import pytest
 
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.store import Store
+from chanmesh.cli.operator.output import print_disclosure
 from chanmesh.core.agent import Agent
 from chanmesh.model.consent import CellDisclosure
 from chanmesh.model.parsing import apply_patch
@@ -116,3 +117,9 @@ def test_clean_stop_keeps_the_counts_of_an_open_attempt(live, monkeypatch):
     a.stop_agent()
     with closing(Store(a.directory / "store.sqlite", "a")) as store:
         assert Agent("a", store).get_disclosure() == {"x": {"b": 2}}
+
+
+def test_lower_bound_without_a_known_neighbour_has_a_row(capsys):
+    print_disclosure({"x": CellDisclosure(8, {}, True), "y": CellDisclosure(5, {})})
+    (row,) = capsys.readouterr().out.splitlines()[1:]
+    assert " ".join(row.split()) == "x (unknown) at least 0 of 8"

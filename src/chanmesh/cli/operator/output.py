@@ -261,6 +261,6 @@ def print_disclosure(disclosure: Mapping[str, CellDisclosure]) -> None:
         (
             (name, neighbour, f"{'at least ' * cell.is_lower_bound}{count} of {cell.channel_count}")
             for name, cell in disclosure.items()
-            for neighbour, count in cell.shown.items()
+            for neighbour, count in cell.shown.items() or [("(unknown)", 0)] * cell.is_lower_bound
         ),
     )

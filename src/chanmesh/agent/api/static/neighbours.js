@@ -41,7 +41,9 @@ export function renderNeighbours({ status, isStale }) {
 export function renderDisclosure({ listings: { disclosure } }) {
   const rows = Object.entries(disclosure ?? {})
     .flatMap(([cell, { channel_count: total, shown, is_lower_bound: isLowerBound }]) =>
-      Object.entries(shown).map(([neighbour, count]) => ({ cell, neighbour, count, total, isLowerBound })),
+      Object.entries(isLowerBound && !Object.keys(shown).length ? { "(unknown)": 0 } : shown).map(
+        ([neighbour, count]) => ({ cell, neighbour, count, total, isLowerBound }),
+      ),
     )
     .sort((a, b) => b.count / b.total - a.count / a.total || compareNames(a.neighbour, b.neighbour));
   renderSection("disclosure", "What neighbours have been shown", [
