@@ -1,0 +1,22 @@
+"""A table whose title has a band or company name that contains "hz" is refused. 0.5.0 reads it."""
+
+import os
+
+from client_steps import run_logged, start_cluster, write_file
+from history_harness import run_reproduction
+
+TITLES = ("GSM900MHz channel plan", "WiFi5GHz", "HZ-Telecom sites", "Hertz Wireless Ltd")
+
+
+async def run_scenario(cluster, is_control):
+    await start_cluster(cluster, "alder")
+    refused_count = 0
+    for title in ("GSM 900MHz channel plan",) if is_control else TITLES:
+        path = write_file(cluster, "cells.csv", f"{title}\ncell,channels\nnorth,1..5\n")
+        await cluster.run_command("validate", path, executable=os.environ["CHANMESH_0_5_0"])
+        refused_count += (await run_logged(cluster, "alder", "apply", path)).returncode != 0
+    return refused_count
+
+
+if __name__ == "__main__":
+    run_reproduction(run_scenario, __doc__)
