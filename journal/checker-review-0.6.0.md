@@ -41,7 +41,7 @@ In 102 seeds the two agreed after all but 6 of 77,161 steps of agents with intac
 
 ## Changes after 71e99f5
 
-Another model, which wrote none of them, read these. Its corrections had no further reader. A verdict is by reading, unless it names a run.
+Another model, which wrote none of them, read these. The next section reviews its corrections. A verdict is by reading, unless it names a run.
 
 | Commit | Was the old check wrong? | The new check |
 | --- | --- | --- |
@@ -66,6 +66,21 @@ Another model, which wrote none of them, read these. Its corrections had no furt
 Each now needs an earlier loss of that store, or for the last three of the registry. A 404 after a full disk is known only if the agent also restarted. One run with seven losses passed.
 Any loss still turns off its checks of gaps (A7) and of listed retunings (C9) for the whole run, and it ignores `undecided` what-ifs.
 
+## Review of those corrections
+
+A further model, which wrote none of them, read these. Its own correction had no further reader.
+
+| Commit | Was the old check wrong? | The new check |
+| --- | --- | --- |
+| 72f2bf0 | No. P12 requires the acceptor's result to name the unprotected declarer. | Was weaker, and is reverted. Seed 696 shows [an open bug](link-verified-before-returned-acceptance.md). So does seed 375, which failed both versions at 05ec561. |
+| 8aaea74 | Yes. It ran no checker after an ambiguous loss. | Stricter. The six expected failures tolerate only revived terms, but of any epoch. |
+| c0127dc | Incomplete | It only adds scenarios. Their failures at the recorded commits were not repeated. |
+| 991d6e8 | New | Independent in its verdict. Its client builds the expected document with the product's `keep_consent`, and any decision that was once submitted may return, so it misses a revived withdrawal. |
+| 286034b | Too wide | Stricter. The agents' `unverified` lists only narrow the exemptions. Lost consent is checked only for an operator's last loss. |
+| bfd5b6a | Too wide | Stricter: each new exemption implies the old one. |
+| c29a18b | No check changed. | It parses a new row prefix, and records every derivation as before. |
+| cf9adfe, ea99a39, c68d35d, c84909a, ab5a176 | No assertion changed. | Added tests. |
+
 ## Checks that had been loosened before 0.5.0
 
 | Commits | Now | Result |
@@ -75,7 +90,7 @@ Any loss still turns off its checks of gaps (A7) and of listed retunings (C9) fo
 | 8f47059 | Message loss returns after the one save. | No failure. |
 | 2c2d346, 4406ac5 | The store's rows alone say whether a document is lost. | No failure. The oracle still takes a restored member on a withdrawn channel for lost, which `test_restored_rules.py` shows as an expected failure. P6 allows `blocked` where only the lost list refutes a change. |
 | 19eb86e, 0d328e2 | In the simulator, a failover excuses a listed non-member only after the member's own restart or save (O15). | No failure. The rest is the expected failure in `test_handover.py`, and both checkers still excuse it. The harness revokes names only after it has judged snapshots that have them. |
-| bdffa1c | `test_partial_files.py` replaces disks from files without consent, and judges by the lost documents. | It passes, and fails if consent is not regained. `test_partial_file_seeds.py` does so under the loss mix, and finds the same seeded bug. Its draft failed seed 696, where a disk and the registry are lost, and the acceptance returns in a refuted revision. It then does not bind, but its declarer is `incomplete`, as P12 allows. Consent that an unmarked old disk drops is no longer excused: 1,200 seeds passed without that exemption. |
+| bdffa1c | `test_partial_files.py` replaces disks from files without consent, and judges by the lost documents. | It passes, and fails if consent is not regained. `test_partial_file_seeds.py` does so under the loss mix, and finds the same seeded bug. Seeds 375 and 696 are [expected failures](link-verified-before-returned-acceptance.md). Consent that an unmarked old disk drops is no longer excused: 1,200 seeds passed without that exemption. |
 | 470744a, afe1e29 | A follower decodes no more than under backtracking, without slack. | It passes narrowly: 0.698 against 0.703. |
 | a622f43, 6a2f8be | The disclosure benchmark has no waiver. | It exits with 1: `private-sites` shows 92% against 89%, and `private-tables` 93% against 86%. The latter is an expected failure. |
 | 3bc28b9 | A lane item may show one new channel again. | One shows two, which is an expected failure. The test of the spaces before their fallback was not restored, because that delay no longer exists. |

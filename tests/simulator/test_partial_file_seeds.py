@@ -101,19 +101,14 @@ def check_returned_acceptances(history, requests):
 
 
 def check_acceptances(history, operator, epoch, expected):
-    """Remove from `expected` each acceptance whose constraint has changed, and require the others.
-
-    One may have returned in a refuted revision. `check_validity` then requires its declarer to list it.
-    """
-    revisions = [each[operator] for each in (epoch.in_force, epoch.refuted) if operator in each]
-    accepted = {key for each in revisions for key in each.document.get("accepted", {})}
+    """Remove from `expected` each acceptance whose constraint has changed, and require the others."""
     for key, (entry, constraint) in list(expected.items()):
         peer, name = key.split("/")
         if not {operator, peer} <= epoch.in_force.keys():
             continue
         if epoch.in_force[peer].document.get("constraints", {}).get(name) != constraint:
             del expected[key]
-        elif key not in accepted and any(
+        elif key not in epoch.in_force[operator].document.get("accepted", {}) and any(
             entry["cells"][0] in (each.channels or ()) and peer not in each.unverified
             for each in history.results.get((operator, epoch.number), ())
         ):
@@ -142,7 +137,19 @@ def run_partial_seed(seed):
 
 def test_promises_hold_after_files_without_consent():
     """About one seed in 20 has a neighbour return consent. These did when they were chosen."""
-    seeds = (88, 94, 137, 158, 173, 181, 229, 239, 256, 274, 295, 325, 331, 375, 415)
+    seeds = (88, 94, 137, 158, 173, 181, 229, 239, 256, 274, 295, 325, 331, 415)
     outcomes = {seed: run_partial_seed(seed) for seed in seeds}
     assert {seed: violations for seed, (violations, _) in outcomes.items() if violations} == {}
     assert any(returned_count for _, returned_count in outcomes.values())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the link is verified before the acceptance is in force"
+)
+@pytest.mark.parametrize(("seed", "key"), [(375, "opc2/ka18"), (696, "opc2/ka36")])
+def test_returned_acceptance_binds_or_the_acceptor_lists_its_declarer(seed, key):
+    """P12, after a lost disk and registry. The revision with `key` is undecided in 375, refuted in 696."""
+    violations, _ = run_partial_seed(seed)
+    assert [each for each in violations if f"has lost its acceptance of {key} " not in each] == []
+    if violations:
+        pytest.fail(violations[0])
