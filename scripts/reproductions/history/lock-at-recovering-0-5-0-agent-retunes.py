@@ -19,7 +19,7 @@ async def run_scenario(cluster, is_control):
     await replace_disk(cluster, "alder")
     cluster.executable = executable
     await cluster.save_document("alder", "PUT", {"cells": {"a": {**cell, "current": 1}}}, timeout_s=2)
-    await run_logged(cluster, "alder", "lock", "a")
+    await cluster.run_command("lock", "a", "--data-dir", cluster.get_directory("alder"), check=False)
     await restart_agent(cluster, "birch")
     reply = await run_logged(cluster, "alder", "get", "--wait", "--timeout", 60)
     require_condition(reply.returncode in (0, 5), "alder did not recover")
