@@ -68,7 +68,7 @@ Any loss still turns off its checks of gaps (A7) and of listed retunings (C9) fo
 
 ## Review of those corrections
 
-A further model, which wrote none of them, read these. Its own correction had no further reader.
+A further model, which wrote none of them, read these. Its own corrections had no further reader.
 
 | Commit | Was the old check wrong? | The new check |
 | --- | --- | --- |
@@ -79,7 +79,11 @@ A further model, which wrote none of them, read these. Its own correction had no
 | 286034b | Too wide | Stricter. The agents' `unverified` lists only narrow the exemptions. Lost consent is checked only for an operator's last loss. |
 | bfd5b6a | Too wide | Stricter: each new exemption implies the old one. |
 | c29a18b | No check changed. | It parses a new row prefix, and records every derivation as before. |
-| cf9adfe, ea99a39, c68d35d, c84909a, ab5a176 | No assertion changed. | Added tests. |
+| cf9adfe, ea99a39, c68d35d, c84909a, ab5a176, cb1373d, 7cc55d2, 55e3658, ab171dd | No assertion changed. | Added tests. |
+| b64db9c | No | Was weaker: it dropped the check that the terms bind, and changed the driver and timing of a failing case. The check is restored, and that case is an expected failure. |
+| 41c9cce | No | Two cases that had failed since cb1373d became strict expected failures. |
+| 55eca25 | The message changed. | As strict. |
+| 39f4ea3 | No check changed. | The load no longer raises on an empty document. |
 
 ## Checks that had been loosened before 0.5.0
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.core import test_superseded_terms
 from tests.core.cooperative import create_separation
@@ -56,9 +57,28 @@ def test_late_copy_returns_no_removed_terms(request, registry, distances, expect
     for distance in distances:
         cooperative.run_for(5)
         terms = distance and create_separation("x", "b/x", distance)
-        save_patch(cooperative, {"constraints": {"k": terms}}, is_replacement=False)
+        patch = {"constraints": {"k": terms}}
+        cooperative.documents["a"] = merge_patch(cooperative.documents["a"], patch)
+        save_patch(cooperative, patch, is_replacement=False)
     cooperative.run_for(5)
     cooperative.start_agent("b")
     cooperative.run_for(30)
     earlier_terms = get_status(cooperative).earlier_terms.get("k")
     assert (earlier_terms and earlier_terms.distance) == expected
+    test_superseded_terms.assert_earlier_distance(cooperative, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the terms return")
+def test_late_copy_returns_no_terms_that_a_client_removed_beside_an_intact_registry():
+    cooperative = test_superseded_terms.create_cooperative()
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, {}, None)
+    cooperative.clients.supply_lost_document("a")
+    for distance in (2, None, 1):
+        cooperative.run_for(5)
+        terms = distance and create_separation("x", "b/x", distance)
+        cooperative.patch_document("a", {"constraints": {"k": terms}})
+    cooperative.run_for(5)
+    cooperative.start_agent("b")
+    cooperative.run_for(30)
+    assert get_status(cooperative).earlier_terms == {}
