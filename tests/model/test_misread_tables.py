@@ -387,3 +387,11 @@ def test_unit_in_a_title_is_refused_beside_an_ignored_column_with_a_unit(title):
     text = f"{title}\ndistance,rule,type,cells,Centre (MHz)\n2,r,separation,a;b,450"
     with pytest.raises(InputError, match="row of units"):
         merge_texts(text, renamed={"Centre (MHz)": "notes"})
+
+
+@pytest.mark.parametrize(
+    "title", ["All distances in Mc/s", "単位 メガヘルツ", "\u041c\u0413\u0446", ",,,,All distances in MHz"]
+)
+def test_unit_in_a_title_is_refused_in_any_spelling_and_column(title):
+    with pytest.raises(InputError, match="row of units"):
+        merge_texts(f"{title}\nrule,type,cells,distance,notes\nr,separation,a;b,2,")

@@ -21,10 +21,11 @@ _FACTOR = re.compile(
     r"|(?<![a-z])(?:ten|hundred|thousand|million)(?:th)?s?(?![a-z])|[十百千仟万亿兆吉毫][-_. ]*[kmg]?hz"
     rf"|(?:{_LETTER}[kmg]|(?![kmg]){_LETTER})hz|(?<!{_LETTER})(?:{_LETTER}|kilo|mega|giga)[-_. ]+hz"
 )
-_ANY_UNIT = re.compile(
-    r"hz|ヘルツ|\u0433(?:\u0435\u0440)?\u0446|(?<![a-z])[kmg]?c/s|[(\[] ?(?:[千仟兆吉]+周?|[kmg]c) ?[)\]]"
+_UNCONVERTED_UNIT = re.compile(
+    r"ヘルツ|\u0433(?:\u0435\u0440)?\u0446|(?<![a-z])[kmg]?c/s|[(\[] ?(?:[千仟兆吉]+周?|[kmg]c) ?[)\]]"
 )
-"""Also matches spellings that are not converted: Japanese, Russian, cycles per second, and a prefix alone."""
+"""Japanese, Russian, cycles per second, and a prefix alone."""
+_ANY_UNIT = re.compile(f"hz|{_UNCONVERTED_UNIT.pattern}")
 _WHOLE_UNIT = re.compile(
     r"(?<![a-z0-9])(?<![0-9][ _-])(?:[kmg]hz|(?<=[(\[])hz|(?<=in )hz|(?<=: )hz)(?![a-z])"
 )
@@ -54,7 +55,9 @@ def mentions_unit(text: str, counts_frequency: bool = False) -> bool:
 def states_unit(title: str, counts_step: bool) -> bool:
     """Return whether the prose `title` has a unit that is no part of a name or a frequency."""
     text = _normalize_header(title, _MAX_TITLE_LENGTH)
-    return bool(_WHOLE_UNIT.search(text) or (counts_step and _STEP.search(text)))
+    return bool(
+        _WHOLE_UNIT.search(text) or _UNCONVERTED_UNIT.search(text) or (counts_step and _STEP.search(text))
+    )
 
 
 def check_multiplier(header: str, column: str, numbers: NumberFormat) -> None:
