@@ -1,0 +1,33 @@
+"""A proof that 0.5.0 stored ends if the band plan has gained a channel since it was derived."""
+
+import pytest
+from msgspec import msgpack
+
+from tests.core.cooperative import Cooperative, create_document
+from tests.core.test_documented_limits import parametrize_trigger
+from tests.core.test_offline_owner_band_plan import publish_band_plan
+
+
+@parametrize_trigger("is_published_before_upgrade", "the proof gets the plan version of the upgrade")
+def test_channel_added_before_the_upgrade_ends_a_proof(is_published_before_upgrade):
+    cooperative = Cooperative(create_document("a", [2], differs_from="b"), create_document("b", [1], "a"))
+    cooperative.set_channels("b", [1, 10])
+    publish_band_plan(cooperative, 3)
+    cooperative.set_channels("a", [1])
+    cooperative.run_for(5)
+    if cooperative.read_latest("a").status != "unsatisfiable":
+        pytest.fail("the change of a is not refuted")
+    cooperative.stop_agent("b")
+    rows = cooperative.cluster.registry
+    (key,) = (key for key in rows if key.startswith("proof/"))
+    if is_published_before_upgrade:
+        with pytest.MonkeyPatch.context() as patch:  # A leader of 0.5.0 keeps the proof.
+            patch.setattr("chanmesh.core.leader.proofs.ProofTable.set_band_plan", lambda *_: None)
+            publish_band_plan(cooperative, 10)
+    rows[key] = msgpack.encode(msgpack.decode(rows[key])[:4])
+    cooperative.replace_leader()
+    cooperative.run_for(20)
+    if not is_published_before_upgrade:
+        publish_band_plan(cooperative, 10)
+    cooperative.run_for(120)
+    assert cooperative.read_latest("a").status == "pending"
