@@ -101,3 +101,9 @@ def test_timed_faults_that_once_failed_pass(scenario, monkeypatch):
 def test_seed_that_once_failed_passes(mode, seed):
     """It keeps its instance and edits, and draws new faults. `timed_seeds.jsonl` has most of the old ones."""
     assert run_seed(seed, has_faults=mode != "plain", has_losses=mode == "losses").violations == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P11: a revision forgets terms that bound")
+def test_earlier_terms_outlast_repeated_losses_at_both_ends():
+    violations = run_seed(914000111, has_faults=True, has_losses=True).violations
+    assert [each for each in violations if "forgets the terms" in str(each)] == []
