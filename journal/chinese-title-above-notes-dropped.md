@@ -6,6 +6,8 @@ Found by the `search6` tester (a model). It breaks C11.
 
 **Cause.** `check_title_units` in `model/tables/misreadings.py` takes up to two words for the skipped column's own label (99a26639). It counts words by spaces, which Chinese and Japanese lack.
 
-**Not fixed.** No fix was tried. Put the unit in the column's header.
+**Fix.** Only a unit without other words, directly above an ignored column, is that column's label. Notes have no unit, and the top right corner is a usual place for a table's. A bare Hz that no word follows is a unit too.
 
-**Test.** `tests/model/test_title_above_notes.py::test_unit_of_distances_is_refused_above_the_notes`, a strict expected failure.
+**Cost.** A label such as `Centre MHz` above an ignored column is refused if another column has numbers without a unit.
+
+**Test.** `tests/model/test_title_above_notes.py`

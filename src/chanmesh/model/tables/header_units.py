@@ -27,7 +27,7 @@ _UNCONVERTED_UNIT = re.compile(
 """Japanese, Russian, cycles per second, and a prefix alone."""
 _ANY_UNIT = re.compile(f"hz|{_UNCONVERTED_UNIT.pattern}")
 _WHOLE_UNIT = re.compile(
-    r"(?<![a-z0-9])(?<![0-9][ _-])(?:[kmg]hz|(?<=[(\[])hz|(?<=in )hz|(?<=: )hz)(?![a-z])"
+    r"(?<![a-z0-9])(?<![0-9][ _-])(?:[kmg]hz|(?<=[(\[])hz|(?<=in )hz|(?<=: )hz|hz(?![ _-]*[a-z]))(?![a-z])"
 )
 _STEP = re.compile(r"(?:steps|units|multiples) of [0-9.,]+ ?[kmg]?hz|in [0-9.,]+ ?[kmg]?hz (?:steps|units)")
 _MAX_TITLE_LENGTH = 4096
@@ -50,6 +50,11 @@ def mentions_unit(text: str, counts_frequency: bool = False) -> bool:
     """Return whether `text` has a unit in any spelling, by default apart from a frequency such as "2 MHz"."""
     text = _normalize_header(text)
     return bool(_ANY_UNIT.search(text if counts_frequency else _FREQUENCY.sub("", text)))
+
+
+def is_unit_label(text: str) -> bool:
+    """Return whether `text` is only a unit, as in "MHz" or "(kHz)"."""
+    return bool(_UNIT.fullmatch(_normalize_header(text).strip("()[] ")))
 
 
 def states_unit(title: str, counts_step: bool) -> bool:

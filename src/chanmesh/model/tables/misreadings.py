@@ -15,7 +15,7 @@ from chanmesh.model.notation import (
 )
 from chanmesh.model.parsing import RULE_TYPES
 from chanmesh.model.tables.csv_files import DELIMITERS, MONTHS, EscapedText, Record
-from chanmesh.model.tables.header_units import mentions_unit, states_unit
+from chanmesh.model.tables.header_units import is_unit_label, mentions_unit, states_unit
 from chanmesh.model.tables.headers import (
     COLUMNS,
     FREQUENCY_COLUMNS,
@@ -120,11 +120,11 @@ def check_title_units(header: Header, titles: Sequence[Record], rows: Sequence[M
         if not any(re.search(r"\d", row[column]) and not has_unit(row[column]) for row in rows):
             continue
         for number, values in titles:
-            # Above a skipped column, a label such as "in MHz" is that column's.
+            # Above an ignored column, a unit without other words is that column's.
             texts = {
                 text
                 for position, (text, name) in enumerate(zip_longest(values, header.columns))
-                if text and not (position and name in (NOTES, IGNORED) and len(text.split()) < 3)
+                if text and not (position and name == IGNORED and is_unit_label(text))
             }
             # A merged title repeats its text in each column.
             above = values[index] if 0 < index < len(values) and values[index] != values[0] else ""
