@@ -9,7 +9,8 @@ counts a removed cell, and a removed or edited constraint, which the neighbour m
 
 **Cost.** One round trip to the leader for those requests. Without a coordinator, removing or editing a constraint needs `--force`, unless the neighbour has standing consent on its cell.
 
-**Open.** With a coordinator and an unverified link, the write only names the possible mirror if the neighbour is known to consent to the constraint. Refusing it too was tried, and made
-the plain removal of a constraint beside an offline neighbour fail with 409. `test_mirror_that_a_backup_lacks_needs_confirmation` shows the rest.
+**Later fix.** With a coordinator, the write only named the possible mirror if the neighbour consented to the constraint, so a restored store unbound a mirror that its backup lacked.
+Refusing that for every listed neighbour had been tried, and made a plain removal beside an offline neighbour fail with 409 after a failover. It now needs confirmation if the link
+itself is unverified, which follows only missed epochs. So after a lost registry or log, it needs `--force` until that neighbour returns. `test_mirror_that_a_backup_lacks_needs_confirmation` shows it.
 
 **Test.** `tests/product/test_write_guards.py::test_silent_connection_passes_no_guard_and_no_what_if` and `test_unknown_mirror_of_a_consented_constraint_needs_confirmation`.

@@ -140,7 +140,6 @@ def test_store_that_lost_revisions_does_not_export_its_document_as_the_latest(li
         a.call_client(lambda client: client.get_document(in_force=True))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write only names the unknown mirror")
 def test_mirror_that_a_backup_lacks_needs_confirmation(live, tmp_path):
     a, b = add_neighbours(live, "mirrored")
     restore_without_declaration(a, b, tmp_path)

@@ -223,7 +223,7 @@ def depends_on_links(old: Document, new: Document) -> bool:
 def _find_unknown_mirrors(
     old: Document, new: Document, links: Mapping[str, Link], stale_peers: Collection[str], is_refreshed: bool
 ) -> Iterator[ConsentChange]:
-    """If the latest epoch `is_refreshed`, only a constraint without known consent needs confirmation."""
+    """A verified link has every mirror up to the latest epoch, if that `is_refreshed`."""
     bound: dict[str, set[str]] = {}
     for name in _list_dropped_terms(old, new) if stale_peers else ():
         terms = old.constraints[name]
@@ -232,7 +232,8 @@ def _find_unknown_mirrors(
                 ends = links[peer].own.declaration, links[peer].peer.declaration
                 bound[peer] = {each.name for each in bind_constraints(*ends) if each.is_own}
             message = f"may unbind a constraint of {peer} that mirrors {name!r}, which cannot be checked now"
-            yield ConsentChange("drop" if is_refreshed and name in bound[peer] else "unbind", message)
+            is_known = is_refreshed and not links[peer].state and name in bound[peer]
+            yield ConsentChange("drop" if is_known else "unbind", message)
 
 
 def _find_resharings(
