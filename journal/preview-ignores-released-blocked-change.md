@@ -6,6 +6,6 @@ Found by the `tools5` tester (a model).
 
 **Cause.** The answer checked only accepted proofs, and a blocked change has none.
 
-**Fix.** The agent remembers for five minutes the blocked attempts that reached it. A document that relaxes any entry in force names their neighbours, so the answer can name one that the save does not release. It is open between a restart of the agent and the next retry of that change, because no row stores the record. Storing it was not tried.
+**Fix.** The agent remembers for five minutes the blocked attempts that reached it. A document that relaxes any entry in force names their neighbours, so the answer can name one that the save does not release. A row stores the record, because a restart lost it until the next retry. That costs each participant one fsync when a change becomes blocked.
 
-**Test.** `tests/product/test_released_revision.py`, and `tests/core/test_unblocked_neighbours.py` with an expected failure for the restart.
+**Test.** `tests/product/test_released_revision.py`, and `tests/core/test_unblocked_neighbours.py`, also with a restart.

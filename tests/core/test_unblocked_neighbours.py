@@ -4,10 +4,9 @@ import pytest
 
 from chanmesh.model.parsing import apply_patch
 from tests.core.cooperative import Cooperative, create_document
-from tests.core.test_documented_limits import parametrize_trigger
 
 
-@parametrize_trigger("has_restart", "only memory has the blocked changes of others")
+@pytest.mark.parametrize("has_restart", [False, True])
 def test_blocked_change_is_known_between_its_retries(has_restart):
     cooperative = Cooperative(
         create_document("a", [1], "b"), create_document("c", [2], "b"), create_document("b", [3], (), "ac")

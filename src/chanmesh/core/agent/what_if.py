@@ -13,6 +13,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.options import MAX_RETRY_COUNT
+from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
@@ -58,8 +59,10 @@ class WhatIfTable:
         self._fitted_state = row[0] if row else b""
         """The digest of the committed links and values on which they hold."""
         self._what_ifs: list[WhatIf] = []
-        self._blocked: dict[str, tuple[float, list[str]]] = {}
-        """By the owner of a blocked change: the wall time of its last attempt, and the neighbours in it."""
+        self._blocked = Table(context.transaction, "blocked_change/", str, tuple[str, ...])
+        """By the owner of a blocked change: the neighbours in its last attempt."""
+        self._blocked_at = dict.fromkeys(self._blocked, context.wall_clock() or 0.0)
+        """The wall time of that attempt or of this start, because no retry reaches a stopped agent."""
 
     def add_what_if(self, document: Document) -> WhatIf:
         if len(self._what_ifs) >= MAX_OPEN_COUNT:
@@ -144,8 +147,10 @@ class WhatIfTable:
 
         A blocked change has no audited proof, so the entries that it depends on are unknown.
         """
-        committed, oldest = self._context.committed, (self._context.wall_clock() or 0.0) - BLOCKED_TTL_S
-        peers = {peer for closed_at, names in self._blocked.values() if closed_at > oldest for peer in names}
+        committed = self._context.committed
+        peers = {
+            peer for owner, names in self._blocked.items() if not self._is_expired(owner) for peer in names
+        }
         if not peers:
             return peers
         index = committed.index
@@ -154,12 +159,19 @@ class WhatIfTable:
         entries = UnsatCore(index.document.cells, index.document.rules, used, ends)
         return set() if entries.is_contained_in(index.derive_index(document)) else peers
 
+    def _is_expired(self, owner: str) -> bool:
+        return self._blocked_at[owner] + BLOCKED_TTL_S <= (self._context.wall_clock() or 0.0)
+
     def _track_blocked_change(self, attempt: AttemptState, closure: Closure) -> None:
-        for owner in set(attempt.id.initiators) - {self._context.operator}:
+        self._blocked.remove(*filter(self._is_expired, self._blocked))
+        for owner in sorted(set(attempt.id.initiators) - {self._context.operator}):
             if closure.outcome is Outcome.ABORTED and closure.waiting_for:
-                self._blocked[owner] = (self._context.wall_clock() or 0.0, attempt.list_active_peers())
+                self._blocked_at[owner] = self._context.wall_clock() or 0.0
+                if self._blocked.get(owner) != (peers := tuple(attempt.list_active_peers())):
+                    self._blocked.put(owner, peers)
+                    self._context.transaction.require_sync()
             elif closure.outcome is Outcome.SOLVED:
-                self._blocked.pop(owner, None)
+                self._blocked.remove(owner)
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, core: UnsatCore | None) -> None:
         if attempt.id.kind is AttemptKind.CHANGE:
