@@ -115,6 +115,24 @@ def check_acceptances(history, operator, epoch, expected):
             yield f"V12: {operator} has lost its acceptance of {key} in epoch {epoch.number}"
 
 
+def check_withdrawn_acceptances(history, requests):
+    """P11: an acceptance whose withdrawal is in force at a disk loss returns only by a client's request."""
+    for operator in history.lost_disks.keys() - history.revocations.keys():
+        for lost_at in history.lost_disks[operator]:
+            before = [each for each in history.epochs if each.time < lost_at and operator in each.in_force]
+            if not before:
+                continue
+            saves = history.saves[operator]
+            saved_at = history.get_save_time(operator, before[-1].in_force[operator])
+            held = [each.document.get("accepted", {}) for time, each in saves if saved_at <= time <= lost_at]
+            times = [time for name, time, omits_consent in requests if name == operator and not omits_consent]
+            until = min((time for time in times if time >= lost_at), default=inf)
+            for epoch in (each for each in history.epochs if lost_at < each.time < until):
+                for key, (entry, _) in collect_bound_acceptances(history, operator, epoch).items():
+                    if all(each.get(key) != entry for each in held):
+                        yield f"P11: {operator} has regained its withdrawn {key} in epoch {epoch.number}"
+
+
 def run_partial_seed(seed):
     """Return the violations, and the number of revisions with returned consent."""
 
@@ -132,12 +150,13 @@ def run_partial_seed(seed):
         run.run()
     returned_count = record_returned_consent(run.history)
     lost_acceptances = check_returned_acceptances(run.history, run._clients.requests)
-    return [*check_history(run.history), *lost_acceptances], returned_count
+    revived_acceptances = check_withdrawn_acceptances(run.history, run._clients.requests)
+    return [*check_history(run.history), *lost_acceptances, *revived_acceptances], returned_count
 
 
 def test_promises_hold_after_files_without_consent():
     """About one seed in 20 has a neighbour return consent. These did when they were chosen."""
-    seeds = (88, 94, 137, 158, 173, 181, 229, 239, 256, 274, 295, 325, 331, 415)
+    seeds = (35, 88, 94, 137, 158, 173, 181, 229, 239, 256, 274, 295, 325, 331, 415)
     outcomes = {seed: run_partial_seed(seed) for seed in seeds}
     assert {seed: violations for seed, (violations, _) in outcomes.items() if violations} == {}
     assert any(returned_count for _, returned_count in outcomes.values())

@@ -46,9 +46,18 @@ def _is_link_verified(history: History, epoch: Epoch, operator: str, peer: str) 
 
 
 def _is_link_lost(history: History, epoch: Epoch, operator: str, neighbour: str) -> bool:
-    """Return whether both ends lost their disks, and neither tells its client that the link holds (P12)."""
+    """Return whether both ends lost their disks since both held the link, and neither claims it (P12)."""
+    held_times = [
+        each.time
+        for each in history.epochs
+        if each.time < epoch.time
+        and _covers_link(each, operator, neighbour)
+        and _is_link_verified(history, each, operator, neighbour)
+        and _is_link_verified(history, each, neighbour, operator)
+    ]
+    held_at = max(held_times, default=0.0)
     return (
-        all(history.was_disk_lost(name, 0.0, epoch.time) for name in (operator, neighbour))
+        all(history.was_disk_lost(name, held_at, epoch.time) for name in (operator, neighbour))
         and any(neighbour in each.unverified for each in history.results.get((operator, epoch.number), ()))
         and not _is_link_verified(history, epoch, neighbour, operator)
     )
