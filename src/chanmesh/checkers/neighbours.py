@@ -1,6 +1,7 @@
 """The neighbours that a plain JSON document names."""
 
-from collections.abc import Collection
+import json
+from collections.abc import Collection, Iterable
 
 from chanmesh.checkers.problem import JsonObject, get_neighbour
 
@@ -31,3 +32,23 @@ def remove_neighbours(document: JsonObject, neighbours: Collection[str]) -> Json
         for section in _LINK_SECTIONS
     }
     return document | {"cells": cells} | sections
+
+
+def _collect_link_entries(document: JsonObject, neighbour: str) -> set[tuple[str, str, str]]:
+    shared = (name for name, cell in document["cells"].items() if neighbour in cell.get("shared_with", ()))
+    return {("cells", name, "") for name in shared} | {
+        (section, name, json.dumps(entry, sort_keys=True))
+        for section in ("constraints", "accepted")
+        for name, entry in document.get(section, {}).items()
+        if get_neighbour(entry) == neighbour
+    }
+
+
+def has_outdated_end(
+    in_force: JsonObject, saved: JsonObject, lost: Iterable[JsonObject], neighbour: str
+) -> bool:
+    """Return whether, towards `neighbour`, `in_force` lacks an entry of `lost` and differs from `saved`."""
+    entries = _collect_link_entries(in_force, neighbour)
+    return entries != _collect_link_entries(saved, neighbour) and any(
+        not _collect_link_entries(each, neighbour) <= entries for each in lost
+    )

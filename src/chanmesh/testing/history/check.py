@@ -10,7 +10,7 @@ from functools import cache, partial
 
 from msgspec import Struct
 
-from chanmesh.checkers.neighbours import list_named_neighbours
+from chanmesh.checkers.neighbours import has_outdated_end, list_named_neighbours
 from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
@@ -161,6 +161,20 @@ def _is_suspended(history: HistoryIndex, epoch: int, *ends: str) -> bool:
     )
 
 
+def _awaits_replacement(
+    history: HistoryIndex, epoch: int, operator: str, neighbour: str, blocked: set[str]
+) -> bool:
+    """After a lost disk and registry, an entry of `operator` waits for its refuted or `blocked` revision."""
+    report, log = history.by_epoch[epoch].get(operator), history.logs.get(operator)
+    if not (report and log and report.in_force and (report.refuted or operator in blocked)):
+        return False
+    lost = (
+        each.document for each in log.versions if history.has_lost_both(operator, each.invoked_at, math.inf)
+    )
+    saved = report.refuted or log.versions[-1]
+    return has_outdated_end(report.in_force.document, saved.document, lost, neighbour)
+
+
 def _is_deferred_by_left_out(
     history: HistoryIndex, epoch: int, operator: str, neighbour: str, blocked: set[str]
 ) -> bool:
@@ -202,5 +216,7 @@ def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
                     if lost.isdisjoint((operator, name)) and not (
                         _is_suspended(history, epoch, operator, name)
                         or _is_deferred_by_left_out(history, epoch, operator, name, blocked)
+                        or _awaits_replacement(history, epoch, operator, name, blocked)
+                        or _awaits_replacement(history, epoch, name, operator, blocked)
                     ):
                         yield Violation("P6", f"{operator}: epoch {epoch} still has {name!r} unverified")

@@ -45,6 +45,12 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         bool(history.registry_losses),
         frozenset(cluster.removed_operators),
         bool(history.leader_changes),
+        tuple(
+            (name, epoch.in_force[name].document)
+            for name, times in history.lost_disks.items()
+            for epoch in history.epochs
+            if name in epoch.committed and name in epoch.in_force and epoch.time <= times[-1]
+        ),
     )
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from itertools import combinations
 
+from chanmesh.checkers.neighbours import has_outdated_end
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.history import History, Snapshot
@@ -159,6 +160,15 @@ def _may_stay_deferred(snapshot: Snapshot, operator: str, peer: str) -> bool:
     )
 
 
+def _awaits_replacement(snapshot: Snapshot, operator: str, peer: str) -> bool:
+    """After a lost registry, P12 needs the listing while a lost entry waits for a revision not in force."""
+    state = snapshot.states.get(operator)
+    if not snapshot.is_registry_lost or state is None or snapshot.results[operator].assignment is not None:
+        return False
+    lost = (document for name, document in snapshot.lost_revisions if name == operator)
+    return has_outdated_end(state.revision.document, snapshot.saved[operator].document, lost, peer)
+
+
 def _is_repair_blocked(snapshot: Snapshot, operator: str) -> bool:
     """Return whether the revisions in force around `operator` have a solution only if a lost member moves."""
     return is_component_satisfiable(_remove_lost_members(snapshot), operator) and not all(
@@ -189,6 +199,9 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
             and not (snapshot.has_leader_changed and not snapshot.results[name].channels)
             and not (
                 _may_stay_deferred(snapshot, operator, name) or _may_stay_deferred(snapshot, name, operator)
+            )
+            and not (
+                _awaits_replacement(snapshot, operator, name) or _awaits_replacement(snapshot, name, operator)
             )
         ]
         if online and not _is_repair_blocked(snapshot, operator):
