@@ -64,19 +64,10 @@ def test_unrelated_changes_stay_quick_beside_every_kind_of_lasting_fault():
 
 def test_promises_hold_when_disks_and_registries_are_lost_together():
     summary = run_seeds(range(1, 101), has_faults=True, has_losses=True)
-    assert {seed: each for seed, each in summary.failures.items() if seed != 26} == {}  # 26 is below.
+    assert summary.failures == {}
     for name in ("erase_disk", "restore_old_disk", "empty_registry", "old_registry", "start_outage"):
         assert summary.seed_counts[f"fault.{name}_count"] > 15
     assert summary.seed_counts["checked.partial_epoch_count"] > 50
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the link is verified before the replacement commits"
-)
-def test_old_disk_lists_its_neighbour_until_the_replacement_is_in_force():
-    for failure in run_seeds(range(26, 27), has_faults=True, has_losses=True).failures.values():
-        assert "drops the consent of opc4 to opd2" in failure
-        pytest.fail(failure)
 
 
 @pytest.mark.parametrize("flags", [[], ["--faults"], ["--losses"]])

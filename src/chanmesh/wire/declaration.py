@@ -10,6 +10,8 @@ NamedConstraints = tuple[tuple[str, Constraint], ...]
 """(the declarer's name for it, constraint), sorted by name. The sender's cell is first in each."""
 SUSPENDED = ("*",)
 """`restricted` of an end that withholds all its cells, whose channels may conflict with the other end's."""
+OUTDATED = "*"
+"""In `superseded` of an end that lacks entries of a lost revision. It is the entry of no constraint."""
 _SEPARATOR = "\0"
 """No constraint's name contains it."""
 
@@ -42,7 +44,7 @@ class Declaration(Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     def superseded(self) -> tuple[str, ...] | None:
         """The entries for the earlier terms of `constraints` (`core/agent/link/superseded.py`).
 
-        None if this end neither declares nor accepts a constraint, or is from a release before 0.6.0.
+        None if this end has no constraint, acceptance or `OUTDATED`, or is from a release before 0.6.0.
         """
         name = self.declined[0][0] if self.declined else ""
         return tuple(filter(None, name.split(_SEPARATOR))) if name.startswith(_SEPARATOR) else None
@@ -50,6 +52,10 @@ class Declaration(Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     @property
     def refusals(self) -> NamedConstraints:
         return self.declined if self.superseded is None else self.declined[1:]
+
+    @property
+    def is_outdated(self) -> bool:
+        return OUTDATED in (self.superseded or ())
 
     @property
     def is_suspended(self) -> bool:

@@ -159,6 +159,8 @@ class LostEntries:
         self._committed = context.committed
         self._header = context.committed.header
         self._compared: dict[str, CopyReply] = {}
+        self.returned_copies: dict[str, CopyReply] = {}
+        """Those that `compare_copies` has accepted, until `mark_outdated_ends` takes them."""
         self._earlier_ends = Table(context.transaction, "earlier_end/", str, tuple[Declaration, ...])
         """By peer: the own ends of the backup or replacement, if they changed before the copy arrived."""
         self._uncopied = Table(context.transaction, "uncopied/", str, _UncopiedLink)
@@ -322,6 +324,7 @@ class LostEntries:
                 self._record_loss(cause)
                 return None
             if copy.declaration is not None:
+                self.returned_copies[peer] = copy
                 self._adopt_earlier_terms(peer, list_end_entries(copy.declaration, copy.sender_declaration))
             if (copy.declaration or copy.is_unlinked) and peer in self._uncopied:
                 self._uncopied.put(peer, _UncopiedLink((), True))

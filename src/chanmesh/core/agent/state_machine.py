@@ -25,6 +25,7 @@ from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.key_delivery import KeyDelivery
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
+from chanmesh.core.agent.outdated_ends import mark_outdated_ends
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.storage.replay import LogReplayer
@@ -566,15 +567,12 @@ class Agent:
         if was_reported and not self._is_reported:
             self.attempts.leave_all_attempts()
             self._auditor.apply_notices(())
-        if (
-            wake_at == inf
-            and self._is_available
-            and self._is_reported
-            and (document := self._compare_copies())
-        ):
-            self.attempts.leave_all_attempts()  # Their votes would unbind the constraints.
-            self.save_document(document, is_replacement=False)
-            return now
+        if wake_at == inf and self._is_available and self._is_reported:
+            if document := self._compare_copies():
+                self.attempts.leave_all_attempts()  # Their votes would unbind the constraints.
+                self.save_document(document, is_replacement=False)
+                wake_at = now
+            mark_outdated_ends(self._context, self._recovery.lost_entries.returned_copies)
         return wake_at
 
     def _delete_unused_rows(self) -> None:

@@ -7,7 +7,7 @@ from chanmesh.core.agent.link.superseded import Entries, update_entries
 from chanmesh.model.derived_dict import derive_dict, find_changed_names
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.rules import Constraint
-from chanmesh.wire.declaration import SUSPENDED, Declaration, NamedConstraints, encode_superseded
+from chanmesh.wire.declaration import OUTDATED, SUSPENDED, Declaration, NamedConstraints, encode_superseded
 
 _Changes = dict[str, Constraint | None]
 """The new entry for each changed name, or None for a removed one."""
@@ -66,7 +66,7 @@ class DeclarationIndex:
         self._refusals: dict[str, Declaration] = {}
         """The declarations that only decline. They need no link, but travel on one that the peer needs."""
         previous = Document(document.operator, {})
-        edited: dict[str, None] = {}
+        edited = dict.fromkeys(superseded)
         if base is not None and base._secret == secret:
             previous, edited = base.document, find_changed_names(base.superseded, superseded)
             self.declarations, self._refusals = base.declarations, base._refusals
@@ -85,7 +85,7 @@ class DeclarationIndex:
             consents = _apply_changes(old.accepted, accepted.get(peer))
             restricted = {entry.cells[0] for _, entry in constraints + consents} - cells
             refused = _apply_changes(old.refusals, declined.get(peer))
-            if constraints or consents:
+            if constraints or consents or OUTDATED in superseded.get(peer, ()):
                 refused = (encode_superseded(superseded.get(peer, ()), peer), *refused)
             new = Declaration(
                 old.nonce,

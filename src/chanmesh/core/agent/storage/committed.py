@@ -79,7 +79,7 @@ class CommittedState:
         self.contradicting: set[str] = set()
         """The peers of the unverified links that the next repair suspends."""
         self._suspending: set[str] = set()
-        """The peers that have suspended their link."""
+        """The peers that have suspended their link, or whose link has an outdated end."""
         self._unbound: dict[str, list[str]] = {}
         self._changed_peers: dict[str, None] = {}
         self._is_state_changed = False
@@ -341,7 +341,8 @@ class CommittedState:
         self._verified_digests.pop(peer, None)
         own, link = self.index.get_declaration(peer), self.links.get(peer)
         other = (link.peer if link else UNKNOWN_END).declaration
-        (self._suspending.add if other.is_suspended else self._suspending.discard)(peer)
+        is_outdated = link is not None and (link.own.declaration.is_outdated or other.is_outdated)
+        (self._suspending.add if other.is_suspended or is_outdated else self._suspending.discard)(peer)
         if link is None or not link.state:
             self.contradicting.discard(peer)
         if own.cells if link is None else link.state or link.own.declaration != own:

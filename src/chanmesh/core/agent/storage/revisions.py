@@ -42,6 +42,10 @@ class RevisionLog:
         """Whether this store saved `revision`. Its document may have been pruned since."""
         return revision.number == 0 or self._identifiers.get(revision.number) == revision.identifier
 
+    def list_stored(self) -> list[Revision]:
+        """Return the revisions whose documents are not pruned."""
+        return [Revision(number, self._identifiers[number]) for number in sorted(self.rows.documents)]
+
     def is_missing(self, revision: Revision) -> bool:
         """Whether this store lacks `revision`, and has neither pruned nor skipped its number."""
         is_passed = revision.number < self.saved.number and revision.number not in self._identifiers

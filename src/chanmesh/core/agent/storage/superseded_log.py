@@ -1,6 +1,6 @@
 """Stores for each revision which earlier terms its constraints have had (`link/superseded.py`)."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from chanmesh.core.agent.link.binding import find_earlier_terms
 from chanmesh.core.agent.link.state import Link
@@ -22,7 +22,7 @@ from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.terms import mirror_constraint
-from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.declaration import OUTDATED, Declaration
 
 MAX_UNACCEPTED_COUNT = 256
 """A link keeps this many of its latest entries, and all that the neighbour is known to accept."""
@@ -148,6 +148,16 @@ class SupersededLog:
         if not own.constraints or own.superseded is not None:
             return False
         return self.adopt_entries(peer, list_end_entries(own, link.peer.declaration), first_number)
+
+    def mark_outdated(self, peer: str, numbers: Iterable[int]) -> bool:
+        """Add `OUTDATED` to the revisions `numbers`, which precede the saved one. Return if any lacked it."""
+        known = ((number, self._get_peer_entries(peer, number)) for number in numbers)
+        changes = {number: (OUTDATED, *entries) for number, entries in known if OUTDATED not in entries}
+        for number in changes:
+            self._cache.pop(number, None)
+        if changes:
+            self._store_row(peer, changes)
+        return bool(changes)
 
     def _limit_entries(self, peer: str, entries: Entries) -> Entries:
         if len(entries) <= MAX_UNACCEPTED_COUNT:
