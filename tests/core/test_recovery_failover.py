@@ -1,7 +1,9 @@
 """A new leader continues a recovery with what the earlier reports have shown."""
 
+import pytest
+
 from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
-from tests.core.test_lost_consent import OTHER_DOCUMENT
+from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT
 from tests.core.test_lost_entries import (
     LOST_PATCHES,
     commit_patch,
@@ -41,3 +43,29 @@ def test_restored_member_is_solved_beside_a_member_whose_only_revision_is_refute
     cooperative.start_agent("c")
     cooperative.run_for(20)
     assert cooperative.read_latest("a").status == "solved"
+
+
+@pytest.mark.parametrize("order", ["bd", "db"])
+@pytest.mark.parametrize("has_record", [False, True])
+def test_restored_member_lists_a_stateless_old_disk_whose_state_a_link_shows(order, has_record):
+    """After both backups, b comes into force beside a and d. Its disk then returns to before that."""
+    cooperative = Cooperative(OTHER_DOCUMENT, create_document("d", [5], "b"))
+    backups = create_backups(cooperative)
+    cooperative.add_member({"operator": "b"} | CONTRADICTION)
+    cooperative.run_for(10)
+    backups = create_backups(cooperative) if has_record else backups
+    old_disk = dict(cooperative.agents["b"].store.rows)
+    cooperative.clients.save_document(create_document("b", [1], differs_from="ad"))
+    assert cooperative.wait_for_commit("b", 10)
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    cooperative.stop_agent("b", old_disk)
+    cooperative.stop_agent("d")
+    restore_backups(cooperative, *backups)
+    for operator in order:
+        cooperative.start_agent(operator)
+        cooperative.run_for(20)
+    assert cooperative.read_latest("a").unverified == ("b",)
+    cooperative.clients.save_document(create_document("b", [1], differs_from="ad"))
+    cooperative.run_for(30)
+    assert cooperative.read_latest("b").unbound == ("a",)
+    assert cooperative.read_latest("a").unverified == ()

@@ -124,7 +124,10 @@ class RegistryRecovery:
             registry.confirm_member(operator)
         if sync.applied_epoch >= record.report_epoch and record.standing is not _UNREPORTED:
             for peer, digest in sync.link_digests.items():
-                if digest and record_linked_member(registry, peer, record.held_epoch):
+                if digest and (
+                    record_linked_member(registry, peer, record.held_epoch)
+                    or self._record_lost_state(peer, record.held_epoch)
+                ):
                     self._sessions.republish((peer,))
                     for name in filter(registry.records.__contains__, self._restored):
                         registry.open_entry(name).possible_links.setdefault(peer, False)
@@ -139,6 +142,15 @@ class RegistryRecovery:
             self._released.add(operator)
         if session.unchecked_epoch or sync.summary or sync.link_digests or operator in self._digests:
             self._pending[operator] = None
+
+    def _record_lost_state(self, peer: str, held_epoch: int) -> bool:
+        """Return whether a link from `held_epoch` is the first sign of a state that `peer` did not report."""
+        registry, record = self._registry, self._registry.get_record(peer)
+        is_later = record.held_epoch < held_epoch and not is_removed_link(registry, peer, held_epoch)
+        if peer not in self._unrecorded or record.state_epoch or not is_later:
+            return False
+        self._unrecorded.remove(peer)
+        return True
 
     def recheck_links(self, peer: str) -> None:
         """Compare the unmatched links to `peer` again, because its removal has changed."""
