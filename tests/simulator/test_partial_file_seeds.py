@@ -162,13 +162,7 @@ def test_promises_hold_after_files_without_consent():
     assert any(returned_count for _, returned_count in outcomes.values())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the link is verified before the acceptance is in force"
-)
-@pytest.mark.parametrize(("seed", "key"), [(375, "opc2/ka18"), (696, "opc2/ka36")])
-def test_returned_acceptance_binds_or_the_acceptor_lists_its_declarer(seed, key):
-    """P12, after a lost disk and registry. The revision with `key` is undecided in 375, refuted in 696."""
-    violations, _ = run_partial_seed(seed)
-    assert [each for each in violations if f"has lost its acceptance of {key} " not in each] == []
-    if violations:
-        pytest.fail(violations[0])
+@pytest.mark.parametrize("seed", [375, 696])
+def test_returned_acceptance_binds_or_the_acceptor_lists_its_declarer(seed):
+    """P12, after a lost disk and registry. The acceptance's revision is undecided in 375, refuted in 696."""
+    assert run_partial_seed(seed)[0] == []
