@@ -6,6 +6,6 @@ Found by the `search5` tester (a model).
 
 **Cause.** Its row names no band plan, which read as using none.
 
-**Fix.** Every participant of such a proof counts as using the plan at the upgrade. A channel that was added before the upgrade still waits for that participant.
+**Fix.** Every participant of such a proof counts as using [the plan that it last reported](upgrade-keeps-outdated-proof.md).
 
 **Test.** `tests/core/test_outdated_proofs.py::test_added_channel_ends_a_proof_that_0_5_0_stored`

@@ -6,7 +6,8 @@
 
 **No fix is possible** within the other promises. In one execution m goes offline and the leader restarts. In the other m first moves, n does not hear of it, and the
 coordinator's file system returns to a snapshot. Every running process has the same state in both. P8 and O18 require n's change to commit in the first.
-The documented `restore` can be told apart, and blocks that change.
+The documented `restore` can be told apart, and blocks that change. So do a copied directory, and an old one that is moved back
+(`tests/coordinator/test_snapshot_epochs.py::test_renamed_old_directory_takes_no_channel_from_an_offline_member`).
 
 The simulator's check for new conflicts no longer stops after a silent rollback. Loss seeds 83000 to 83699 passed without that exemption.
 

@@ -12,7 +12,7 @@ from chanmesh.coordinator.client import ControlClient, ControlListener
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.enrolment import Token
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
-from chanmesh.coordinator.registry.sqlite import SqliteRegistry
+from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.core.options import LeaderOptions
@@ -115,7 +115,7 @@ class Cooperative(contextlib.AsyncExitStack):
 
     def open_registry(self, index=0):
         if self._etcd is None:
-            return SqliteRegistry(self.directories[index].registry_path)
+            return open_registry(self.directories[index], (), None)
         return EtcdRegistry(self._etcd.urls, self._etcd.tls_directory, f"{self.path}/")
 
     async def start_replica(self, index=0):

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.epoch_floor import EpochFloor
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.registry_state import MAX_EPOCH_LEAD
@@ -11,6 +12,7 @@ from chanmesh.net import pki
 from tests.coordinator.helpers import wait_for_solution, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, request_channel, shift_clock
 from tests.coordinator.test_rollback import solve_channels
+from tests.core.test_lost_histories import mark_open_bug
 from tests.net.helpers import run_async
 
 YEAR_S = 365 * pki.DAY_S
@@ -144,10 +146,24 @@ async def test_epochs_grow_after_a_recovery_with_a_fast_clock_is_lost(tmp_path, 
         assert (await cooperative.client.get_status()).epoch > lost_epoch
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshot equals a new directory")
+@pytest.mark.parametrize(
+    ("is_snapshot", "age_s"),
+    [
+        (False, 0),
+        (True, 900),
+        pytest.param(True, 0, marks=mark_open_bug("the snapshot equals a new directory")),
+    ],
+)
 @run_async
-async def test_epochs_grow_after_a_rollback_to_before_the_first_start(tmp_path):
-    cooperative = RestorableCooperative(tmp_path)
+async def test_epochs_grow_after_a_rollback_to_before_the_first_start(
+    tmp_path, monkeypatch, is_snapshot, age_s
+):
+    """Without `is_snapshot`, an incremental restore skips the unchanged files."""
+    if is_snapshot:
+        monkeypatch.setattr(CooperativeDirectory, "create_change_time", lambda _: 1)
+    with monkeypatch.context() as patch:
+        shift_clock(patch, -age_s)
+        cooperative = RestorableCooperative(tmp_path)
     directory = cooperative.directories[0]
     snapshot = {path: path.read_bytes() for path in directory.path.iterdir()}
     async with cooperative:

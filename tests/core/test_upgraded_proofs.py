@@ -4,11 +4,10 @@ import pytest
 from msgspec import msgpack
 
 from tests.core.cooperative import Cooperative, create_document
-from tests.core.test_documented_limits import parametrize_trigger
 from tests.core.test_offline_owner_band_plan import publish_band_plan
 
 
-@parametrize_trigger("is_published_before_upgrade", "the proof gets the plan version of the upgrade")
+@pytest.mark.parametrize("is_published_before_upgrade", [False, True])
 def test_channel_added_before_the_upgrade_ends_a_proof(is_published_before_upgrade):
     cooperative = Cooperative(create_document("a", [2], differs_from="b"), create_document("b", [1], "a"))
     cooperative.set_channels("b", [1, 10])
@@ -31,3 +30,17 @@ def test_channel_added_before_the_upgrade_ends_a_proof(is_published_before_upgra
         publish_band_plan(cooperative, 10)
     cooperative.run_for(120)
     assert cooperative.read_latest("a").status == "pending"
+
+
+def test_first_band_plan_ends_no_proof_that_0_5_0_stored():
+    cooperative = Cooperative(create_document("a", [2], differs_from="b"), create_document("b", [1], "a"))
+    cooperative.set_channels("a", [1])
+    cooperative.run_for(5)
+    cooperative.stop_agent("b")
+    rows = cooperative.cluster.registry
+    (key,) = (key for key in rows if key.startswith("proof/"))
+    rows[key] = msgpack.encode(msgpack.decode(rows[key])[:4])
+    cooperative.replace_leader()
+    cooperative.run_for(20)
+    publish_band_plan(cooperative, 10)
+    assert cooperative.read_latest("a").status == "unsatisfiable"

@@ -73,7 +73,7 @@ class CooperativeDirectory:
 
     @property
     def change_time_path(self) -> Path:
-        """An empty file that is never written again, so that its change time reveals a copied directory."""
+        """An empty file whose change time reveals a copied directory."""
         return self.path / "created"
 
     @property
@@ -123,6 +123,20 @@ class CooperativeDirectory:
         if not self.change_time_path.exists():
             write_private_file(self.change_time_path, b"")
         return self.change_time_path.stat().st_ctime_ns
+
+    def renew_change_time(self) -> int:
+        """Like `create_change_time`, with a value that no existing copy of another file holds."""
+        write_private_file(self.change_time_path, b"")
+        return self.create_change_time()
+
+    def mark_if_moved(self) -> None:
+        """Have a renamed directory count as a copy, since another may have been used in its place.
+
+        A rename updates only its change time. Call this before creating an entry, which updates both times.
+        """
+        status = self.path.stat()
+        if status.st_ctime_ns > status.st_mtime_ns and self.epoch_marker_path.exists():
+            self.renew_change_time()
 
     def read_origin(self) -> Origin:
         try:

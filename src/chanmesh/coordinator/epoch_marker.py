@@ -4,7 +4,8 @@ Every replica keeps the latest epoch in a file outside the registry, since any o
 is written after the commit and never synced, so it can lag behind an intact registry but never exceed it.
 
 A copy of the whole directory takes that file back too, but not the files' change times, which no program can
-set. A copied directory therefore counts as behind. Only a snapshot of the file system goes unnoticed.
+set. A copied or renamed directory therefore counts as behind. Only a snapshot of the file system, or a
+disk that returns after another has replaced it, goes unnoticed.
 """
 
 import logging
@@ -19,10 +20,13 @@ logger = logging.getLogger(__name__)
 
 _MAX_NEW_REGISTRY_AGE_S = 86_400
 """The empty registry of an older cooperative counts as lost, unless the directory is known to be new."""
+_MAX_FIRST_EPOCH_AGE_S = 600
+"""An older cooperative starts from the clock: its directory may be a snapshot from before the first start."""
 
 
 class EpochMarker:
     def __init__(self, directory: CooperativeDirectory) -> None:
+        self._directory = directory
         self._path = directory.epoch_marker_path
         self._first_start_path = directory.first_start_path
         self._origin = directory.read_origin()
@@ -42,8 +46,16 @@ class EpochMarker:
         self._has_committed = False
 
     def is_first_start(self, cooperative_age_s: float) -> bool:
-        """Return whether an empty registry may number its epochs from 1."""
         return self._origin is Origin.NEW and cooperative_age_s <= _MAX_NEW_REGISTRY_AGE_S
+
+    def may_start_at_first_epoch(self, cooperative_age_s: float) -> bool:
+        """Return whether an empty registry may number its epochs from 1."""
+        return self._origin is Origin.NEW and cooperative_age_s <= _MAX_FIRST_EPOCH_AGE_S
+
+    @property
+    def has_committed(self) -> bool:
+        """Whether this process has led, or followed a leader."""
+        return self._has_committed
 
     def has_seen_epoch(self, epoch: int) -> bool:
         """Return whether the marker has reached `epoch`, and is neither missing nor a copy."""
@@ -73,6 +85,8 @@ class EpochMarker:
         if self._epoch == self._saved_epoch:
             return
         try:
+            if self._first_start_path.exists():  # An incremental restore returns that file alone.
+                self._change_time = self._directory.renew_change_time()
             # A fixed width lets one write replace the number, with no truncation that a crash could expose.
             with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
                 file.write(b"%020d %020d\n" % (self._epoch, self._change_time))

@@ -92,8 +92,10 @@ class Leadership:
             wall_clock=time.time,
             get_recovery_floor=self._get_recovery_floor,
         )
-        if not epoch_marker.is_first_start(age_s):
+        if not epoch_marker.may_start_at_first_epoch(age_s):
             self._core.skip_to_minimum_epoch()
+        if not epoch_marker.has_committed:
+            self._core.delay_updates()
         for operator in removed:
             self._core.remove_member(operator)
         is_new = not stored and epoch_marker.is_first_start(age_s)
@@ -105,6 +107,8 @@ class Leadership:
         self._core.set_member_names(self._membership.member_names)
         self._membership.complete_removals(lambda name: self._core.get_presence(name) is Presence.ABSENT)
         self._apply_removals()
+        plan_versions = {name: each.band_plan_version for name, each in self._membership.members.items()}
+        self._core.complete_plan_versions(plan_versions if administration.band_plan.version else None)
         for name, removal in self._membership.removals.items():
             self._core.set_removal(name, removal.epoch, not removal.has_valid_key, is_new=False)
         self._recovery_count = 0

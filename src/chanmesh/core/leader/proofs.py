@@ -127,11 +127,15 @@ class ProofTable:
     def _list_outdated_members(self, proof: ProofRecord) -> list[str]:
         return [name for name, each in proof.plan_versions.items() if self._plans.is_outdated(each)]
 
-    def set_band_plan(self, bands: list[range] | None, version: int) -> None:
+    def complete_plan_versions(self, reported: Mapping[str, int] | None) -> None:
         for number, proof in self.proofs.items():
             if not proof.has_plan_versions:
-                proof.plan_versions, proof.has_plan_versions = dict.fromkeys(proof.members, version), True
+                if reported is not None:
+                    proof.plan_versions = {name: reported.get(name, 0) for name in proof.members}
+                proof.has_plan_versions = True
                 self.proofs.put(number, proof)
+
+    def set_band_plan(self, bands: list[range] | None, version: int) -> None:
         used_versions = {each for proof in self.proofs.values() for each in proof.plan_versions.values()}
         self._plans.set_plan(version, bands, used_versions)
         self._unchecked = set(self.proofs)

@@ -87,7 +87,7 @@ class Leader:
         self._events: list[tuple[str, AgentMessage | None]] = []
         self._removed: dict[str, None] = {}
         """The members that were removed in this term, in case it starts a recovery."""
-        self._was_cold_requested = False
+        self._was_cold_requested = self._delays_updates = False
         self._maintenance_at = self._followers_due_at = inf
         self._followers_pushed_at = -inf
         if RESTORED_KEY in stored:
@@ -146,6 +146,17 @@ class Leader:
     def skip_to_minimum_epoch(self) -> None:
         """An empty registry may have replaced a lost one, so its epochs must not start at 1."""
         self._registry.skip_to_minimum_epoch()
+
+    def delay_updates(self) -> None:
+        """Answer no member while commits wait for the others, since one of those may know a higher epoch."""
+        self._delays_updates = True
+
+    def complete_plan_versions(self, reported: Mapping[str, int] | None) -> None:
+        """Date the proofs of 0.5.0 or earlier by the band plan version that each member last `reported`.
+
+        It is None if no plan was ever published. Call this before the first `set_band_plan`.
+        """
+        self._proofs.complete_plan_versions(reported)
 
     def set_band_plan(self, plan: ChannelRanges | None, version: int) -> None:
         if version != self._sessions.band_plan_version:
@@ -252,9 +263,11 @@ class Leader:
             self._followers_pushed_at, self._followers_due_at = now, inf
         if self._attempts.open or self._joint.has_groups or self._changes.has_unstored:
             self._maintenance_at = min(self._maintenance_at, now + MAINTENANCE_INTERVAL_S)
-        messages = list(iterate_updates(self._tables, self._nightly)) if sessions.has_recipients else []
+        update_at = max(now, (self._delays_updates and sessions.commit_delay_deadline) or now)
+        is_update_due = sessions.has_recipients and update_at == now
+        messages = list(iterate_updates(self._tables, self._nightly)) if is_update_due else []
         timers = (self._maintenance_at, self._followers_due_at, sessions.reconnect_deadline or inf)
-        wake_at = now if sessions.has_recipients else min(wake_at, *timers)
+        wake_at = min(wake_at, *timers, update_at if sessions.has_recipients else inf)
         writes, presence = registry.transaction.take_writes(), sessions.take_presence_changes()
         return LeaderOutput(writes, bool(messages), messages, presence, wake_at if wake_at < inf else None)
 

@@ -62,6 +62,7 @@ class Cluster:
         self.registry: dict[str, bytes] = {}
         self.band_plan: BandPlan | None = None
         self.band_plan_version = 0
+        self.reported_plan_versions: dict[str, int] = {}
         self.counters: Counter[str] = Counter()
         self._watchers: defaultdict[str, dict[AgentDriver, None]] = defaultdict(dict)
         self.leaders = [LeaderDriver(self)]

@@ -10,7 +10,7 @@ from chanmesh.core.leader import Leader
 from chanmesh.testing.held_leader import HeldLeader
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
-from chanmesh.wire.control import AgentMessage, Presence
+from chanmesh.wire.control import AgentMessage, Presence, Sync
 
 if TYPE_CHECKING:
     from chanmesh.testing.simulator.agent_driver import AgentDriver
@@ -42,6 +42,7 @@ class LeaderDriver(Process):
         self._session_numbers: dict[str, int] = {}
         for operator in cluster.removed_operators:
             self.leader.remove_member(operator)
+        self.leader.complete_plan_versions(cluster.reported_plan_versions if cluster.band_plan else None)
         self.is_running = True
         self.request_step()
 
@@ -78,6 +79,8 @@ class LeaderDriver(Process):
             self.cpu_s += perf_counter() - started_at
             if self.cluster.leader is self:
                 self.cluster.observer.on_leader_receive(operator, message)
+                if type(message) is Sync:
+                    self.cluster.reported_plan_versions[operator] = message.band_plan_version
             self.request_step()
 
     def _end_session(self, operator: str, session_number: int) -> None:
