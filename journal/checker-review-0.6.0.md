@@ -85,6 +85,24 @@ A further model, which wrote none of them, read these. Its own corrections had n
 | 55eca25 | The message changed. | As strict. |
 | 39f4ea3 | No check changed. | The load no longer raises on an empty document. |
 
+## Review of the last changes
+
+One more model, which wrote none of them, read these, and ran each expected failure without its mark. Its own corrections had no further reader.
+
+| Commit | Was the old check wrong? | The new check |
+| --- | --- | --- |
+| 9d2a027 | No | Seed 26 became an expected failure, for the stated reason. It read only the seed's first violation, and the seed had no other. |
+| 62ae234 | Too wide | As strict as before 72f2bf0. Both seeds failed for the stated reason, and any other violation fails the test. |
+| a9b7f9d | New | It ignored the seed's other violations, and its failure was [the checker's](repeated-losses-forget-terms.md). The seed must now pass all checks. |
+| b20be54 | Too weak | Stricter. All three expected failures failed because the removed distance returned. |
+| c0f5509, 533d8d7 | No | Stricter: `!= "unsatisfiable"` became exact states, with and without a failover. The driver passes the band plan as the replica does. |
+| 881f07e | No check changed. | The seeded bug is still found. |
+| 549db77 | No check changed. | The driver keeps results across a failed write as the runner does. A test on the real runner covers that too. |
+| 55eca25 | The message changed. | As strict. Each of its two preview tests fails without its own half of the fix. The expected failure failed only after the restart. |
+| b64db9c | | `test_channel_that_is_removed_after_the_loss_shows_no_lost_revision` fails in both cases without `is_channel_removed`. |
+| 991d6e8 | It missed a revived withdrawal. | An acceptance whose withdrawal was in force at the loss may no longer bind again. Seeds 1 to 599 pass that check. Seed 35 fails it if an old disk's `accepted` is kept. |
+| a7888b9 | Too wide | Two losses at any earlier time sufficed. Both must now follow the last epoch in which both ends claimed the link. It still reads the results' `unverified`, which is the statement that P12 is about. |
+
 ## Checks that had been loosened before 0.5.0
 
 | Commits | Now | Result |

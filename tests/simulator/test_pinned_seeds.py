@@ -103,7 +103,5 @@ def test_seed_that_once_failed_passes(mode, seed):
     assert run_seed(seed, has_faults=mode != "plain", has_losses=mode == "losses").violations == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P11: a revision forgets terms that bound")
 def test_earlier_terms_outlast_repeated_losses_at_both_ends():
-    violations = run_seed(914000111, has_faults=True, has_losses=True).violations
-    assert [each for each in violations if "forgets the terms" in str(each)] == []
+    assert run_seed(914000111, has_faults=True, has_losses=True).violations == []
