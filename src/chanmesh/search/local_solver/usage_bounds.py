@@ -87,7 +87,8 @@ def _compute_distance(first: Vertex, second: Vertex) -> int:
     edge = first.edges.get(second)
     if edge is not None and edge.distance:
         return edge.distance
-    return int(first is not second and set(first.channels).isdisjoint(second.channels))
+    common_channels = set(first.channels).intersection(second.channels)
+    return int(first is not second and common_channels <= (edge.exclusive_channels if edge else set()))
 
 
 def _is_useful(rule: _UsageRule, domains: Sequence[Sequence[int]]) -> bool:
