@@ -4,7 +4,15 @@
 
 **Cause.** Only the two ends store an acceptance, and the applied file had none.
 
-**Open.** Whether the operator accepted that constraint or gave other consent, the disks and files are the same afterwards. The registry's fingerprint shows at most
-that something differed. The declarer is `incomplete`, and the constraint is a request again.
+**Fix.** The loss is no longer silent. Also a forced file without `accepted` [stops once](older-refusal-drops-acceptance-after-both-losses.md), and the status names the constraint.
+The acceptor is not `solved` until its operator applies a document again.
 
-**Test.** `tests/core/test_lost_entries.py::test_acceptance_returns_after_both_neighbours_lose_their_disks`.
+**Open.** The acceptance cannot return by itself. No process can tell these executions apart:
+
+1. `b` declares `k` and writes its file, and then declares `j`. `a` writes its file, and accepts `k`. Both disks are lost, and both apply their files.
+2. The same, but `a` accepts `j` in place of `k`.
+
+The files are equal and the disks are empty. The registry has the same revision numbers and neighbours, and fingerprints whose keys were on those disks.
+`k` must bind in the first, and must not in the second.
+
+**Tests.** `test_only_a_confirmed_decision_drops_an_acceptance`. `test_acceptance_returns_after_both_neighbours_lose_their_disks` is the expected failure.

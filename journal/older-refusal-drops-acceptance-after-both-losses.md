@@ -1,11 +1,14 @@
-# An outdated refusal drops an acceptance after both disks are lost (open)
+# An outdated refusal dropped an acceptance after both disks were lost
 
 Found by the `core6` tester (a model).
 
-**Symptom.** The member is `solved` on its neighbour's channel.
+**Symptom.** The member was `solved` on its neighbour's channel.
 
-**Cause.** By reading, `compare_declaration` counts a refusal in an unconfirmed file as decided.
+**Cause.** `compare_declaration` counted any entry under the constraint's name as a decision, although an unconfirmed file may be outdated.
+An acceptance of earlier terms hid the later acceptance of an edit in the same way. A forced file without `accepted` was not checked at all, although it asks for those entries to return.
 
-**Fix.** None was attempted.
+**Fix.** Each unbound constraint of such a neighbour stops the replacement once, unless the operator has confirmed a decision on it since the loss. The status names them all, up to ten.
 
-**Test.** `scripts/reproductions/history/older-refusal-drops-acceptance-after-both-losses.py`
+**Cost.** One more `apply` after both disks are lost, also for a request that was declined or never accepted.
+
+**Test.** `tests/core/test_lost_links.py::test_only_a_confirmed_decision_drops_an_acceptance`.

@@ -6,11 +6,13 @@
 
 **Cause.** `adopt_entries` saw a removal only in a stored document, and that revision had been pruned.
 
-**Fix.** It reads the recorded removals too, which are kept while a copy is awaited. While a revision is refuted, the terms still return.
-Only removals after the last replacement of the lost document count.
+**Failed attempt.** It also read the removals that are kept for undoing, from the last replacement on. After a lost registry the removal comes into force, which deletes that record.
+Any later `PUT` counted as the last replacement, and hid the removals before it.
 
-**Test.** `test_late_copy_returns_no_removed_terms`.
+**Fix.** `storage/removal_log.py` dates each confirmed removal of a constraint whose link is not verified, like any other decision. Detecting a loss discards those from before it.
+A removal that is still pending also keeps the terms that are declared under the name, because only the copy shows whether they undo it.
+A copy that arrives between a removal and its undoing now adds its terms to the removed history. Before, they were lost.
 
-**Open.** If the registry is lost too, the terms still return, although the removals are kept longer. Those cases are expected failures.
-They also return beside an intact registry, if the simulator's client edits, removes and declares the constraint at intervals of 5 s. The cause was not traced.
-`test_late_copy_returns_no_terms_that_a_client_removed_beside_an_intact_registry` is the expected failure.
+**Cost.** One small row for each such name, until the first save after the link is verified.
+
+**Tests.** `tests/core/test_late_copies.py`.

@@ -305,6 +305,7 @@ class AgentClient:
         if_match: int | None = None,
         idempotency_key: str | None = None,
         is_forced: bool = False,
+        is_unsharing: bool = False,
     ) -> WriteReply:
         """Send any write, such as "PATCH" of "document", and return its whole reply."""
         # aiohttp repeats a PUT whose connection drops. Without a key, the repeat would be a second write.
@@ -313,7 +314,7 @@ class AgentClient:
         }
         if if_match is not None:
             headers["If-Match"] = f'"{if_match}"'
-        query = {"force": "true"} if is_forced else None
+        query = {name: "true" for name, is_set in (("force", is_forced), ("unshare", is_unsharing)) if is_set}
         reply, _ = await self._send_request(
             method, resource, WriteReply, query=query, headers=headers, body=body
         )

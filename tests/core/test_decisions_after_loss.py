@@ -4,7 +4,7 @@ import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import apply_patch
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
+from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import (
     STANDING,
@@ -80,6 +80,24 @@ def test_copy_undoes_no_decision_after_the_loss(marker, history, order):
     finish_recovery(cooperative)
     assert_bound(cooperative, decision is ACCEPT)
     assert bool(cooperative.agents["a"].agent.document.declined) == (decision is DECLINE)
+
+
+@for_both_stores
+@pytest.mark.parametrize("has_own_constraint", [False, True])
+@pytest.mark.parametrize("decision", ["withdraw", "decline", "unshare", "end standing consent"])
+def test_withdrawal_covers_a_lost_acceptance_only_if_it_names_the_cell(marker, has_own_constraint, decision):
+    own = {"constraints": {"own": create_separation("x", "b/x", 9)}} if has_own_constraint else {}
+    cooperative, snapshot = create_snapshot(
+        [own | (STANDING if decision == "end standing consent" else ACCEPT)],
+        [{"accepted": {"b/later": create_separation("x", "b/x", 2)}} | UNSHARE],
+    )
+    restore_backups(cooperative, snapshot | marker, RESTORED)
+    apply_file(cooperative)
+    patch = {"decline": DECLINE, "end standing consent": UNSHARE}.get(decision, WITHDRAW)
+    save_patch(cooperative, patch, is_replacement=False, is_unsharing=decision == "unshare")
+    finish_recovery(cooperative)
+    expected = ["b/later"] if decision in ("withdraw", "decline") else []
+    assert list(cooperative.agents["a"].agent.document_in_force.accepted) == expected
 
 
 def test_copy_undoes_no_refusal_from_before_the_registry_names_the_loss():

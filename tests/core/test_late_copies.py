@@ -5,7 +5,7 @@ import pytest
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.core import test_superseded_terms
-from tests.core.cooperative import create_separation
+from tests.core.cooperative import create_document, create_separation
 from tests.core.test_decisions_after_loss import save_patch
 from tests.core.test_lost_consent import ACCEPTED, NAMING_DOCUMENT, OTHER_DOCUMENT, save_document
 from tests.core.test_lost_entries import (
@@ -47,9 +47,7 @@ def test_export_with_an_accepted_section_stops_after_both_disks_are_lost():
 @pytest.mark.parametrize(
     ("distances", "expected"), [([None, 1], None), ([2, None, 1], None), ([None, 3, 1], 3), ([2, 1], 3)]
 )
-def test_late_copy_returns_no_removed_terms(request, registry, distances, expected):
-    if registry and not expected:
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="the terms return"))
+def test_late_copy_returns_no_removed_terms(registry, distances, expected):
     cooperative = test_superseded_terms.create_cooperative()
     cooperative.stop_agent("b")
     restore_backups(cooperative, {}, registry)
@@ -68,7 +66,6 @@ def test_late_copy_returns_no_removed_terms(request, registry, distances, expect
     test_superseded_terms.assert_earlier_distance(cooperative, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the terms return")
 def test_late_copy_returns_no_terms_that_a_client_removed_beside_an_intact_registry():
     cooperative = test_superseded_terms.create_cooperative()
     cooperative.stop_agent("b")
@@ -82,3 +79,76 @@ def test_late_copy_returns_no_terms_that_a_client_removed_beside_an_intact_regis
     cooperative.start_agent("b")
     cooperative.run_for(30)
     assert get_status(cooperative).earlier_terms == {}
+
+
+def edit_before_the_copy(cooperative, distances, **options):
+    for distance in distances:
+        terms = distance and create_separation("x", "b/x", distance)
+        save_patch(cooperative, {"constraints": {"k": terms}}, **options)
+        cooperative.stop_agent("a")
+        cooperative.start_agent("a")
+
+
+def read_earlier_distance(cooperative):
+    cooperative.start_agent("b")
+    cooperative.run_for(30)
+    terms = get_status(cooperative).earlier_terms.get("k")
+    return terms and terms.distance
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+@pytest.mark.parametrize("registry", [None, {RESTORED_KEY: b""}], ids=["intact registry", "lost registry"])
+@pytest.mark.parametrize(
+    ("distances", "is_undone"),
+    [([None, 2], True), ([None, 4, None, 2], True), ([None, 4, None, 1], False)],
+)
+def test_only_a_pending_removal_is_undone_by_lost_terms(is_replacement, registry, distances, is_undone):
+    """Only the copy has the distance 3. Beside an intact registry, no revision commits without it."""
+    cooperative = test_superseded_terms.create_cooperative()
+    test_superseded_terms.declare_distance(cooperative, 2)
+    cooperative.read_statuses()
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, {}, registry)
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(10)
+    edit_before_the_copy(cooperative, distances, is_replacement=is_replacement)
+    assert read_earlier_distance(cooperative) == (3 if is_undone and not registry else None)
+
+
+def test_removal_from_before_the_backup_does_not_end_a_later_constraint():
+    cooperative = test_superseded_terms.create_cooperative()
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, {}, {RESTORED_KEY: b""})
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(10)
+    commit_patch(cooperative, "a", {"constraints": None})
+    store, _ = create_backups(cooperative)
+    cooperative.start_agent("b")
+    for distance in (3, 2):
+        test_superseded_terms.declare_distance(cooperative, distance)
+    cooperative.read_statuses()
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, store)
+    cooperative.clients.supply_lost_document("a")
+    assert read_earlier_distance(cooperative) == 3
+
+
+def test_removal_that_is_undone_after_the_copy_keeps_the_lost_terms():
+    cooperative = test_superseded_terms.create_cooperative()
+    cooperative.add_member(create_document("c", [9], "a"))
+    commit_patch(cooperative, "a", {"constraints": {"c": create_separation("x", "c/x")}})
+    test_superseded_terms.declare_distance(cooperative, 2)
+    cooperative.read_statuses()
+    for operator in "bc":
+        cooperative.stop_agent(operator)
+    restore_backups(cooperative, {})
+    save_document(cooperative, cooperative.documents["a"], keeps_consent=True)
+    save_patch(cooperative, {"constraints": {"c": {"distance": 2}}}, is_replacement=False)
+    edit_before_the_copy(cooperative, [None], is_replacement=False)
+    cooperative.start_agent("b")
+    cooperative.run_for(10)
+    assert cooperative.agents["a"].agent.in_force is None
+    edit_before_the_copy(cooperative, [2], is_replacement=False)
+    cooperative.start_agent("c")
+    cooperative.run_for(30)
+    assert get_status(cooperative).earlier_terms["k"].distance == 3

@@ -6,6 +6,7 @@ import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.core import test_lost_consent
+from tests.core.cooperative import create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import get_status
 from tests.core.test_superseded_terms import (
@@ -96,6 +97,39 @@ def test_unconfirmed_replacement_stops_before_it_drops_an_acceptance(is_declarer
     save_document(cooperative, document, keeps_consent=not accepts_again, is_confirmed=False)
     cooperative.run_for(60)
     assert_bound(cooperative, accepts_again)
+
+
+@pytest.mark.parametrize("is_declarer_first", [False, True])
+@pytest.mark.parametrize(
+    ("sections", "is_confirmed", "is_stopped"),
+    [
+        ({"accepted": {}, "declined": ACCEPTED}, False, True),
+        ({"declined": ACCEPTED}, False, True),
+        ({"accepted": {"b/a": create_separation("x", "b/x", 0)}}, False, True),
+        ({}, True, True),
+        ({"accepted": {}}, True, False),
+        ({"declined": ACCEPTED}, True, False),
+    ],
+)
+def test_only_a_confirmed_decision_drops_an_acceptance(is_declarer_first, sections, is_confirmed, is_stopped):
+    cooperative = test_lost_consent.create_cooperative(OTHER_DOCUMENT)
+    options = {"keeps_consent": "accepted" not in sections, "is_confirmed": is_confirmed}
+    for operator in "ab":
+        cooperative.stop_agent(operator, {})
+    for operator in "ba" if is_declarer_first else "ab":
+        cooperative.start_agent(operator)
+        if operator == "a":
+            save_document(cooperative, OTHER_DOCUMENT | sections, **options)
+        else:
+            cooperative.clients.supply_lost_document("b")
+        cooperative.run_for(30)
+    assert bool(get_status(cooperative).lost_revisions) == is_stopped
+    if is_stopped:
+        results = [each[0] for (name, _), each in cooperative.history.results.items() if name == "a"]
+        assert ("solved", {"x": 1}) not in [(each.status, each.assignment) for each in results]
+        save_document(cooperative, OTHER_DOCUMENT | sections, **options)
+        cooperative.run_for(60)
+    assert (cooperative.read_latest("a").status, cooperative.read_latest("b").unbound) == ("solved", ("a",))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both ends look like newcomers")

@@ -114,3 +114,26 @@ def test_waiting_replacement_lists_and_keeps_the_constraint_of_an_online_neighbo
 def test_unshare_with_tables_needs_replace(operators, tmp_path):
     (tmp_path / "cells.csv").write_text("cell,channels\ny,2..3\n")
     assert "--replace" in operators[1].run_command(f"apply {tmp_path}/cells.csv --unshare", 2)
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [("unshare y a", []), ("remove accepted a/k", ["a/later"])],
+)
+def test_only_unshare_withdraws_an_acceptance_that_the_backup_lacks(operators, command, expected):
+    a, b = operators
+    b.run_command("accept a k --wait")
+    b.run_command("backup b.backup")
+    constraints = {"k": create_separation("x", "b/y"), "later": create_separation("x", "b/y", 2)}
+    a.apply_document(exit_code=5, cells={"x": {"channels": [1]}}, constraints=constraints)
+    b.run_command("accept a later --wait")
+    a.get_result()
+    for operator in operators:
+        operator.stop_agent()
+    b.run_command("restore b.backup --force")
+    b.start_agent()
+    b.apply_document("--force", cells=CELLS)
+    b.run_command(f"{command} --force", exit_code=4)
+    a.start_agent()
+    poll_until(lambda: "k" in a.get_result().unbound)
+    assert list(b.read_json("get accepted")) == expected

@@ -317,6 +317,7 @@ class AgentService:
             edit.keeps_consent,
             edit.keeps_refusals,
             "unbind" in edit.confirmed,
+            is_unsharing=edit.is_unsharing,
         )
         if updated != withdrawals:
             core.metadata.put(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))

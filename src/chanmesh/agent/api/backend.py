@@ -28,6 +28,8 @@ class Edit(NamedTuple):
     """The replacement has no section `declined`."""
     revision_in_force: int | None = None
     """The edit gets `RevisionMismatchError` unless this revision is in force at the time of the save."""
+    is_unsharing: bool = False
+    """Removing a neighbour's last acceptance on a cell also withdraws those that only lost revisions have."""
 
 
 class Backend(Protocol):

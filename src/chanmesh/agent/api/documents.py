@@ -115,10 +115,11 @@ async def _write_document(
     request: web.Request, operator: str, service: Backend, parse_edit: Callable[[object], Edit]
 ) -> web.Response:
     """Save the edit that `parse_edit` makes of the body."""
-    check_query(request, ("force",))
-    is_forced = parse_flag(request, "force")
+    check_query(request, ("force", "unshare") if request.method == "PATCH" else ("force",))
+    is_forced, is_unsharing = parse_flag(request, "force"), parse_flag(request, "unshare")
     write = await read_write_request(request)
-    return await _save_edit(service, write, await _prepare_edit(service, write, parse_edit), is_forced)
+    edit = await _prepare_edit(service, write, parse_edit)
+    return await _save_edit(service, write, edit._replace(is_unsharing=is_unsharing), is_forced)
 
 
 async def _save_edit(service: Backend, write: WriteRequest, edit: Edit, is_forced: bool) -> web.Response:

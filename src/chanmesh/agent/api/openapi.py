@@ -120,6 +120,8 @@ def _describe_writes() -> dict[str, Json]:
     patch_body = _describe_body({"type": "object"}, "application/merge-patch+json")
     revert = describe_write("revertDocument", "Save the document in force again")
     expected = _describe_parameter("query", "revision", _COUNTER, "Fail unless this revision is in force.")
+    patch = describe_write("patchDocument", "Apply a JSON Merge Patch", patch_body)
+    unshare = _describe_parameter("query", "unshare", _FLAG, "Withdraw the cell's lost acceptances too.")
     decision_body = _describe_body(_refer_to(ConsentDecision))
     return {
         "document": {
@@ -129,7 +131,7 @@ def _describe_writes() -> dict[str, Json]:
             "put": describe_write(
                 "replaceDocument", "Replace the document", _describe_body(_refer_to(Document))
             ),
-            "patch": describe_write("patchDocument", "Apply a JSON Merge Patch", patch_body),
+            "patch": {**patch, "parameters": [*parameters, unshare]},
         },
         "consent": {"post": describe_write("decideConsent", "Accept or decline constraints", decision_body)},
         "revert": {"post": {**revert, "parameters": [*parameters, expected]}},

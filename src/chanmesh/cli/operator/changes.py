@@ -119,6 +119,7 @@ class _Change:
     patch: Patch
     is_replacement: bool
     kept_sections: tuple[str, ...]
+    is_unsharing: bool
 
     def get_replaced_sections(self) -> dict[str, Any]:
         return {name: each for name, each in asdict(self.new).items() if name not in self.kept_sections}
@@ -217,7 +218,12 @@ async def _save_change(
                 "PUT", "document", change.get_replaced_sections(), change.revision, is_forced=is_forced
             )
         return await client.write_document(
-            "PATCH", "document", change.patch, change.revision, is_forced=is_forced
+            "PATCH",
+            "document",
+            change.patch,
+            change.revision,
+            is_forced=is_forced,
+            is_unsharing=change.is_unsharing,
         )
 
     if change.is_replacement and (await client.get_status()).lost_revisions:
@@ -278,6 +284,7 @@ async def submit_change(
     confirmed: tuple[ChangeKind, ...] = (),
     kept_sections: tuple[str, ...] = (),
     refresh_input: Callable[[], Awaitable[bool]] | None = None,
+    is_unsharing: bool = False,
 ) -> ExitCode:
     """Save `edit` of the current document. If another client writes in between, edit its revision instead.
 
@@ -285,6 +292,7 @@ async def submit_change(
     `confirmed` are the kinds of consent change that the command itself asks for. A replacement leaves
     its `kept_sections` to the agent, which also recovers the entries of a lost disk.
     After a save with a warning, `refresh_input` returns whether `edit` was outdated and has to be repeated.
+    With `is_unsharing`, no neighbour returns a lost acceptance on a cell whose consent the edit withdraws.
     """
     consent_changes: tuple[ConsentChange, ...] = ()
     if_revision, context = options.if_revision, click.get_current_context()
@@ -293,7 +301,9 @@ async def submit_change(
         if if_revision not in (None, revision):
             raise RevisionMismatchError(f"the saved revision is {revision}, not {if_revision}")
         new = edit(old)
-        change = _Change(revision, old, new, create_patch(old, new), is_replacement, kept_sections)
+        change = _Change(
+            revision, old, new, create_patch(old, new), is_replacement, kept_sections, is_unsharing
+        )
         if options.is_dry_run:
             return await _try_change(client, change, options)
         is_saving = is_replacement or bool(change.patch)

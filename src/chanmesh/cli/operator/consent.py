@@ -71,7 +71,11 @@ async def unshare_command(
         return consent.accept_constraints(consent.unshare_cell(saved, cell, neighbours), kept)
 
     exit_code = await submit_change(
-        client, options, edit_document, confirmed=() if is_keeping else ("unbind",)
+        client,
+        options,
+        edit_document,
+        confirmed=() if is_keeping else ("unbind",),
+        is_unsharing=not is_keeping,
     )
     for item in () if is_keeping else await client.list_neighbour_constraints():
         if item.consent == "mirrored" and item.cell == cell and item.operator in neighbours:

@@ -22,7 +22,7 @@ from chanmesh.core.agent.storage.rows import CopyCheck
 from chanmesh.core.agent.storage.superseded_log import list_end_entries
 from chanmesh.core.transaction import Table
 from chanmesh.errors import InputError
-from chanmesh.model.consent import ConsentChange, restore_accepted
+from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT, ConsentChange, restore_accepted
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 from chanmesh.wire.control import Standing
@@ -261,15 +261,37 @@ class LostEntries:
             )
 
     def record_decisions(
-        self, document: Document, epoch: int, is_replacement: bool, kept: Collection[str], is_confirmed: bool
+        self,
+        document: Document,
+        epoch: int,
+        is_replacement: bool,
+        kept: Collection[str],
+        is_confirmed: bool,
+        is_unsharing: bool,
     ) -> None:
         """Call it before `document` is saved."""
         if document is not self._restored:
-            saved = self._committed.get_index(self._context.revisions.saved)
+            saved = self._committed.get_index(self._context.revisions.saved).document
             is_unverified = epoch > self._header.applied_epoch or bool(self._committed.link_digests)
             self.decisions.record_save(
-                saved, document, epoch, is_replacement, kept, is_confirmed, is_unverified
+                saved, document, epoch, is_replacement, kept, is_confirmed, is_unverified, is_unsharing
             )
+
+    def record_removals(self, document: Document, epoch: int, number: int, is_confirmed: bool) -> None:
+        """Call it before `document` is saved as revision `number`. An unconfirmed file may be outdated."""
+        committed, header, removals = self._committed, self._header, self.decisions.removals
+
+        def may_return_copy(peer: str) -> bool:
+            if epoch > header.applied_epoch or not committed.is_in_force:
+                return True
+            return bool(committed.links[peer].state if peer in committed.links else header.copy_check)
+
+        removals.record_declarations(
+            document, committed.held_revision.number, bool(header.refuted.number), may_return_copy
+        )
+        if is_confirmed:
+            saved = committed.get_index(self._context.revisions.saved)
+            removals.record_removals(saved, document, epoch, number, may_return_copy)
 
     def list_withdrawals(self) -> list[tuple[str, str, str]]:
         """Return (peer, cell, name) of each withdrawn acceptance that the copies would otherwise return."""
@@ -411,7 +433,8 @@ class LostEntries:
 
     def _adopt_earlier_terms(self, peer: str, entries: tuple[str, ...]) -> None:
         committed, header = self._committed, self._header
-        if committed.superseded.adopt_entries(peer, entries, header.replacement, not header.refuted.number):
+        ended = self.decisions.removals.find_ended(peer, entries)
+        if committed.superseded.adopt_entries(peer, entries, header.replacement, ended):
             committed.set_state(header.in_force, header.values)
 
     def _adopt_unlisted_terms(self, replies: Mapping[str, CopyReply]) -> None:
@@ -473,7 +496,7 @@ class LostEntries:
         """Use the declaration of a neighbour that has returned no copy. Return whether `frame` has one.
 
         The first terms that it accepts under a name count as earlier terms. Its unbound constraints may have
-        had consent, so they stop an unconfirmed replacement once.
+        had consent, so they stop a replacement once, unless the operator has confirmed a decision on them.
         """
         row, other = self._uncopied.get(peer), frame.handshake and frame.handshake.declaration
         if row is None or not (other and other.cells) or frame.attempt.kind is AttemptKind.WHAT_IF:
@@ -488,17 +511,23 @@ class LostEntries:
         self._adopt_earlier_terms(
             peer, tuple(build_entry(name, accepted[name]) for name in row.names if name in accepted)
         )
-        saved = self._committed.get_index(self._context.revisions.saved)
-        own = saved.get_declaration(peer)
-        is_unconfirmed = self._header.copy_check is CopyCheck.UNCONFIRMED and not row.is_compared
-        if is_unconfirmed:
-            decided = dict(own.accepted + own.refusals)
-            for name, terms in find_unbound(other, own):
-                cell = split_reference(terms.cells[1])[1]
-                if name not in decided and cell in saved.document.cells:
-                    self._record_loss(
-                        f"and the replacement may withdraw consent to constraint {name!r} of {peer} on "
-                        f"{cell!r}, which {peer} cannot return because it has lost its state too"
-                    )
-                    break
+        may_lack_consent = self._header.copy_check is CopyCheck.UNCONFIRMED or self._owes_consent(peer)
+        if may_lack_consent and not row.is_compared and (names := self._list_undecided(peer, other)):
+            self._record_loss(
+                f"and the replacement may withdraw consent to {', '.join(names)}, "
+                f"which {peer} cannot return because it has lost its state too"
+            )
         return True
+
+    def _list_undecided(self, peer: str, other: Declaration) -> list[str]:
+        """Describe each unbound constraint of `other` on which no decision since the loss is confirmed."""
+        saved, decisions = self._committed.get_index(self._context.revisions.saved), self.decisions
+        names = []
+        for name, terms in find_unbound(other, saved.get_declaration(peer)):
+            key, entry = f"{peer}/{name}", mirror_constraint(terms, peer)
+            is_declined = have_same_terms(saved.document.declined.get(key), entry)
+            is_decided = decisions.is_confirmed("declined" if is_declined else "accepted", key)
+            if not is_decided and entry.cells[0] in saved.document.cells:
+                names.append(f"constraint {name!r} of {peer} on {entry.cells[0]!r}")
+        omitted_count = len(names) - MAX_DESCRIBED_CHANGE_COUNT
+        return names[:MAX_DESCRIBED_CHANGE_COUNT] + ([f"{omitted_count} more"] if omitted_count > 0 else [])

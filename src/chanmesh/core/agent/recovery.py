@@ -292,7 +292,12 @@ class StoreRecovery:
         )
 
     def prepare_save(
-        self, document: Document, is_replacement: bool, kept: Collection[str], is_confirmed: bool
+        self,
+        document: Document,
+        is_replacement: bool,
+        kept: Collection[str],
+        is_confirmed: bool,
+        is_unsharing: bool,
     ) -> int:
         """Return the revision number for `document`, or raise if it may not be saved."""
         header, revisions = self._header, self._context.revisions
@@ -306,7 +311,8 @@ class StoreRecovery:
         number = max(revisions.saved.number, header.lost_revision) + 1
         is_recovery = bool(header.lost_revision) or not (self._is_checked and self._committed.is_in_force)
         epoch = max(header.applied_epoch + (not self._is_checked), header.unchecked_epoch + 1)
-        self.lost_entries.record_decisions(document, epoch, is_replacement, kept, is_confirmed)
+        self.lost_entries.record_decisions(document, epoch, is_replacement, kept, is_confirmed, is_unsharing)
+        self.lost_entries.record_removals(document, epoch, number, is_confirmed or not is_replacement)
         self.lost_entries.on_save(document, is_replacement, is_recovery, kept, is_confirmed)
         if is_replacement:
             row = _Replacement(header.applied_epoch + (not self._is_checked), tuple(kept), is_confirmed)

@@ -239,17 +239,19 @@ class Agent:
         keeps_refusals: bool = False,
         is_confirmed: bool = True,
         is_repeat: bool = False,
+        is_unsharing: bool = False,
     ) -> int:
         """Return the new revision. It is saved once the next step's write is durable.
 
         With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
         With `keeps_refusals`, its `declined` is the store's and yields to those entries. Unless
         `is_confirmed`, it is not solved once a neighbour shows that it omits another lost entry.
+        `is_unsharing` is as in `DecisionLog.record_save`.
         """
         committed, self._context.has_event = self._committed, True
         is_successor = not committed.header.lost_revision or bool(committed.held_revision.number)
         kept = list(compress(CONSENT_SECTIONS, (keeps_consent, keeps_refusals)))
-        number = self._recovery.prepare_save(document, is_replacement, kept, is_confirmed)
+        number = self._recovery.prepare_save(document, is_replacement, kept, is_confirmed, is_unsharing)
         old_locks = find_held_locks(self.document, committed.header.values)
         committed.superseded.add_revision(number, document, is_successor, committed.header)
         self.revisions.save(document, number, idempotency, is_repeat)

@@ -2,13 +2,16 @@
 
 A store may learn only later that it is old, so every decision is recorded. Detecting a loss discards those
 from before it, which a lost revision may have reversed.
+
+A decision covers what the operator named, and nothing else: an entry, a whole section, or all consent to a
+neighbour on a cell. The copies return every other acceptance.
 """
 
 from collections.abc import Collection, Iterator
 
 from msgspec import Struct
 
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.storage.removal_log import RemovalLog
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
@@ -37,19 +40,25 @@ class DecisionLog:
         """By `SECTION` for a whole section, by `SECTION/KEY` for an entry, or by `unshared/PEER/CELL`."""
         self._channels = Table(transaction, "removed_channel/", str, dict[int, int])
         """By cell and channel: the epoch of its last removal while the store or a link was unverified."""
+        self.removals = RemovalLog(transaction)
 
     def record_save(
         self,
-        saved: DeclarationIndex,
+        old: Document,
         document: Document,
         epoch: int,
         is_replacement: bool,
         kept: Collection[str],
         is_confirmed: bool,
         is_unverified: bool,
+        is_unsharing: bool,
     ) -> None:
-        """Record how `document` differs from that of `saved`, outside its `kept` sections."""
-        old, is_confirmed = saved.document, is_confirmed or not is_replacement
+        """Record how `document` differs from `old`, outside its `kept` sections.
+
+        With `is_unsharing`, a removed acceptance stands for all consent to that neighbour on its cell, as
+        removed standing consent always does. Neither does so if `document` has other consent there.
+        """
+        is_confirmed = is_confirmed or not is_replacement
         unshared = set(_iterate_unshared_cells(old, document))
         for section in (each for each in CONSENT_SECTIONS if not is_replacement or each not in kept):
             if is_replacement and is_confirmed:
@@ -61,20 +70,22 @@ class DecisionLog:
                 elif section == "accepted" and is_confirmed:
                     (peer, name), cell = split_reference(key), old_entries[key].cells[0]
                     self._rows.put(f"{section}/{key}", _Decision(epoch, withdrawal=(peer, cell, name)))
-                    unshared.add((peer, cell))
+                    if is_unsharing or cell not in document.cells:
+                        unshared.add((peer, cell))
         for name in find_changed_names(old.cells, document.cells).keys() & old.cells.keys():
             domain = document.cells[name].domain if name in document.cells else ()
             if is_unverified and (removed := set(old.cells[name].domain).difference(domain)):
                 self._channels.put(name, self._channels.get(name, {}) | dict.fromkeys(sorted(removed), epoch))
         if unshared and not is_replacement:
-            index = saved.derive_index(document)
-            for peer, cell in sorted(unshared):
-                if cell not in index.get_declaration(peer).cells:
+            accepted = {(split_reference(key)[0], each.cells[0]) for key, each in document.accepted.items()}
+            for peer, cell in sorted(unshared - accepted):
+                if cell not in document.cells or peer not in document.cells[cell].shared_with:
                     self._rows.put(f"unshared/{peer}/{cell}", _Decision(epoch, withdrawal=(peer, cell, "")))
 
     def discard_until(self, epoch: float) -> None:
         """The store is a copy from `epoch`."""
         self._rows.remove(*(key for key, row in self._rows.items() if row.epoch <= epoch))
+        self.removals.discard_until(epoch)
         for name, row in list(self._channels.items()):
             if later := {channel: each for channel, each in row.items() if each > epoch}:
                 self._channels.put(name, later)

@@ -1,6 +1,7 @@
 """Stores for each revision which earlier terms its constraints have had (`link/superseded.py`)."""
 
 from collections.abc import Iterable, Iterator, Mapping
+from math import inf
 
 from chanmesh.core.agent.link.binding import find_earlier_terms
 from chanmesh.core.agent.link.state import Link
@@ -63,8 +64,6 @@ class SupersededLog:
         revisions = self._revisions
         entries = self.get_entries(revisions.saved.number)
         first_number = header.in_force.number if is_successor else number
-        if is_successor and header.copy_check and (header.awaits_consent or header.restored_links):
-            first_number = min(first_number, header.replacement)  # A late copy may need them.
         self._removals.remove(*(each for each in self._removals if each < first_number))
         if is_successor:
             saved, changes = revisions.saved_document, self.derive_changes(document, header)
@@ -107,25 +106,29 @@ class SupersededLog:
                     terms.update(history)
                     yield name, tuple(each for each in history if each != declared)
 
-    def _drop_removed_entries(self, entries: Entries, present: set[str], numbers: range) -> Entries:
-        """Return `entries` without those of the constraints that a successor of one of `numbers` removed.
-
-        A save has undone the removal if the `present` histories have any terms of that constraint.
-        """
-        for number in sorted(each for each in self._removals if each in numbers):
-            histories = self._removals[number]
-            continued = set(map(get_entry_name, present & set(entries).union(*histories.values())))
-            ended = histories.keys() - continued
-            entries = tuple(each for each in entries if get_entry_name(each) not in ended)
-        return entries
+    def _extend_removed_histories(self, entries: Entries, first_number: int) -> None:
+        """Add `entries` to the histories that have one of them, for a save that undoes such a removal."""
+        by_name: dict[str, list[str]] = {}
+        for entry in entries:
+            by_name.setdefault(get_entry_name(entry), []).append(entry)
+        for number in [each for each in self._removals if each >= first_number]:
+            extended = {
+                name: (*(each for each in by_name[name] if each not in history), *history)
+                for name, history in self._removals[number].items()
+                if not set(history).isdisjoint(by_name.get(name, ()))
+            }
+            if not extended.items() <= self._removals[number].items():
+                self._removals.put(number, self._removals[number] | extended)
 
     def adopt_entries(
-        self, peer: str, entries: Entries, first_number: int, applies_removals: bool = False
+        self, peer: str, entries: Entries, first_number: int, ended: Mapping[str, int] | None = None
     ) -> bool:
         """Add each of `entries` to the revisions from `first_number` on, until one removes its constraint.
 
-        With `applies_removals`, a pruned revision counts too. Return whether any revision lacked an entry.
+        `ended` has the first revision after such a removal by name, since that one may have been pruned.
+        Return whether any revision lacked an entry.
         """
+        self._extend_removed_histories(entries, first_number)
         changes = {}
         for number, document in sorted(self._revisions.rows.documents.items()):
             if number < first_number:
@@ -133,8 +136,8 @@ class SupersededLog:
             entries, known = select_declared(entries, document, peer), self._get_peer_entries(peer, number)
             present = {build_entry(name, document.constraints[name]) for name in map(get_entry_name, entries)}
             present.update(known)
-            if applies_removals:
-                entries = self._drop_removed_entries(entries, present, range(first_number, number))
+            if ended:
+                entries = tuple(each for each in entries if ended.get(get_entry_name(each), inf) > number)
             if missing := [each for each in entries if each not in present]:
                 changes[number] = (*missing, *known)
                 self._cache.pop(number, None)
