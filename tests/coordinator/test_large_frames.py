@@ -4,7 +4,8 @@ from collections import Counter
 from unittest.mock import Mock
 
 from chanmesh.coordinator import uplink, wire
-from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
+from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.policy_copies import ReplicaPolicy
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
 from chanmesh.coordinator.router import Host, Router
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
@@ -15,8 +16,9 @@ from chanmesh.wire.control import LogEntry, Update
 
 
 def test_full_logs_of_co_hosted_members_are_sent_in_frames_within_the_limit(tmp_path):
-    revocations = ReplicaRevocations(tmp_path / "revocations", pki.Authority.create())
-    router = Router(revocations, ReplicaBandPlan(tmp_path / "band-plan"), Counter())
+    authority = pki.Authority.create()
+    revocations = ReplicaRevocations(tmp_path / "revocations", authority)
+    router = Router(revocations, ReplicaPolicy(CooperativeDirectory(tmp_path), authority), Counter())
     router.open_uplink("replica", lambda event: None)
     connection = Mock(is_closed=False, buffered_bytes=0, max_frame_bytes=ConnectionOptions().max_frame_bytes)
     host = Host(connection, Mock(), sessions=set("abcde"))

@@ -9,6 +9,7 @@ from chanmesh.coordinator.band_plan_file import VersionedBandPlan
 from chanmesh.coordinator.member_health import ACTIVITY_INTERVAL_S, MemberHealth, Requirements
 from chanmesh.coordinator.membership import MICROSECONDS_PER_S, Membership
 from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.policy_copies import PolicyCopy
 from chanmesh.coordinator.rotation import RotationRecord
 from chanmesh.coordinator.schedule import Schedule
 from chanmesh.coordinator.tables import Table
@@ -58,9 +59,11 @@ class Administration:
     def band_plan(self) -> VersionedBandPlan:
         return self._band_plans["current"] if self._band_plans else VersionedBandPlan()
 
-    def merge_band_plan(self, copy: VersionedBandPlan) -> None:
-        if copy.version > self.band_plan.version:
-            self._band_plans["current"] = copy
+    def merge_policy(self, copy: PolicyCopy) -> None:
+        if copy.band_plan.version > self.band_plan.version:
+            self._band_plans["current"] = copy.band_plan
+        if copy.feature_level > self.feature_level and get_build().supports_level(copy.feature_level):
+            self._feature_levels["current"] = copy.feature_level
 
     @property
     def requirements(self) -> Requirements:

@@ -15,6 +15,7 @@ from chanmesh.coordinator.load_report import LoadMeter
 from chanmesh.coordinator.member_files import MemberFiles
 from chanmesh.coordinator.outbox import AgentMessageOutbox
 from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.policy_copies import PolicyCopy
 from chanmesh.coordinator.refusals import reject_build, reject_expired, reject_revoked
 from chanmesh.coordinator.replica_dialler import ReplicaDialler
 from chanmesh.coordinator.wire import DirectoryEntry
@@ -128,7 +129,7 @@ class ControlClient:
         self._watched: set[str] = set()
         self._unsent_messages: list[tuple[str, AgentMessage]] = []
         self._unsent_watches: list[str] = []
-        self._is_flush_scheduled = False
+        self._is_flush_scheduled = self._has_returned_policy = False
         self._load_meter = LoadMeter()
         self._extra_timeout_s = 0
         self._failover_at = self._renewal_check_at = self._save_retry_at = 0.0
@@ -230,7 +231,7 @@ class ControlClient:
         """Raise OSError when `connection` ends. After a `wire.Move`, return one to another replica."""
         self._connection, self.replica_address, self._challenge = connection, self._dialler.address, b""
         self._outbox, self._fragments = AgentMessageOutbox(connection), wire.FragmentBuffer()
-        self._is_leaving, self._extra_timeout_s = asyncio.Event(), 0
+        self._is_leaving, self._extra_timeout_s, self._has_returned_policy = asyncio.Event(), 0, False
         self._reset_failover_timeout()
         try:
             connection.start(self._handle_frame, self._is_leaving.set)
@@ -328,6 +329,7 @@ class ControlClient:
                 if self.files.save_certificate(operator, certificate):
                     self._register([operator], self._challenge)
             case wire.PolicyChanged(policy):
+                self._return_policy_copy(policy)
                 self._apply_policy(policy)
             case wire.Revocations(entries):
                 self.files.save_revocations(entries)
@@ -365,6 +367,14 @@ class ControlClient:
             self._last_rejections.pop(operator, None)
             delete_removal_markers(self.files.credentials[operator].directory)
             self._listener.on_session_opened(operator)
+
+    def _return_policy_copy(self, policy: Policy) -> None:
+        """A replica of 0.5.0 signs no policy, and cannot decode the frame."""
+        copy = self.files.policy_copy.latest
+        is_lost = policy.copy_signature and copy.is_ahead_of(PolicyCopy.extract_from(policy))
+        if is_lost and not self._has_returned_policy:
+            self._has_returned_policy = True
+            self._send_frame(wire.ReturnPolicy(copy))
 
     def _apply_policy(self, policy: Policy) -> None:
         """A build that does not support the feature level gets the policy, but no session."""

@@ -174,6 +174,9 @@ class HostSession:
             case wire.Revocations(entries):
                 self._enforce_rate_limit(limits.MAX_CONTROL_MESSAGE_RATE)
                 self._router.merge_member_revocations(host, entries)
+            case wire.ReturnPolicy(copy):
+                self._enforce_rate_limit(limits.MAX_CONTROL_MESSAGE_RATE)
+                self._router.merge_member_policy(copy)
             case wire.Load(extra_timeout_s):
                 self._enforce_rate_limit(1)
                 timeout_s = HOST_OPTIONS.heartbeat_timeout_s + extra_timeout_s

@@ -21,6 +21,7 @@ from chanmesh.coordinator.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
 from chanmesh.coordinator.epoch_marker import EpochMarker
 from chanmesh.coordinator.membership import MembershipChanges
 from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.policy_copies import PolicyCopy
 from chanmesh.coordinator.refusals import reject_duplicate, reject_revoked
 from chanmesh.coordinator.registry.interface import Lease
 from chanmesh.coordinator.tables import CORE_PREFIX, select_core_rows
@@ -313,15 +314,17 @@ class Leadership:
                     self._handle_call(link, event)
                 case uplink.Refusal(operator, _, build):
                     self._administration.health.record_refusal(operator, build, time.time())
-                case uplink.Hello(address, revocations, build, band_plan, removals, member_names):
+                case uplink.Hello(address, revocations, build, band_plan, removals, member_names, level):
                     link.address, link.build, link.publication.is_snapshot = address, build, True
                     self._links.append(link)
                     self._record_replicas()
-                    self._administration.merge_band_plan(band_plan)
+                    self._administration.merge_policy(PolicyCopy(level, band_plan))
                     self._membership.add_member_names(member_names)
                     self._membership.merge_revocations(revocations, removals)
                     self._end_revoked_sessions()
-                case uplink.Revocations(generations, removals):
+                case uplink.Revocations(generations, removals, policy):
+                    if policy is not None:
+                        self._administration.merge_policy(policy)
                     self._membership.merge_revocations(generations, removals)
                     self._end_revoked_sessions()
                 case uplink.ConnectionRequest(_, receiver):

@@ -13,6 +13,7 @@ import msgspec
 
 from chanmesh.coordinator.band_plan_file import save_band_plan
 from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.policy_copies import PolicyCopy, StoredPolicy
 from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
 from chanmesh.net import pki
@@ -40,6 +41,8 @@ class MemberFiles:
         self._has_unsaved_revocations = False
         for entry in credentials:
             self._load_revocations(entry)
+        self.policy_copy = StoredPolicy(entry.directory for entry in credentials)
+        """Co-hosted operators share one file."""
         primary = self.choose_primary(()) or credentials[0]
         self.identity = pki.HostIdentity(primary)
         self.coordinators = tuple(coordinators or pki.read_coordinators(primary.directory))
@@ -99,6 +102,9 @@ class MemberFiles:
             logger.info("coordinator addresses changed", extra={"coordinators": policy.addresses})
         if policy.authority_pem:
             self.identity.context.load_authorities(policy.authority_pem)
+        if policy.copy_signature:
+            self.policy_copy.replace_copy(PolicyCopy.extract_from(policy))
+            self.policy_copy.save_changes(self.identity.credentials.directory)
         self._unsaved = set(self.credentials)
         if len(self.credentials) == 1:
             self._save_policy(*self.credentials)
@@ -109,6 +115,7 @@ class MemberFiles:
 
     def retry_policy_saves(self) -> None:
         """One failure ends the call, since co-hosted operators share a disk. The next starts elsewhere."""
+        self.policy_copy.save_changes(self.identity.credentials.directory)
         for operator in random.sample(sorted(self._unsaved), min(len(self._unsaved), _MAX_RETRY_COUNT)):
             if not self._save_policy(operator):
                 break

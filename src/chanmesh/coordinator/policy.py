@@ -19,3 +19,5 @@ class Policy(Struct, frozen=True):
     """The certificates that members trust."""
     issuer_number: int = 1
     """A member renews a certificate from an earlier authority at once."""
+    copy_signature: bytes = b""
+    """For `PolicyCopy`. Each replica adds it, unless it runs 0.5.0."""

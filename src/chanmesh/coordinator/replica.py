@@ -11,12 +11,12 @@ from functools import partial
 import msgspec
 
 from chanmesh.coordinator import isolation
-from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.endpoints import Endpoints
 from chanmesh.coordinator.enrolment import fetch_authority
 from chanmesh.coordinator.epoch_marker import EpochMarker
 from chanmesh.coordinator.leadership import Leadership, ReplicaLink
+from chanmesh.coordinator.policy_copies import ReplicaPolicy
 from chanmesh.coordinator.registry.interface import Lease, Registry, RegistryError
 from chanmesh.coordinator.replica_links import LeaderAddress, follow_leader
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
@@ -57,7 +57,7 @@ class Replica:
         self.authority = directory.load_authority()
         self.counters: Counter[str] = Counter()
         revocations = ReplicaRevocations(directory.revocations_path, self.authority)
-        self.router = Router(revocations, ReplicaBandPlan(directory.band_plan_path), self.counters)
+        self.router = Router(revocations, ReplicaPolicy(directory, self.authority), self.counters)
         self.leadership: Leadership | None = None
         self.address = ""
         self._registry = registry

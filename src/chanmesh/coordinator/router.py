@@ -11,9 +11,9 @@ from typing import TypeVar
 import msgspec
 
 from chanmesh.coordinator import admin, balancing, uplink, wire
-from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
 from chanmesh.coordinator.outbox import DeliveryOutbox
 from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.policy_copies import PolicyCopy, ReplicaPolicy
 from chanmesh.coordinator.refusals import reject_build, reject_duplicate, reject_replaced, reject_revoked
 from chanmesh.coordinator.relay_queue import RelayQueue
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
@@ -60,7 +60,7 @@ class Host:
 
 class Router:
     def __init__(
-        self, revocations: ReplicaRevocations, band_plan: ReplicaBandPlan, counters: Counter[str]
+        self, revocations: ReplicaRevocations, policy_copy: ReplicaPolicy, counters: Counter[str]
     ) -> None:
         self.hosts: set[Host] = set()
         self.routes: dict[str, Host] = {}
@@ -71,7 +71,7 @@ class Router:
         self.on_rotation: Callable[[bytes], None] = lambda _: None
         """Gets `Publication.rotation`, before hosts get that publication's policy."""
         self.on_epoch: Callable[[int], None] = lambda _: None
-        self._band_plan = band_plan
+        self._policy_copy = policy_copy
         self._counters = counters
         self._send_event: Callable[[uplink.Event], None] | None = None
         self._relay_queue = RelayQueue(self._relay_event)
@@ -89,14 +89,18 @@ class Router:
 
     def open_uplink(self, address: str, send_event: Callable[[uplink.Event], None]) -> None:
         self._send_event = send_event
-        copy, band_plan = self.revocations, self._band_plan.latest
+        copy, policy = self.revocations, self._policy_copy.latest
         generations, removals, names = copy.get_generations(), copy.get_removals(), list(copy.member_names)
-        send_event(uplink.Hello(address, generations, get_build(), band_plan, removals, names))
+        send_event(
+            uplink.Hello(
+                address, generations, get_build(), policy.band_plan, removals, names, policy.feature_level
+            )
+        )
 
     def save_copies(self) -> None:
         """Write the copies that outlive the registry, if they have changed or their last write has failed."""
         self.revocations.save_changes()
-        self._band_plan.save_changes()
+        self._policy_copy.save_changes()
 
     def close_uplink(self) -> None:
         """End all sessions. The directory stays, so a change of leader marks nobody offline."""
@@ -128,8 +132,11 @@ class Router:
         if publication.rotation:
             self.on_rotation(publication.rotation)
             self._broadcast_revocations(self.revocations.update_signatures())
-        if publication.policy is not None and publication.policy != self.policy:
-            self._apply_policy(publication.policy)
+        if (
+            publication.policy
+            and (policy := self._policy_copy.sign_policy(publication.policy)) != self.policy
+        ):
+            self._apply_policy(policy)
         if publication.is_snapshot:
             self.has_leader.set()
             for host in self.hosts:
@@ -212,6 +219,13 @@ class Router:
             self._merge_revocations(generations, removals)
             if self._send_event is not None:
                 self._send_event(uplink.Revocations(generations, removals))
+
+    def merge_member_policy(self, copy: PolicyCopy) -> None:
+        """Adopt the parts of a member's `copy` that this replica lacks."""
+        if copy.is_ahead_of(self._policy_copy.latest) and self._policy_copy.is_signed(copy):
+            self._policy_copy.merge_copy(copy)
+            if self._send_event is not None:
+                self._send_event(uplink.Revocations({}, {}, copy))
 
     def request_connection(self, host: Host, peer: str) -> None:
         if host.sessions:
@@ -299,7 +313,7 @@ class Router:
 
     def _apply_policy(self, policy: Policy) -> None:
         self.policy = policy
-        self._band_plan.save_if_newer(policy.band_plan)
+        self._policy_copy.merge_copy(PolicyCopy.extract_from(policy))
         for host in self.hosts:
             if host.policy is not None:
                 supports_level = host.connection.peer_build.supports_level

@@ -8,6 +8,7 @@ from msgspec import Struct
 from chanmesh.coordinator.admin import AnyRequest
 from chanmesh.coordinator.band_plan_file import VersionedBandPlan
 from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.policy_copies import PolicyCopy
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.pki import Identity
@@ -26,7 +27,8 @@ class Hello(Struct, array_like=True, tag=0):
     band_plan: VersionedBandPlan
     removals: dict[str, RemovalRecord] = {}
     member_names: list[str] = []
-    """These three are its copies too."""
+    feature_level: int = 0
+    """These four are its copies too."""
 
 
 class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
@@ -85,6 +87,8 @@ class Revocations(Struct, array_like=True, tag=7):
 
     generations: dict[str, int]
     removals: dict[str, RemovalRecord] = {}
+    policy: PolicyCopy | None = None
+    """Returned in the same way. It has no event of its own, which a leader of 0.5.0 could not decode."""
 
 
 Event = Hello | Attach | Detach | Relay | Call | ConnectionRequest | Refusal | Revocations

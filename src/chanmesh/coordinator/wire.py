@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 
 from chanmesh import limits
 from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.policy_copies import PolicyCopy
 from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.connection import Connection, format_address, parse_address
@@ -110,6 +111,12 @@ class Fragment(Struct, array_like=True, tag=12):
     is_last: bool
 
 
+class ReturnPolicy(Struct, array_like=True, tag=13):
+    """The host's copy, if the replica's policy lacks a part of it. A connection carries at most one."""
+
+    copy: PolicyCopy
+
+
 HostFrame = (
     Register
     | Send
@@ -122,6 +129,7 @@ HostFrame = (
     | RequestConnection
     | Revocations
     | Fragment
+    | ReturnPolicy
 )
 
 
