@@ -106,6 +106,7 @@ async def test_only_a_new_cooperative_starts_at_the_highest_feature_level(tmp_pa
     async with Cooperative(tmp_path) as cooperative:
         assert (await cooperative.client.get_status()).feature_level == BUILD.max_level
         await cooperative.stop_replica()
+        (cooperative.directories[0].path / "policy.json").unlink()  # It would return the level.
         for path in cooperative.path.glob("replica0/registry.sqlite*"):
             path.unlink()
         await cooperative.start_replica()
