@@ -1,6 +1,7 @@
 """The backup format of the registry, which is the same for SQLite and etcd."""
 
 import asyncio
+import contextlib
 import gzip
 import io
 import time
@@ -32,6 +33,7 @@ _RESTORE_ADDRESS = "restore.invalid:1"
 """Published as the leader's address during a restore. The name is reserved and never resolves."""
 _ROTATION_KEY = "rotation/latest"
 _FEATURE_LEVEL_KEY = "feature-level/current"
+_LOAD_ERRORS = (ChanmeshError, msgspec.DecodeError, LookupError, ValueError, TypeError)
 _SIGNATURE = b"\x84\xaeformat_version"
 """The start of a decompressed backup, so that another large archive is refused without reading it."""
 
@@ -95,7 +97,7 @@ def read_backup(path: Path, authority: Authority) -> Backup:
         raise InputError(f"{path}: the backup belongs to another cooperative")
     try:
         administration = _load_rows(backup.rows, authority)
-    except (ChanmeshError, msgspec.DecodeError, KeyError, ValueError, TypeError) as error:
+    except _LOAD_ERRORS as error:
         raise InputError(f"{path}: this release cannot load the backup: {error}") from error
     rows: dict[str, object] = {_ROTATION_KEY: administration.rotation.latest}
     if administration.rotation.unrecorded_retirements:
@@ -103,11 +105,15 @@ def read_backup(path: Path, authority: Authority) -> Backup:
     return replace(backup, rows=backup.rows | {key: msgspec.msgpack.encode(row) for key, row in rows.items()})
 
 
-def _load_rows(rows: dict[str, bytes], authority: Authority) -> Administration:
-    """Load `rows` as a leader does, without writing anything."""
+def _load_core(rows: dict[str, bytes]) -> Leader:
     core_rows = select_core_rows(rows)
     converted = core_rows | convert_registry(core_rows)[0]
-    Leader({key: row for key, row in converted.items() if row is not None}, 0.0)
+    return Leader({key: row for key, row in converted.items() if row is not None}, 0.0)
+
+
+def _load_rows(rows: dict[str, bytes], authority: Authority) -> Administration:
+    """Load `rows` as a leader does, without writing anything."""
+    _load_core(rows)
     return Administration(rows, {}, authority)
 
 
@@ -121,7 +127,7 @@ def _read_feature_level(rows: dict[str, bytes]) -> int:
 
 
 def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, bytes | None]:
-    """Return the writes that keep the later members, revocations, rotation and level of `replaced`."""
+    """Return the writes that keep the later membership, rotation, level and revisions of `replaced`."""
     writes: dict[str, bytes | None] = {}
     try:
         rotation = msgspec.msgpack.decode(replaced[_ROTATION_KEY], type=Rotation)
@@ -132,6 +138,9 @@ def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, 
             writes[_FEATURE_LEVEL_KEY] = replaced[_FEATURE_LEVEL_KEY]
     except (KeyError, ValueError, msgspec.DecodeError):
         return {}  # It is empty or damaged.
+    with contextlib.suppress(*_LOAD_ERRORS):  # The damage may be the reason for the restore.
+        rows = _load_core(backup.rows).select_later_rows(_load_core(replaced))
+        writes |= {CORE_PREFIX + key: row for key, row in rows.items()}
     restored_row = backup.rows.get(_ROTATION_KEY)
     if not restored_row or rotation.progress > msgspec.msgpack.decode(restored_row, type=Rotation).progress:
         writes[_ROTATION_KEY] = replaced[_ROTATION_KEY]

@@ -4,6 +4,8 @@ from collections.abc import Callable, Mapping, Sequence
 from operator import attrgetter
 from typing import cast
 
+from msgspec.msgpack import encode
+
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import PendingChange
 from chanmesh.core.leader.sessions import SessionTable
@@ -12,6 +14,7 @@ from chanmesh.core.transaction import Table
 from chanmesh.wire.control import NO_REVISION, ChangeState, Revision
 
 _NO_CHANGE = PendingChange(NO_REVISION, 0.0)
+_CHANGE_PREFIX = "change/"
 
 
 class ChangeTable:
@@ -19,7 +22,7 @@ class ChangeTable:
         self._registry = registry
         self._sessions = sessions
         self._wall_clock = wall_clock
-        self._stored = Table(registry.transaction, "change/", str, PendingChange)
+        self._stored = Table(registry.transaction, _CHANGE_PREFIX, str, PendingChange)
         self.pending = dict(self._stored)
         self._dropped = Table(registry.transaction, "dropped/", str, tuple[int, Revision, int | None])
         """The newest revision that a removal or a recovery dropped, after the `state_epoch` that it left."""
@@ -39,11 +42,25 @@ class ChangeTable:
         is_later = is_current and dropped.number > change.revision.number
         return (dropped, epoch) if is_later else (change.revision, change.epoch)
 
-    def drop_change(self, operator: str, state_epoch: int) -> None:
-        """Keep only the name of the newest revision, for as long as the record has `state_epoch`."""
+    def _find_highest(self, operator: str) -> tuple[Revision, int | None]:
+        """Like `get_newest`, but it may also be the refuted revision or the one in force."""
         record, (saved, epoch) = self._registry.get_record(operator), self.get_newest(operator)
         newest = max(saved, record.refuted, record.in_force, key=attrgetter("number"))
-        row = (state_epoch, newest.whole, {record.in_force: record.state_epoch, saved: epoch}.get(newest))
+        return newest.whole, {record.in_force: record.state_epoch, saved: epoch}.get(newest)
+
+    def select_later_rows(self, replaced: "ChangeTable") -> dict[str, bytes]:
+        """Return rows that name the revisions which `replaced` received after this registry's last epoch."""
+        rows = {}
+        for operator in sorted({*replaced._registry.records, *replaced.pending, *replaced._dropped}):
+            (revision, epoch), (known, _) = replaced._find_highest(operator), self._find_highest(operator)
+            if revision.number > known.number and (epoch or 0) > self._registry.header.epoch:
+                rows[_CHANGE_PREFIX + operator] = encode(PendingChange(revision, 0.0, epoch))
+        return rows
+
+    def drop_change(self, operator: str, state_epoch: int) -> None:
+        """Keep only the name of the newest revision, for as long as the record has `state_epoch`."""
+        record, (newest, epoch) = self._registry.get_record(operator), self._find_highest(operator)
+        row = (state_epoch, newest, epoch)
         if operator in self.pending or self._dropped.get(operator) != row:
             self.remove_change(operator)
             if newest.number > (record.in_force.number if state_epoch else 0):

@@ -196,6 +196,10 @@ class Leader:
         """Return whether `operator` has reported, or a neighbour's link shows that it is a member."""
         return operator in self._registry.records
 
+    def select_later_rows(self, replaced: "Leader") -> dict[str, bytes]:
+        """Return the rows to add in a restore, so that a store can tell which revisions it lacks."""
+        return self._changes.select_later_rows(replaced._changes)
+
     def has_session(self, operator: str) -> bool:
         return operator in self._sessions.sessions
 
