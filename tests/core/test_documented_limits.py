@@ -32,7 +32,7 @@ def test_channel_stays_protected_if_both_ends_roll_back_with_the_registry(is_nei
     assert result is None or result.status != "solved" or result.channels == {"x": 3}
 
 
-@parametrize_trigger("has_crash", "a value is sent before its count is stored")
+@pytest.mark.parametrize("has_crash", [False, True])
 def test_disclosure_counts_the_latest_value_of_an_attempt(has_crash):
     document = create_document("b", [2, 3], "a")
     document["cells"]["x"]["current"] = 2

@@ -235,12 +235,10 @@ class AgentRunner:
         if self._is_closed:
             return
         self._is_closed = True
-        disclosure_rows = {} if self.core is None else self.core.attempts.collect_unsaved_disclosure()
         self._retire_core(ChanmeshError(f"the agent of {self.operator!r} is stopping"))
         if self._is_committing:
             self._committing_waiters.append(waiter := asyncio.get_running_loop().create_future())
             await asyncio.gather(waiter, return_exceptions=True)
-        self._store.stage((), disclosure_rows)
         await asyncio.to_thread(self._close_store)
 
     def _close_store(self) -> None:
@@ -344,14 +342,16 @@ class AgentRunner:
         store = self._store
         if output.writes or output.deleted_prefixes:
             store.stage(output.deleted_prefixes, output.writes)
+        if output.disclosure_writes:
+            store.stage((), output.disclosure_writes)
         if output.watched:
             core = self.core
             self._runtime.transport.watch_peers(self.operator, output.watched)
             if self.core is not core:
                 return  # The core failed on a presence report, which discarded this output.
-        self._send_messages(output.peer_messages, output.control_messages)
+        self._send_messages([] if output.disclosure_writes else output.peer_messages, output.control_messages)
         needs_sync = output.needs_sync or self._sync_waiters or store.staged_bytes > MAX_STAGED_BYTES
-        if needs_sync and store.has_staged_writes:
+        if output.disclosure_writes or (needs_sync and store.has_staged_writes):
             self._committing_waiters, self._sync_waiters = self._sync_waiters, []
             self._start_commit(output)
             return
@@ -419,7 +419,8 @@ class AgentRunner:
             if self.core is not None:
                 self._failure_count = 0
                 self._record_durable_state(self.core)
-                self._send_messages([], output.synced_control_messages)
+                peer_messages = output.peer_messages if output.disclosure_writes else []
+                self._send_messages(peer_messages, output.synced_control_messages)
                 self._publish_progress(self.core)
         except Exception as error:
             self._sync_waiters += waiters

@@ -43,6 +43,8 @@ class AgentOutput(Struct, gc=False):
 
     Otherwise the driver may delay the transaction briefly and merge it with later ones.
     """
+    disclosure_writes: dict[str, bytes] = {}
+    """Durable before `peer_messages` leave. They share no key with `writes`, and need no order with those."""
     peer_messages: list[tuple[str, PeerMessage]] = []
     control_messages: list[AgentMessage] = []
     synced_control_messages: list[AgentMessage] = []

@@ -25,6 +25,8 @@ class Transaction:
         self._writes: dict[str, object] = {}
         """None deletes. Rows are encoded when the step ends, so one that it replaces costs nothing."""
         self._deleted_prefixes: list[str] = []
+        self.disclosure_rows: dict[str, object] = {}
+        """See `AgentOutput.disclosure_writes`."""
         self.needs_sync = False
         self.delays_report = False
         """The agent's state report speaks of what this step writes, so it waits for the sync."""
@@ -60,7 +62,13 @@ class Transaction:
         writes, self._writes = self._writes, {}
         return {key: None if row is None else encode(row) for key, row in writes.items()}
 
+    def take_disclosure_writes(self) -> dict[str, bytes]:
+        rows, self.disclosure_rows = self.disclosure_rows, {}
+        return {key: encode(row) for key, row in rows.items()}
+
     def move_to(self, output: AgentOutput) -> None:
+        if self.disclosure_rows:
+            output.disclosure_writes = self.take_disclosure_writes()
         output.writes, output.deleted_prefixes = self.take_writes(), self._deleted_prefixes
         output.needs_sync = self.needs_sync
         self._deleted_prefixes, self.needs_sync, self.delays_report = [], False, False

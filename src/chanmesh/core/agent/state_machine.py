@@ -309,8 +309,6 @@ class Agent:
             if channels.setdefault(name, cell.channels) != cell.channels:
                 kept = (each for each in cell.channels if is_stopped or each == values.get(name))
                 channels[name] = {*channels[name], *kept}
-        for state in self.attempts.open.values():
-            state.record_shown_values()
         shown = log.count_channels(channels, self._committed.links)
         return {
             name: CellDisclosure(len(listed), shown.get(name, {}), log.lost_at is not None)
@@ -587,5 +585,3 @@ class Agent:
             if not (attempts.incarnation and self._is_reported):
                 numbers.update(self.revisions.loaded_numbers)  # On an old disk, any of them may be in force.
             self._committed.prune_revisions(numbers)
-        if context.transaction.needs_sync or not attempts.open:
-            context.disclosure.save_changes()

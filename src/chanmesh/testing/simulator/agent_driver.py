@@ -249,6 +249,7 @@ class AgentDriver(Process):
         if output.watched:
             self._watched.update(dict.fromkeys(output.watched))
             cluster.watch_presence(self, output.watched)
+        self.store.rows.update(output.disclosure_writes)  # Their fsync counts as delay of the network.
         if output.writes or output.deleted_prefixes:
             self.store.write(output.deleted_prefixes, output.writes)
             if self.scheduler.now < self.disk_full_until:

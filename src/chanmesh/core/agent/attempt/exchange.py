@@ -191,7 +191,6 @@ class Exchange:
 
     def _enqueue_end(self, peer: str, link: TentativeLink, session: PeerSession) -> None:
         handshake, values = self._overlay.build_handshake(peer, link), self._overlay.build_values(link)
-        previous = session.sent_values
         if handshake != session.sent_handshake:
             session.sent_handshake, session.sent_values = handshake, None
             session.enqueue(_HANDSHAKE, handshake)
@@ -199,18 +198,12 @@ class Exchange:
         if values is not None and values != session.sent_values:
             session.sent_values = values
             session.enqueue(_VALUES, values)
-        if previous and previous is not session.sent_values:
-            self._record_shown(peer, previous, session.sent_values or {})
+            self._record_shown(peer, values)
 
-    def record_last_values(self) -> None:
-        """Note the values that were sent last and that no committed link has."""
-        links = self._context.committed.links
-        for peer, session in self.sessions.items():
-            if session.sent_values:
-                committed = map_values(links[peer].own) if peer in links else {}
-                self._record_shown(peer, session.sent_values, committed)
-
-    def _record_shown(self, peer: str, shown: Mapping[str, int], current: Mapping[str, int]) -> None:
-        for cell, channel in shown.items():
-            if current.get(cell) != channel:
+    def _record_shown(self, peer: str, values: Mapping[str, int]) -> None:
+        """The channels of a committed link are recorded when it is replaced."""
+        link = self._context.committed.links.get(peer)
+        committed = {} if link is None else map_values(link.own)
+        for cell, channel in values.items():
+            if committed.get(cell) != channel:
                 self._context.disclosure.add_channel(peer, cell, channel)

@@ -230,12 +230,8 @@ class AttemptState:
     def list_active_peers(self) -> list[str]:
         return [peer for peer, link in self._overlay.links.items() if link.has_received_frame]
 
-    def record_shown_values(self) -> None:
-        self._exchange.record_last_values()
-
     def close(self) -> None:
         self._context.searches.cancel_request(self.id.number)
-        self._exchange.record_last_values()
         if self._run is not None:
             self._run.close()
 

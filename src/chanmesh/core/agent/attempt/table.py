@@ -163,12 +163,6 @@ class AttemptTable:
             state.close()
         return state
 
-    def collect_unsaved_disclosure(self) -> dict[str, bytes]:
-        """Return the disclosure rows that no step has written, with the last values of the open attempts."""
-        for state in self.open.values():
-            state.record_shown_values()
-        return self._context.disclosure.encode_unsaved_rows()
-
     def leave_all_attempts(self) -> None:
         for attempt in self.list_ids():
             self.leave_attempt(attempt.number)

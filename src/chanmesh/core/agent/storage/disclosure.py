@@ -39,7 +39,7 @@ def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str
     if not is_successor or store.get(RESTORED_KEY) not in (None, RESTORED_WITH_DISCLOSURE):
         return None
     rows = dict(row for prefix in (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY) for row in store.scan(prefix))
-    return rows | {key: data for key, data in transaction.take_writes().items() if data is not None}
+    return rows | transaction.take_disclosure_writes()
 
 
 def build_loss_rows(wall_time: float) -> dict[str, bytes]:
@@ -49,13 +49,11 @@ def build_loss_rows(wall_time: float) -> dict[str, bytes]:
 
 class DisclosureLog:
     def __init__(self, transaction: Transaction) -> None:
-        self._cells = Table(transaction, _CELL_PREFIX, str, _ShownChannels)
+        self._cells = dict(transaction.load_all(_CELL_PREFIX, _ShownChannels))
         """They need not have the channels of the committed links."""
         self._transaction = transaction
         self.lost_at = transaction.load(_LOSS_KEY, float)
         """The wall time at which this store last replaced one whose rows were lost."""
-        self._unsaved: dict[str, None] = {}
-        """The cells whose rows are changed in memory only, until a step that writes anyway."""
 
     def add_channel(self, peer: str, cell: str, channel: int) -> None:
         if (shown := self._cells.get(cell)) is None:
@@ -64,7 +62,7 @@ class DisclosureLog:
         mask = int.from_bytes(shown.masks.get(peer, b""))
         if not mask & bit:
             shown.masks[peer] = (mask | bit).to_bytes(((mask | bit).bit_length() + 7) // 8)
-            self._unsaved[cell] = None
+            self._transaction.disclosure_rows[_CELL_PREFIX + cell] = shown
 
     def on_link_replaced(self, peer: str, old: Link, new: Link | None) -> None:
         """Record the own channels that only `old` has."""
@@ -73,7 +71,6 @@ class DisclosureLog:
             for cell, channel in map_values(old.own).items():
                 if kept.get(cell) != channel:
                     self.add_channel(peer, cell, channel)
-            self.save_changes()
 
     def record_loss(self, wall_time: float) -> None:
         self.lost_at = wall_time
@@ -92,14 +89,6 @@ class DisclosureLog:
     def save_budget(self, asker: str, budget: WhatIfBudget) -> None:
         self._transaction.put(_BUDGET_PREFIX + asker, budget)
         self._transaction.require_sync()
-
-    def save_changes(self) -> None:
-        while self._unsaved:
-            cell, _ = self._unsaved.popitem()
-            self._cells.put(cell, self._cells[cell])
-
-    def encode_unsaved_rows(self) -> dict[str, bytes]:
-        return {_CELL_PREFIX + cell: encode(self._cells[cell]) for cell in self._unsaved}
 
     def count_channels(
         self, channels: Mapping[str, Collection[int]], links: Mapping[str, Link]
