@@ -449,13 +449,11 @@ class AgentService:
     async def _wait_for_links(self, core: Agent, peers: set[str], deadline: float) -> str:
         """Wait for a link to each of `peers` that shares a cell. Return "", or why one may be missing."""
         reason = "the coordinator has not listed the neighbours"
+        if (naming_peers := core.session.naming_peers) is None:
+            return reason
         remaining_s = deadline - asyncio.get_running_loop().time()
         with contextlib.suppress(TimeoutError, UndecidedError):
             async with asyncio.timeout(min(LINK_TIMEOUT_S, remaining_s / 2)):
-                with core.session.request_naming_peers():
-                    naming_peers = (await establish_read(self._runner)).session.naming_peers
-                if naming_peers is None:
-                    return reason
                 while missing := peers.intersection(naming_peers).difference(core.links):
                     reason = f"{min(missing)} shares a cell with you, and has not sent its channel yet"
                     await self._runner.wait_for_progress()

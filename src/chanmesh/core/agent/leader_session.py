@@ -1,7 +1,5 @@
 """An agent's side of its session with the leader: what it sends, after which write, and when again."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import filterfalse
 from math import inf
@@ -35,9 +33,10 @@ class LeaderSession:
         self.answered_sequence = 0
         self.is_following = self.is_sync_requested = self._was_outside_band_plan = False
         self.id = 0
-        self.naming_peers: tuple[str, ...] | None = None
-        """As in the last update."""
-        self._naming_request_count = 0
+        self._naming: tuple[object, tuple[str, ...] | None] = (None, None)
+        """The last `Update.naming_peers`, with `_membership` at that time."""
+        self._naming_sequence = 0
+        """The syncs request those until this one is answered."""
         self._version = (0, 0)
         self._retry_at = inf
         self._retry_count = 0
@@ -61,15 +60,25 @@ class LeaderSession:
     def request_sync(self) -> None:
         self.is_sync_requested = True
 
-    @contextmanager
-    def request_naming_peers(self) -> Iterator[None]:
-        """A read within the block also sets `naming_peers`, unless the leader runs 0.5.0."""
-        self._naming_request_count += 1
-        try:
-            yield
-        finally:
-            self._naming_request_count -= 1
-            self.request_sync()
+    @property
+    def _membership(self) -> object:
+        return self._context.committed.is_in_force, self._header.admitted_epoch, self._header.gap_id
+
+    @property
+    def naming_peers(self) -> tuple[str, ...] | None:
+        """After a read: a superset of the members that share a cell with this one and have no link yet.
+
+        None if that is unknown, as with a leader of 0.5.0. Naming a member in force creates the link at once.
+        """
+        return self._naming[1] if self._naming[0] == self._membership else None
+
+    def request_read(self) -> int:
+        """Return the sequence of the sync. It is the same for every read, so it reveals no what-if."""
+        self.request_sync()
+        peers, committed = self.naming_peers, self._context.committed
+        if peers is None or not (committed.is_in_force and all(map(committed.links.__contains__, peers))):
+            self._naming_sequence = self.sequence + 1
+        return self.sequence + 1
 
     def request_catch_up(self) -> None:
         """Request a sync, unless one is unanswered, whose answer brings every missing epoch."""
@@ -99,7 +108,9 @@ class LeaderSession:
         if update.sequence > self.answered_sequence:
             self._retry_at = inf
         self.answered_sequence, self._version = update.sequence, update.version
-        self.is_answered, self.naming_peers = self.is_connected, update.naming_peers
+        self.is_answered = self.is_connected
+        if update.naming_peers is not None:
+            self._naming = (self._membership, update.naming_peers)
         if update.session_id != self.id:
             self.id, self._sent_votes, self._sent_aborts = update.session_id, {}, set()
         for number, (sequence, epoch) in list(self._sent_votes.items()):
@@ -208,7 +219,7 @@ class LeaderSession:
             voted_peers=committed.list_voted_peers() if self.id else None,
             gap_id=header.gap_id if self._recovery.is_report_due else b"",
             link_report=None if self.is_answered else committed.build_link_report(),
-            requests_naming_peers=self._naming_request_count > 0,
+            requests_naming_peers=self.answered_sequence < self._naming_sequence,
         )
 
     def _collect_reports(self, applied_epoch: int) -> list[AgentMessage]:

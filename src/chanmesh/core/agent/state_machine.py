@@ -264,8 +264,7 @@ class Agent:
 
     def request_read(self) -> int:
         """Return a ticket. Once `completed_read` reaches it, every epoch decided before now is applied."""
-        self.session.request_sync()
-        return self.session.sequence + 1
+        return self.session.request_read()
 
     def get_result(self, epoch: int | None = None) -> Result:
         if epoch is None:

@@ -56,6 +56,8 @@ class RegistryState:
         """A member's states from before this epoch are out of force. The driver stores these two."""
         self._neighbours = Table(transaction, "neighbours/", str, Raw)
         """The encoded names, which take a tenth of the memory and are read only in a recovery."""
+        self._naming: defaultdict[str, list[str]] | None = None
+        """The inverse of `_neighbours`, from its first use on."""
         self.exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
         self.summaries = Table(transaction, "epoch/", int, EpochSummary)
         self.timeline = VerdictTimeline(transaction.load("verdicts", list[tuple[int, int]]) or ())
@@ -111,9 +113,16 @@ class RegistryState:
         return None if row is None else decode(row, type=tuple[str, ...])
 
     def list_members_naming(self, operator: str) -> list[str]:
-        encoded = encode(operator)
-        rows = self._neighbours.items()
-        return [name for name, row in rows if encoded in bytes(row) and operator in decode(row)]
+        if self._naming is None:
+            self._naming = defaultdict(list)
+            for name in self._neighbours:
+                self._index_neighbours(name, list.append)
+        return sorted(self._naming.get(operator, ()))
+
+    def _index_neighbours(self, operator: str, update: Callable[[list[str], str], None]) -> None:
+        if self._naming is not None:
+            for peer in self.find_neighbours(operator) or ():
+                update(self._naming[peer], operator)
 
     def has_summary(self, operator: str) -> bool:
         """Return whether the neighbours of `operator` are known. Releases before 0.4.0 stored none."""
@@ -221,7 +230,9 @@ class RegistryState:
             vote_id=vote_id,
         )
         if summary.neighbours is not None:
+            self._index_neighbours(operator, list.remove)
             self._neighbours.put(operator, Raw(encode(summary.neighbours)))
+            self._index_neighbours(operator, list.append)
             if self._deferrers.get(operator):
                 self._outdated_listers.add(operator)
 
@@ -291,6 +302,7 @@ class RegistryState:
             self.truncate_log(operator, self.header.epoch)
         self._update_deferrers(operator, record.in_force, NO_REVISION)
         self.records.remove(operator)
+        self._index_neighbours(operator, list.remove)
         self._neighbours.remove(operator)
 
     def announce_recovery(self, highest_epoch: int) -> None:
