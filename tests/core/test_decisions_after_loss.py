@@ -162,7 +162,6 @@ def test_channel_that_is_removed_after_the_loss_shows_no_lost_revision(marker):
     assert cooperative.read_latest("a").assignment == {"x": 5}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no unlinked peer is asked for a copy")
 def test_disconnected_replacement_on_an_old_disk_shares_no_cell_again():
     cooperative = Cooperative(OTHER_DOCUMENT, create_document("b", [1]))
     commit_patch(cooperative, "a", STANDING)

@@ -167,7 +167,6 @@ def test_older_file_after_a_loss_repeats_no_withdrawn_consent(live, tmp_path, ki
     a.apply_document("--wait --force", **CONSENT[kind])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the member looks like a new neighbour")
 def test_older_file_on_an_empty_disk_repeats_no_consent_to_an_unlinked_member(live, tmp_path):
     test_older_file_after_a_loss_repeats_no_withdrawn_consent(live, tmp_path, "standing", False, False)
 

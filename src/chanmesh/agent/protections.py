@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping
 
-from chanmesh.agent.consent import find_withdrawn, subtract_grants
+from chanmesh.agent.consent import find_withdrawn
 from chanmesh.core.agent import Agent
-from chanmesh.core.agent.lost_entries import describe_resharing, find_omissions
+from chanmesh.core.agent.lost_entries import find_omissions
 from chanmesh.model.band_plan import BandPlan, find_violations
 from chanmesh.model.consent import ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
@@ -80,18 +80,6 @@ def find_lost_entries(new: Document, core: Agent, keeps_consent: bool) -> Iterat
     for peer, end in sorted(core.copied_ends.items()):
         own = index.get_declaration(peer)
         yield from find_omissions(core.get_copy(peer), peer, own, new.cells, end.cells, keeps_consent)
-
-
-def find_unlinked_grants(new: Document, core: Agent, keeps_consent: bool) -> Iterator[ConsentChange]:
-    """Yield the consent that `new` and an outdated store give to members without a link to the lost state."""
-    if core.in_force is not None or not core.state_epoch or not core.is_ready:
-        return
-    presence = core.get_status().neighbours
-    linked = {peer for peer, link in core.links.items() if link.own.values}.union(core.list_uncopied_peers())
-    grants = subtract_grants(core.document, Document(new.operator, {})) - subtract_grants(core.document, new)
-    for peer, cell, name in sorted(grants):
-        if peer not in linked and presence.get(peer) != "absent" and not (name and keeps_consent):
-            yield describe_resharing(cell, peer)
 
 
 def describe_withdrawals(core: Agent) -> Iterator[str]:

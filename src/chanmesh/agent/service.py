@@ -358,7 +358,7 @@ class AgentService:
             )
         if edit.is_replacement and self.has_lost_revisions:
             changes += protections.find_lost_entries(document, core, edit.keeps_consent)
-            changes += protections.find_unlinked_grants(document, core, edit.keeps_consent)
+            changes += core.list_resharings(document, edit.keeps_consent)
             changes = list(dict.fromkeys(changes))
         return document, changes
 

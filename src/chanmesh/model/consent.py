@@ -68,16 +68,20 @@ class ConsentChange(Struct, frozen=True):
     """A clause that continues "this change ..."."""
 
 
+def join_effects(messages: Sequence[str]) -> str:
+    listed = list(messages[:MAX_DESCRIBED_CHANGE_COUNT])
+    if len(messages) > len(listed):
+        listed.append(f"and has {len(messages) - len(listed)} more such effects")
+    return ", ".join(listed)
+
+
 class ConsentChangeError(ConflictError):
     """A write would unbind a neighbour's constraint or repeat a withdrawn consent. Nothing was changed."""
 
     exit_code = ExitCode.BAD_INPUT
 
     def __init__(self, changes: Sequence[ConsentChange], remedy: str = "pass force=true to confirm") -> None:
-        messages = [change.message for change in changes[:MAX_DESCRIBED_CHANGE_COUNT]]
-        if len(changes) > len(messages):
-            messages.append(f"and has {len(changes) - len(messages)} more such effects")
-        super().__init__(f"this change {', '.join(messages)}; {remedy}")
+        super().__init__(f"this change {join_effects([change.message for change in changes])}; {remedy}")
         self.changes = tuple(changes)
 
 

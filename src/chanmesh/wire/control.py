@@ -309,6 +309,8 @@ class ReportAnswer(Struct, frozen=True, array_like=True, gc=False):
     standing: Standing
     state_epoch: int
     in_force: Revision
+    neighbours: tuple[str, ...] = ()
+    """Of a lost state: the operators that it shares a cell with, in force or not. 0.5.0 lists none."""
 
 
 class LogEntry(Struct, array_like=True, gc=False):

@@ -7,7 +7,7 @@ Invariant: terms that bound before a loss bind after it, unless the operator con
 neighbour has lost its copy too, its declaration stands in for it.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,12 +17,13 @@ from chanmesh.core.agent.link.binding import find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.agent.link.superseded import build_entry
+from chanmesh.core.agent.resharing import ResharingGuard
 from chanmesh.core.agent.storage.decision_log import DecisionLog
 from chanmesh.core.agent.storage.rows import CopyCheck
 from chanmesh.core.agent.storage.superseded_log import list_end_entries
 from chanmesh.core.transaction import Table
 from chanmesh.errors import InputError
-from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT, ConsentChange, restore_accepted
+from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT, ConsentChange, join_effects, restore_accepted
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 from chanmesh.wire.control import Standing
@@ -80,26 +81,6 @@ def _find_dropped_terms(
             yield cell, f"withdraws consent to constraint {name!r} of {peer} on {cell!r}"
 
 
-def _list_remirrored_cells(copy: CopyReply, end: Declaration, peer: str, new: Declaration) -> set[str]:
-    """Return the cells on which `new` may mirror a constraint of `peer` that had no consent in `end`."""
-    other, standing = copy.sender_declaration, set(end.cells).difference(end.restricted)
-    requested = {
-        get_terms(mirror_constraint(terms, peer)) for _, terms in (other.constraints if other else ())
-    }
-    consented = {get_terms(terms) for _, terms in (*end.constraints, *end.accepted)}
-    return {
-        terms.cells[0]
-        for _, terms in new.constraints
-        if get_terms(terms) not in consented and (other is None or get_terms(terms) in requested)
-    } - standing
-
-
-def describe_resharing(cell: str, peer: str) -> ConsentChange:
-    return ConsentChange(
-        "reshare", f"gives {peer} consent on {cell!r}, which a lost revision may have withdrawn"
-    )
-
-
 def find_omissions(
     copy: CopyReply,
     peer: str,
@@ -113,7 +94,7 @@ def find_omissions(
 
     `cells` are those of the document of `new`. The operator may remove the `known_cells` without
     confirmation. With `keeps_consent`, the document regains the copy's acceptances, except those
-    that it declines under a key in `stated_refusals`. Consent that only `new` has is yielded too.
+    that it declines under a key in `stated_refusals`.
     """
     if (end := copy.declaration) is None:
         return
@@ -128,18 +109,17 @@ def find_omissions(
             yield ConsentChange(
                 "unbind" if cell in needed else "drop", f"removes {peer} from shared_with of {cell!r}"
             )
-    regranted = standing.difference(set(end.cells).difference(end.restricted))
-    regranted |= _list_remirrored_cells(copy, end, peer, new)
-    if not keeps_consent:
-        names, consented = dict(end.accepted), set(end.cells).difference(end.restricted)
-        regranted |= {terms.cells[0] for name, terms in new.accepted if name not in names} - consented
-    for cell in sorted(regranted) if not end.is_suspended else ():
-        yield describe_resharing(cell, peer)
     for cell, message in _find_dropped_terms(
         end, copy.sender_declaration, peer, new, keeps_consent, stated_refusals
     ):
         if cell in cells:
             yield ConsentChange("unbind", message)
+
+
+def _describe_effects(changes: Iterable[ConsentChange]) -> str:
+    """Return the `loss_cause` for the changes that need confirmation, or "" if there is none."""
+    messages = [each.message for each in changes if each.kind != "drop"]
+    return f"and the replacement {join_effects(messages)}" if messages else ""
 
 
 def _remove_metadata(end: Declaration) -> Declaration:
@@ -167,6 +147,7 @@ class LostEntries:
         """For each neighbour of a lost document."""
         self._unlisted = Table(context.transaction, "unlisted/", str, bool)
         """The peers whose links a gap left unverified while the own end was one from before 0.6.0."""
+        self.resharing = ResharingGuard(context, self._is_end_unknown)
         self.decisions = DecisionLog(context.transaction)
         self._listed: object = None
         """The inputs of the last `_record_uncopied_peers`."""
@@ -188,7 +169,9 @@ class LostEntries:
             if (row.is_compared and not row.names) or not self._is_link_lost(peer):
                 self._uncopied.remove(peer)
         if self._committed.is_in_force and not any(map(self._compares_copy, links)):
-            header.awaits_consent, header.copy_check, header.restored_epoch = False, CopyCheck.NONE, 0
+            header.awaits_consent, header.restored_epoch = False, 0
+            if not header.has_unchecked_replacement:  # Otherwise this gap may be the loss that it replaces.
+                header.copy_check = CopyCheck.NONE
             self._earlier_ends.remove(*self._earlier_ends)
 
     def on_unconfirmed_restore(self, epoch: int) -> None:
@@ -243,12 +226,15 @@ class LostEntries:
             )
             header.inherited_declined = tuple(document.declined)
             header.copy_check, is_repeat = CopyCheck.UNCONFIRMED, True
+            header.has_replaced_loss = False
             self._earlier_ends.remove(*self._earlier_ends)
         elif header.copy_check in (CopyCheck.RESTORED, CopyCheck.UNCONFIRMED):
             index = self._committed.get_index(self._context.revisions.saved)
             self._record_ends(index, index.derive_index(document))
         if is_replacement:
             self._compared = {}
+            if header.lost_revision:
+                self.on_loss_replaced()
             if is_repeat and is_confirmed:
                 header.copy_check = CopyCheck.CONFIRMED
             if "accepted" not in kept:  # No copy may undo what the operator states.
@@ -259,6 +245,10 @@ class LostEntries:
             header.removed_cells = tuple(
                 sorted((saved.cells.keys() - document.cells).union(header.removed_cells))
             )
+
+    def on_loss_replaced(self) -> None:
+        """The last replacement is known to follow lost revisions."""
+        self._header.has_replaced_loss = self._header.has_unchecked_consent = True
 
     def record_decisions(
         self,
@@ -337,6 +327,9 @@ class LostEntries:
         self._forget_verified_links()
         self._record_uncopied_peers()
         self._adopt_unlisted_terms(replies)
+        if header.has_unchecked_consent and (cause := self._check_consent(replies)):
+            self._record_loss(cause)
+            return None
         for peer, copy in sorted(replies.items()) if replies != self._compared else ():
             is_new, self._compared[peer] = self._compared.get(peer) is not copy, copy
             is_outdated = 0 < copy.held_epoch <= header.restored_epoch
@@ -354,6 +347,18 @@ class LostEntries:
                 held[peer] = copy.declaration.accepted if copy.declaration else copy.dropped_consent
         return self._restore_consent(held) if held else None
 
+    @property
+    def _keeps_consent(self) -> bool:
+        return self._header.restored_consent is not None or self._header.awaits_consent
+
+    def _check_consent(self, replies: Mapping[str, CopyReply]) -> str:
+        """Repeat the guard of the write once, because the loss or its neighbours may have been unknown."""
+        self._header.has_unchecked_consent = False
+        if self._header.copy_check is not CopyCheck.UNCONFIRMED:
+            return ""
+        saved = self._committed.get_index(self._context.revisions.saved)
+        return _describe_effects(self.resharing.compare_index(saved, replies, self._keeps_consent))
+
     def _find_unnamed_peers(self) -> dict[str, NamedConstraints]:
         """Return no entries for each peer that the lost state did not name, by the registry's list."""
         committed, header = self._committed, self._header
@@ -370,8 +375,8 @@ class LostEntries:
         committed, header, end = self._committed, self._header, copy.declaration
         saved = committed.get_index(self._context.revisions.saved)
         earlier = self._earlier_ends.get(peer, ())
-        if header.copy_check is CopyCheck.UNCONFIRMED and end is not None:
-            keeps_consent = header.restored_consent is not None or header.awaits_consent
+        if header.copy_check is CopyCheck.UNCONFIRMED:
+            keeps_consent = self._keeps_consent
             inherited = self.decisions.select_undecided("declined", header.inherited_declined)
             stated_refusals = {
                 key
@@ -379,12 +384,17 @@ class LostEntries:
                 if not self.decisions.is_confirmed("declined", key)
             }
             arguments = (saved.document.cells, header.removed_cells, keeps_consent, stated_refusals)
-            # An entry that an earlier end had was removed by a later save, which passed the ordinary guards.
-            omitted = [set(find_omissions(copy, peer, each, *arguments)) for each in earlier]
-            omissions = find_omissions(copy, peer, saved.get_declaration(peer), *arguments)
-            lost = (each for each in omissions if all(each in others for others in omitted))
-            clause = next((each.message for each in lost if each.kind != "drop"), "")
-            return clause and f"and the replacement {clause}"
+            is_loss = header.has_replaced_loss or self._shows_removed_link(peer, copy)
+            is_loss |= end is not None and not 0 < copy.written_epoch <= header.restored_epoch
+
+            def list_effects(new: Declaration) -> list[ConsentChange]:
+                resharings = self.resharing.compare_end(peer, new, copy, keeps_consent) if is_loss else ()
+                return [*find_omissions(copy, peer, new, *arguments), *resharings]
+
+            # An effect that an earlier end lacks is from a later save, which passed the ordinary guards.
+            earlier_effects = [set(list_effects(each)) for each in earlier]
+            effects = list_effects(saved.get_declaration(peer))
+            return _describe_effects(each for each in effects if all(each in row for row in earlier_effects))
         if header.copy_check is not CopyCheck.RESTORED or (end is not None and end.is_suspended):
             return ""
         stored = [*earlier, *(index.get_declaration(peer) for index in (committed.index, saved))]
@@ -392,10 +402,14 @@ class LostEntries:
             is_lost = _remove_metadata(end) not in map(_remove_metadata, stored)
             is_lost |= not self._allows_values(self._find_later_values(copy))
         else:
-            is_empty = bool(copy.held_epoch) and (end is not None or copy.is_unlinked)
-            is_empty &= copy.admitted_epoch <= header.restored_epoch
-            is_lost = is_empty and peer in header.restored_links and all(each.cells for each in stored)
+            is_lost = self._shows_removed_link(peer, copy) and all(each.cells for each in stored)
         return f"whose link {peer} holds" if is_lost else ""
+
+    def _shows_removed_link(self, peer: str, copy: CopyReply) -> bool:
+        """Return whether `peer` holds no own cell on a link that the restored store has."""
+        header, end = self._header, copy.declaration
+        is_empty = bool(copy.held_epoch) and (copy.is_unlinked if end is None else not end.cells)
+        return is_empty and copy.admitted_epoch <= header.restored_epoch and peer in header.restored_links
 
     def _find_later_values(self, copy: CopyReply | None) -> dict[str, int]:
         """Return the channels of `copy`, if a later disk than this restored store voted for them."""

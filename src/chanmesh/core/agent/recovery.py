@@ -149,6 +149,7 @@ class StoreRecovery:
             return
         self._apply_event(Event.STATE_MATCHES if answer.standing is _CURRENT else Event.STATE_DIFFERS)
         header.state_epoch = answer.state_epoch
+        self.lost_entries.resharing.set_neighbours(answer.neighbours)
         if header.restored_epoch or not committed.is_in_force:
             self._drop_held_ends()
         header.awaits_consent &= answer.standing is _CURRENT or bool(header.restored_epoch)
@@ -266,6 +267,7 @@ class StoreRecovery:
                 if lost >= revisions.saved.number:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
+                self.lost_entries.on_loss_replaced()
             last_epoch = first_epoch - 1 if header.lost_revision else header.replacement_epoch - 1
             self.lost_entries.decisions.discard_until(last_epoch if self._is_checked else self._stored_epoch)
         is_recorded = any(each.number >= header.replacement and revisions.contains(each) for each in named)

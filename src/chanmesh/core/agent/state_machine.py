@@ -36,7 +36,7 @@ from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.consent import CellDisclosure
+from chanmesh.model.consent import CellDisclosure, ConsentChange
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS
 from chanmesh.model.explanation import Explanation
@@ -200,6 +200,11 @@ class Agent:
 
     def get_copy(self, peer: str) -> CopyReply:
         return self._recovery.copier.replies[peer]
+
+    def list_resharings(self, document: Document, keeps_consent: bool) -> list[ConsentChange]:
+        """Return the consent that `document` would give beyond the last state in force, as far as known."""
+        index, guard = self.declarations.derive_index(document), self._recovery.lost_entries.resharing
+        return list(guard.compare_index(index, self._recovery.copier.replies, keeps_consent))
 
     def list_uncopied_peers(self) -> list[str]:
         """Return the neighbours that have not said which cells a lost state shares with them."""

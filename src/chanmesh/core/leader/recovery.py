@@ -271,7 +271,10 @@ class RegistryRecovery:
         registry.resend_exclusions(operator)
         record, named = registry.get_record(operator), registry.find_neighbours(operator)
         reported = (sync.gap_id, state_epoch, summary.in_force)
-        entry.answer = ReportAnswer(reported, record.standing, record.state_epoch, record.in_force)
+        lost_names = named if is_lost and named else ()
+        entry.answer = ReportAnswer(
+            reported, record.standing, record.state_epoch, record.in_force, lost_names
+        )
         entry.refuted, entry.unconfirmed = record.refuted, record.unconfirmed
         if is_held and not may_lack_neighbours:  # An old disk may predate their links.
             unnamed = set(filter(registry.is_in_force, naming)).difference(named or ())

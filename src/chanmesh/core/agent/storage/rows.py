@@ -88,6 +88,10 @@ class Header(Struct, gc=False, omit_defaults=True):
     """As in `CopyReply`."""
     recovery_epoch: int = 0
     """The last applied epoch that announced a recovery of the registry."""
+    has_replaced_loss: bool = False
+    """With `UNCONFIRMED`: revisions are known to be lost, whatever the copies show."""
+    has_unchecked_consent: bool = False
+    """The replacement's consent is not yet compared with the last state in force (`resharing.py`)."""
 
     @property
     def covered_number(self) -> int:
