@@ -7,14 +7,10 @@ from chanmesh.coordinator.client import ControlClient
 from chanmesh.wire.control import Sync
 from tests.coordinator.helpers import create_document, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative
-from tests.core.test_lost_histories import mark_open_bug
 from tests.net.helpers import run_async
 
 
-@pytest.mark.parametrize(
-    "neighbour",
-    ["birch", pytest.param("cedar", marks=mark_open_bug("only the leader knows of pending links"))],
-)
+@pytest.mark.parametrize("neighbour", ["birch", "cedar"])
 @run_async
 async def test_local_what_if_sends_nothing_that_depends_on_its_document(tmp_path, monkeypatch, neighbour):
     messages, send = [], ControlClient.send
@@ -26,6 +22,8 @@ async def test_local_what_if_sends_nothing_that_depends_on_its_document(tmp_path
     monkeypatch.setattr(ControlClient, "send", record_message)
     async with RestorableCooperative(tmp_path) as cooperative:
         alder, _ = await cooperative.start_pair()
+        await alder.read_assignment()
+        messages.clear()  # The first reads request the naming members, with or without a what-if.
 
         async def is_fitting():
             edit = Edit(lambda _: create_document("alder", neighbour))
