@@ -14,3 +14,12 @@ relaxed and joint attempts, so every search eventually gets one that is long eno
 **Cost.** Up to 15 more engines, and one for each yield count above 3 that is in use. A search on an extra engine may be repeated, for less than twice its duration in total.
 
 **Tests.** `tests/core/test_search_contention.py`
+
+**At the default limit.** On real processes, neighbours saved undecidable changes that each needed one hub to move. Then one trivial change followed another, in one run for each row:
+
+| Undecidable changes | A neighbour's change that moves another cell of the hub | A new unconstrained cell of the hub | A change that does not need the hub |
+| --- | --- | --- | --- |
+| 60 | 9.3 s at first, then 2.3 to 2.4 s | 2.5 to 3.5 s | At most 0.1 s |
+| 200 | 18.7 s at first, then 2.9 to 3.5 s | 7.8 to 13.2 s | 0.1 s |
+
+None starved. With 200, up to 15 of the undecidable changes were `blocked` for a while, although every member was online.
