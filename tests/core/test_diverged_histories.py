@@ -5,6 +5,7 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
+from chanmesh.core.agent.link.state import LinkState
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Presence, Vote
 from chanmesh.wire.peer import AttemptId, AttemptKind, CopyReply, Frame, LinkHandshake, NonceMessage
@@ -21,10 +22,10 @@ RESTORED = {RESTORED_KEY: b""}
 
 
 def remove_link_epochs(cooperative):
-    """Leave the links as 0.5.0 wrote them, so that no copy reveals an old disk."""
+    """Leave the links as a recovery on 0.5.0 does, so that no copy reveals an old disk."""
     for driver in [each for each in cooperative.agents.values() if each.is_running]:
         for peer, link in list(driver.agent.links.items()):
-            driver.agent.links.put(peer, replace(link, peer_epoch=0))
+            driver.agent.links.put(peer, replace(link, peer_epoch=0, state=LinkState.UNVERIFIED))
         driver.request_step()
         cooperative.run_for(0.1)
         driver.store.sync()

@@ -194,8 +194,8 @@ def test_old_disk_that_followed_a_silent_rollback_drops_no_consent(is_link_new, 
     cooperative.stop_agent("b")
     restore_backups(cooperative, old_disk, snapshot)
     if has_committed:
-        cooperative.patch_document("a", {"cells": {"private": {"channels": [9]}}})
-        cooperative.run_for(10)
+        cells = OTHER_DOCUMENT["cells"] | {"private": {"channels": [9]}}
+        save_document(cooperative, OTHER_DOCUMENT | {"cells": cells}, is_replacement=False)
     cooperative.start_agent("b")
     cooperative.run_for(20)
     assert get_status(cooperative).lost_revisions
