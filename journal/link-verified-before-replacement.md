@@ -14,3 +14,4 @@ Withholding the link from repairs was rejected: it would pin the neighbour's cel
 **Cost.** The neighbour is `incomplete` meanwhile. A neighbour on 0.5.0 ignores the mark. Both checkers of P6 now allow that listing, and only for such a lost entry.
 
 **Test.** `tests/core/test_outdated_ends.py`, and seed 26 in `tests/simulator/test_seeds.py::test_promises_hold_when_disks_and_registries_are_lost_together`.
+`scripts/reproductions/history/neighbour-solved-beside-blocked-replacement.py` shows it on real processes.

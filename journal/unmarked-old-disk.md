@@ -17,7 +17,11 @@ A member that reports after a neighbour which it does not name now lists that ne
 lost epoch now reveals it, unless the store voted for the removal. An old disk that followed a silently rolled-back registry looked later than the copy. That registry
 skips the numbers of its lost epochs, so an epoch after the store's state that has no verdict now counts as never applied.
 
-**Limits.** A link that 0.5.0 wrote last has no epoch. An old disk that has committed a change under the rolled-back registry stays undetected (an expected failure).
+**After a commit under the rolled-back registry,** the store's state is later than the copy, and a lost removal was missed even without one. At each change of leader, a store now
+keeps hashes of its stored votes' ends (`core/agent/storage/skipped_epochs.py`). A copy from a skipped epoch that matches none of them is from another disk.
+The expected failure had built its later revision on the lost one, so that it lacked no entry. It now edits the old document.
+
+**Limits.** [A link that 0.5.0 left unverified](recovered-states-conflict.md) has no epoch. A store keeps those hashes for its last 32 starts and changes of leader.
 An intact store beside a neighbour's old disk can also have a later state and no verdict for the copy's epoch, after a gap or once that has expired.
 An intact store can be asked for its document again, if a neighbour's old disk predates their link and has applied an epoch that the store lacks a verdict for.
 

@@ -87,7 +87,7 @@ def test_old_disk_that_replaces_a_full_one_is_checked_for_a_rollback():
     cooperative.check_promises()
 
 
-@mark_open_bug("links of 0.5.0 do not show which disk is old")
+@mark_open_bug("a link that 0.5.0 left unverified does not show which disk is old")
 def test_two_recovered_states_do_not_keep_conflicting_channels():
     cooperative = create_contradiction("a", "b")
     assert cooperative.read_latest("a").channels != cooperative.read_latest("b").channels

@@ -4,8 +4,15 @@ import pytest
 
 from chanmesh.checkers.problem import merge_patch
 from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+from tests.core.test_documented_limits import parametrize_trigger
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, lose_disk_and_registry, save_document
-from tests.core.test_lost_entries import LOST_PATCHES, commit_patch, create_backups, restore_backups
+from tests.core.test_lost_entries import (
+    LOST_PATCHES,
+    commit_patch,
+    create_backups,
+    create_cooperative,
+    restore_backups,
+)
 
 NEEDS_OFFLINE_MEMBER = {"cells": {"z": {"channels": [7]}}}
 PATCHES = {kind: LOST_PATCHES[kind] for kind in ("accepted", "standing")} | {
@@ -87,3 +94,15 @@ def test_link_stays_listed_while_its_returned_acceptance_is_refuted():
     assert list_unverified(cooperative) == [{"b"}, {"a"}]
     save_document(cooperative, document | {"accepted": ACCEPTED}, is_replacement=False)
     assert cooperative.read_statuses() == {"solved"}
+
+
+@parametrize_trigger("is_refuted", "the repair binds the consent of the old revision in force")
+def test_withdrawn_consent_does_not_move_a_cell_behind_a_refuted_replacement(is_refuted):
+    cooperative = create_cooperative(accepted=ACCEPTED)
+    backups = create_backups(cooperative)
+    commit_patch(cooperative, "a", {"accepted": None})
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [2]}}})
+    restore_backups(cooperative, *backups)
+    cooperative.patch_document("a", CONTRADICTION if is_refuted else {})
+    cooperative.run_for(90)
+    assert cooperative.read_latest("a").channels["x"] == 2

@@ -1,8 +1,10 @@
 """A neighbour's copy reveals an old disk that `restore` did not mark, beside a recovering registry."""
 
 import pytest
+from msgspec.structs import replace
 
 from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.wire.control import Update
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import (
@@ -12,7 +14,6 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
-from tests.core.test_lost_histories import mark_open_bug
 
 RESTORED = {RESTORED_KEY: b""}
 
@@ -179,9 +180,7 @@ def test_intact_disk_is_not_old_although_it_missed_the_removal_of_a_link(is_shar
 
 
 @pytest.mark.parametrize("is_link_new", [False, True])
-@pytest.mark.parametrize(
-    "has_committed", [False, pytest.param(True, marks=mark_open_bug("its state is later than the copy"))]
-)
+@pytest.mark.parametrize("has_committed", [False, True])
 def test_old_disk_that_followed_a_silent_rollback_drops_no_consent(is_link_new, has_committed):
     cooperative = Cooperative(OTHER_DOCUMENT, create_document("b", [1]))
     constraint = {"constraints": {"a": create_separation("x", "a/x")}}
@@ -202,3 +201,127 @@ def test_old_disk_that_followed_a_silent_rollback_drops_no_consent(is_link_new, 
     assert not cooperative.agents["b"].agent.get_status().lost_revisions
     save_document(cooperative, OTHER_DOCUMENT, keeps_consent=True, is_confirmed=False)
     assert_bound(cooperative, True)
+
+
+@pytest.mark.parametrize("has_committed", [False, True])
+def test_old_disk_that_followed_a_silent_rollback_keeps_no_removed_link(has_committed):
+    cooperative = Cooperative(create_document("a", [1, 2], "b"), create_document("b", [1]))
+    cooperative.read_statuses()
+    old_disk, snapshot = dict(cooperative.agents["a"].store.rows), dict(cooperative.cluster.registry)
+    commit_patch(cooperative, "a", {"cells": {"x": {"shared_with": None}}})
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, old_disk, snapshot)
+    if has_committed:
+        save_document(cooperative, create_document("a", [2], "b"), is_replacement=False)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert get_status(cooperative).lost_revisions
+    link = cooperative.agents["b"].agent.links.get("a")
+    assert link is None or not link.peer.declaration.cells
+
+
+@pytest.mark.parametrize("patch", [LOST_PATCHES["cell"], {"cells": {"x": {"shared_with": None}}}])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_intact_disk_is_not_old_although_a_silent_rollback_hid_its_commit(patch, is_restarted):
+    """Only b applies the epoch that commits `patch`. a then replaces that revision twice."""
+    cooperative = Cooperative(create_document("a", [1, 2], "b"), create_document("b", [1]))
+    cooperative.read_statuses()
+    snapshot, updates = dict(cooperative.cluster.registry), cooperative.hold_messages(LEADER, "a", Update)
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(2)
+    cooperative.read_latest("b")
+    cooperative.stop_agent("b")
+    cooperative.clients.save_document(create_document("a", [3], "b"))
+    cooperative.run_for(1)
+    if is_restarted:
+        cooperative.stop_agent("a")
+    cooperative.replace_registry(snapshot)
+    updates.discard()
+    if is_restarted:
+        cooperative.start_agent("a")
+    cooperative.run_for(20)
+    cooperative.clients.save_document(create_document("a", [4], "b"))
+    assert cooperative.wait_for_commit("a", 20)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert cooperative.sum_counters()["new_history_count"]
+    assert not cooperative.sum_counters()["old_disk_count"]
+    assert cooperative.read_statuses() == {"solved"}
+
+
+def remove_written_epochs(cooperative):
+    """Leave the links as an upgrade from 0.5.0 does."""
+    for driver in [each for each in cooperative.agents.values() if each.is_running]:
+        for peer, link in list(driver.agent.links.items()):
+            driver.agent.links.put(peer, replace(link, peer_epoch=0))
+        driver.request_step()
+        cooperative.run_for(0.1)
+        driver.store.sync()
+
+
+@pytest.mark.parametrize("marker", [{}, RESTORED], ids=["old disk", "backup"])
+@pytest.mark.parametrize("recovery_count", [1, 2])
+def test_link_of_0_5_0_shows_which_of_two_conflicting_states_is_old(marker, recovery_count):
+    cooperative = create_pair()
+    remove_written_epochs(cooperative)
+    old_disk = cooperative.agents["a"].store.rows | marker
+    commit_patch(cooperative, "a", {"cells": {"x": {"channels": [3]}}})
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [1]}}})
+    cooperative.stop_agent("a", old_disk)
+    remove_written_epochs(cooperative)
+    for _ in range(recovery_count):
+        cooperative.replace_registry(RESTORED)
+        cooperative.run_for(10)
+    cooperative.start_agent("a")
+    cooperative.run_for(30)
+    assert get_status(cooperative).lost_revisions == (2, 2)
+    assert cooperative.read_latest("b").channels == {"x": 1}
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(10)
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_link_of_0_5_0_on_an_old_disk_does_not_outdate_an_intact_neighbour(is_silent):
+    """The old disk of b applies later epochs than a, which is offline."""
+    cooperative = create_pair(create_document("c", [7]))
+    cooperative.read_statuses()
+    remove_written_epochs(cooperative)
+    old_disk, snapshot = dict(cooperative.agents["b"].store.rows), dict(cooperative.cluster.registry)
+    cooperative.stop_agent("c")
+    commit_patch(cooperative, "a", {"cells": {"x": {"channels": [3]}}})
+    cooperative.stop_agent("a")
+    cooperative.stop_agent("b", old_disk)
+    cooperative.replace_registry(snapshot if is_silent else RESTORED)
+    for name in "bc":
+        cooperative.start_agent(name)
+    commit_patch(cooperative, "c", {"cells": {"x": {"channels": [8]}}})
+    if not is_silent:
+        cooperative.replace_registry(RESTORED)
+        cooperative.run_for(10)
+    cooperative.start_agent("a")
+    cooperative.run_for(30)
+    assert not cooperative.sum_counters()["old_disk_count"]
+    assert cooperative.read_statuses() == {"solved"}
+
+
+def test_intact_disk_is_not_old_beside_a_regained_state_that_lacks_their_link():
+    """A restored registry does not name a to the empty disk of b. A second one loses the epochs of b."""
+    cooperative = Cooperative(create_document("b", [2]))
+    registry = cooperative.cluster.registry | RESTORED
+    cooperative.add_member(create_document("a", [1], differs_from="b"))
+    assert cooperative.wait_for_commit("a", 10)
+    commit_patch(cooperative, "b", {"cells": {"x": {"shared_with": ["a"]}}})
+    cooperative.stop_agent("a")
+    cooperative.stop_agent("b", {})
+    cooperative.replace_registry(registry)
+    cooperative.start_agent("b")
+    cooperative.clients.save_document(cooperative.documents["b"])
+    assert cooperative.wait_for_commit("b", 30)
+    cooperative.replace_registry(RESTORED)
+    cooperative.run_for(10)
+    cooperative.start_agent("a")
+    cooperative.run_for(30)
+    assert not cooperative.sum_counters()["old_disk_count"]
+    assert cooperative.read_statuses() == {"solved"}

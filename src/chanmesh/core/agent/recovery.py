@@ -22,6 +22,8 @@ from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE
 from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
+from chanmesh.core.agent.storage.skipped_epochs import SkippedEpochs
+from chanmesh.core.timeline import UNKNOWN
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.wire.control import NO_REVISION, ReportAnswer, Standing, StateSummary, Update
@@ -70,6 +72,9 @@ class StoreRecovery:
         self._stored_epoch = self._header.applied_epoch
         self._known_in_force = self._header.in_force.whole
         """As of the last update."""
+        self._term = -1
+        """That of the last update's leader."""
+        self._skipped = SkippedEpochs(context.transaction, context.history.has_verdict)
         self.lost_entries = LostEntries(context)
         self.copier = LinkCopier(context)
 
@@ -81,6 +86,13 @@ class StoreRecovery:
         return self._header.standing is _UNREPORTED and self._is_checked
 
     # The log
+
+    def on_update_received(self, update: Update) -> None:
+        """Call it before `update` is applied, which may delete votes."""
+        may_skip = update.version[0] != self._term or any(each == UNKNOWN for _, each in update.verdicts)
+        self._term = update.version[0]
+        if may_skip and self._committed.is_in_force:
+            self._skipped.record_votes(self._header.applied_epoch, self._collect_voted_ends())
 
     def on_gap(self, epoch: int, is_state_lost: bool = False) -> None:
         """The store cannot answer for `epoch` and later ones."""
@@ -99,37 +111,51 @@ class StoreRecovery:
         for candidate in committed.candidates.values():  # One of the missed epochs may have committed it.
             self.add_links({peer: True for peer, each in candidate.links.items() if each and each.peer})
 
+    def _collect_voted_ends(self) -> dict[str, list[LinkEnd]]:
+        """Return the own ends of the stored votes, by peer. `UNKNOWN_END` stands for a removal."""
+        ends: dict[str, list[LinkEnd]] = {}
+        links = self._committed.links
+        for candidate in self._committed.candidates.values():
+            for peer, change in candidate.links.items():
+                if not (peer in links or peer in ends or (change and change.peer)):
+                    continue
+                ends.setdefault(peer, []).extend([change.own] if change else [])
+                if not (change and change.own.declaration.cells):
+                    ends[peer].append(UNKNOWN_END)
+        return ends
+
     def _record_held_ends(self) -> None:
         committed, header = self._committed, self._header
         epoch = header.unchecked_epoch = max(header.applied_epoch, header.state_epoch)
-        ends = {peer: [link.own] for peer, link in committed.links.items()}
-        for candidate in committed.candidates.values():
-            for peer, change in candidate.links.items():
-                if change and (change.peer or peer in ends):
-                    ends.setdefault(peer, []).append(change.own)
-                if peer in ends and not (change and change.own.declaration.cells):
-                    ends[peer].append(UNKNOWN_END)
+        ends, voted = {peer: [link.own] for peer, link in committed.links.items()}, self._collect_voted_ends()
+        self._skipped.record_votes(header.applied_epoch, voted)
+        for peer, voted_ends in voted.items():
+            ends.setdefault(peer, []).extend(voted_ends)
         for peer, own_ends in ends.items():
             if peer not in committed.held_ends:
                 committed.held_ends.put(peer, HeldEnds(epoch, (), header.state_epoch).add_ends(own_ends))
 
     def _drop_held_ends(self) -> None:
         self._committed.held_ends.remove(*self._committed.held_ends)
+        self._skipped.clear_rows()
         self._header.unchecked_epoch = 0
 
     def _is_from_later_disk(self, peer: str, copy: CopyReply, held: HeldEnds) -> bool:
         committed, has_verdict = self._committed, self._context.history.has_verdict
-        if not held.is_removed_in(copy, has_verdict):
-            return held.is_outdated_by(copy, has_verdict)
+        is_skipped = self._skipped.is_foreign_copy(peer, copy, held)
+        if not copy.is_unlinked:
+            return is_skipped or held.is_outdated_by(copy, has_verdict)
         link, saved = committed.links.get(peer), committed.get_index(self._context.revisions.saved)
         is_shared = all(index.get_declaration(peer).cells for index in (committed.index, saved))
-        return is_shared and link is not None and link.peer != UNKNOWN_END
+        if not is_shared or link is None or link.peer == UNKNOWN_END:
+            return False
+        return held.is_removed_in(copy, has_verdict) or (is_skipped and link.peer_epoch < copy.held_epoch)
 
     def _detect_old_disk(self) -> None:
         """Report again as a restored store, if a neighbour's copy is from a later disk."""
         for peer, copy in self.copier.replies.items():
             if (held := self._committed.held_ends.get(peer)) and self._is_from_later_disk(peer, copy, held):
-                epoch = min(held.epoch, copy.written_epoch - 1) if copy.written_epoch else held.epoch
+                epoch = min(held.epoch, (copy.written_epoch or copy.held_epoch) - 1)
                 self._context.counters["old_disk_count"] += 1
                 self.on_gap(self._header.applied_epoch + 1)
                 self._drop_held_ends()
@@ -163,6 +189,7 @@ class StoreRecovery:
                 LinkState.UNVERIFIED,
                 link.recovery_key,
                 link.peer_epoch,
+                link.verified_epoch if link.state else header.held_epoch,
             )
             for peer, link in committed.links.items()
             if not link.is_assumed
@@ -199,7 +226,10 @@ class StoreRecovery:
     def on_new_state(self, epoch: int) -> None:
         header = self._header
         self.lost_entries.on_new_state()
-        if not header.state_epoch:
+        # A recovered registry may not have named every neighbour of the lost state.
+        if not header.state_epoch or (
+            header.standing is _LOST and header.state_epoch <= header.recovery_epoch
+        ):
             header.admitted_epoch = epoch
         header.state_epoch, header.unrecorded_states, header.is_removed = epoch, (), not epoch
         self._apply_event(Event.NEW_STATE)

@@ -30,6 +30,7 @@ def build_copy(context: AgentContext, peer: str) -> CopyReply:
         recovery_key=link.recovery_key,
         sender_declaration=link.own.declaration,
         written_epoch=link.peer_epoch,
+        verified_epoch=0 if link.peer_epoch else link.verified_epoch,
     )
 
 
@@ -58,6 +59,9 @@ class LinkCopier:
                 own = LinkEnd(reply.declaration, reply.values)
                 committed.set_link(peer, replace(link, own=own))
                 committed.set_preferred_values(map_values(own))
+        # If that epoch has a verdict, the neighbour may be an old disk that followed a silent rollback.
+        if reply.verified_epoch and not self._context.history.has_verdict(reply.verified_epoch):
+            reply = replace(reply, written_epoch=reply.verified_epoch)
         self.replies[peer] = reply
 
     def request_copy(self, peer: str) -> None:

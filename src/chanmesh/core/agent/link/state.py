@@ -34,6 +34,8 @@ class Link(Struct, frozen=True, array_like=True, gc=False):
     """The peer's. Empty in a link of format 1, until the peer changes it."""
     peer_epoch: int = 0
     """As `CopyReply.written_epoch`."""
+    verified_epoch: int = 0
+    """The last epoch before the gap that unverified this link, or 0 if unknown."""
 
     @property
     def is_assumed(self) -> bool:

@@ -33,16 +33,19 @@ class HeldEnds(Struct, frozen=True, array_like=True, gc=False):
         hashes = tuple(dict.fromkeys((*self.hashes, *map(_hash_end, ends))))
         return replace(self, hashes=hashes[-MAX_HELD_END_COUNT:])
 
+    def contains_end(self, end: LinkEnd) -> bool:
+        return _hash_end(end) in self.hashes
+
     def is_outdated_by(self, copy: CopyReply, has_verdict: Callable[[int], bool]) -> bool:
         epoch = copy.written_epoch
         # A registry that was silently rolled back skips the numbers of its lost epochs.
         is_skipped = 0 < self.state_epoch < epoch and not has_verdict(epoch)
         if copy.declaration is None or not (epoch > self.epoch or is_skipped):
             return False
-        return _hash_end(LinkEnd(copy.declaration, copy.values)) not in self.hashes
+        return not self.contains_end(LinkEnd(copy.declaration, copy.values))
 
     def is_removed_in(self, copy: CopyReply, has_verdict: Callable[[int], bool]) -> bool:
         """Return whether the neighbour had no link in a later, lost epoch, without this store's vote."""
         # If `held_epoch` has a verdict, the neighbour may be an old disk that followed a silent rollback.
         is_later = copy.admitted_epoch <= self.epoch < copy.held_epoch and not has_verdict(copy.held_epoch)
-        return copy.is_unlinked and is_later and _hash_end(UNKNOWN_END) not in self.hashes
+        return copy.is_unlinked and is_later and not self.contains_end(UNKNOWN_END)

@@ -37,6 +37,7 @@ class LogReplayer:
         """`update.previous_epoch` must be applied. Return whether open attempts and proofs are void."""
         committed, header = self._committed, self._committed.header
         applied, state = header.applied_epoch, (header.state_epoch, header.refuted)
+        self._recovery.on_update_received(update)
         is_diverged = bool(applied) and (
             update.cluster_id != header.cluster_id
             or (update.is_diverged and update.previous_epoch == applied)
