@@ -8,6 +8,6 @@
 epoch, which would drop the links of a lost readmission. A recovery instead refuses the state that a revoked key committed.
 
 **Cost.** The neighbour lists the member as `unverified` until that has channels. If only copies of 0.5.0 know the removal, its
-epoch is unknown, and the link stays until the member has a document or `revoke` is repeated.
+epoch is unknown, and [a link from after the backup](readmission-after-undated-removal.md) stays until the member has a document or `revoke` is repeated.
 
 **Test.** `tests/coordinator/test_repeated_recovery.py::test_readmission_after_a_restore_revives_no_dropped_link`.

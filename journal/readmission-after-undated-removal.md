@@ -6,6 +6,9 @@
 
 **Cause.** Those copies lack the removal's epoch, so the neighbour's link may be from a lost readmission.
 
-**Open.** Dropping the link could leave channels on the air unprotected.
+**Fix.** The restored registry lacks the removal, so each of its epochs precedes it. A link that the neighbour held in one of them is dropped, unless an earlier recovery took that link from a lost history (`is_removed_link`).
 
-**Test.** `tests/coordinator/test_undated_removal.py::test_readmission_revives_no_link_if_only_a_copy_of_0_5_0_knows_the_removal`, an expected failure.
+**Open, if the neighbour applied an epoch after the backup.** In one execution it does so, goes offline, and the member is revoked. In the other the member is revoked and readmitted, links again in that epoch, and goes offline, and then
+the replica's copy returns to the revocation and the neighbour loses its own. Under 0.5.0 nothing dates the link or the removal, so all remaining state is equal. Dropping the link would leave the second's channels unprotected.
+
+**Test.** `tests/coordinator/test_undated_removal.py::test_readmission_revives_no_link_if_only_a_copy_of_0_5_0_knows_the_removal`, whose case with a later epoch is an expected failure. The test after it has the second execution.

@@ -267,7 +267,9 @@ class RegistryRecovery:
         is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
         entry, event = registry.open_entry(operator), Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES
         held_epoch = summary.held_epoch if is_held or not registry.is_in_force(operator) else 0
-        self._apply_event(operator, event, report_epoch=entry.epoch, held_epoch=held_epoch, linked_epoch=0)
+        self._apply_event(operator, event, report_epoch=entry.epoch, held_epoch=held_epoch)
+        if summary.held_epoch:
+            registry.update_record(operator, linked_epoch=0)
         registry.resend_exclusions(operator)
         record, named = registry.get_record(operator), registry.find_neighbours(operator)
         reported = (sync.gap_id, state_epoch, summary.in_force)

@@ -228,6 +228,7 @@ class RegistryState:
             fingerprint=summary.fingerprint,
             standing=Standing.CURRENT,
             vote_id=vote_id,
+            linked_epoch=0,
         )
         if summary.neighbours is not None:
             self._index_neighbours(operator, list.remove)

@@ -46,8 +46,14 @@ def record_linked_member(registry: RegistryState, operator: str, held_epoch: int
 
 
 def is_removed_link(registry: RegistryState, operator: str, held_epoch: int) -> bool:
-    """Return whether a lost epoch has dropped the link to `operator` that a store held in `held_epoch`."""
-    return 0 < held_epoch < registry.removal_epochs.get(operator, 0) <= registry.header.base_epoch
+    """Return whether a lost epoch has dropped the link to `operator` that a store held in `held_epoch`.
+
+    A removal whose copy had no epoch is dated by the readmission. It still follows the epochs of the registry
+    that lacked it, unless an earlier recovery took the link from a lost history.
+    """
+    removal_epoch = registry.removal_epochs.get(operator, 0)
+    is_link_dated = registry.has_decided(held_epoch) and not registry.get_record(operator).linked_epoch
+    return 0 < held_epoch < removal_epoch and (removal_epoch <= registry.header.base_epoch or is_link_dated)
 
 
 def is_removed_state(registry: RegistryState, operator: str, state_epoch: int) -> bool:

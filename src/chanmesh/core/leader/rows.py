@@ -59,7 +59,7 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     durable_epoch: int = 0
     """That of its disk in `volatile_epoch`. A store with an earlier one has replaced that disk."""
     linked_epoch: int = 0
-    """Until it reports: the last lost epoch in which a neighbour held a link to it."""
+    """The last lost epoch in which a neighbour held a link to it. A state or an intact store resets it."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):
