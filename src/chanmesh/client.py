@@ -306,6 +306,7 @@ class AgentClient:
         idempotency_key: str | None = None,
         is_forced: bool = False,
         is_unsharing: bool = False,
+        reverted_to: int | None = None,
     ) -> WriteReply:
         """Send any write, such as "PATCH" of "document", and return its whole reply."""
         # aiohttp repeats a PUT whose connection drops. Without a key, the repeat would be a second write.
@@ -315,6 +316,8 @@ class AgentClient:
         if if_match is not None:
             headers["If-Match"] = f'"{if_match}"'
         query = {name: "true" for name, is_set in (("force", is_forced), ("unshare", is_unsharing)) if is_set}
+        if reverted_to is not None:
+            query["revision"] = str(reverted_to)
         reply, _ = await self._send_request(
             method, resource, WriteReply, query=query, headers=headers, body=body
         )

@@ -14,8 +14,8 @@ WITHOUT_NINE = [{"first": 1, "last": 8}]
 WITH_NINE = [{"first": 1, "last": 9}]
 
 
-def publish_plan(live, bands, options=("--force",), stdin=None):
-    Path("plan.json").write_text(json.dumps({"unit_hz": 25_000, "bands": bands}))
+def publish_plan(live, bands, options=("--force",), stdin=None, **fields):
+    Path("plan.json").write_text(json.dumps({"unit_hz": 25_000, "bands": bands, **fields}))
     client = live.cooperative.client
     arguments = ["cooperative", "band-plan", "plan.json", f"--url={client.url}", f"--token={client.token}"]
     return CliRunner().invoke(main, [*arguments, *options], stdin)

@@ -55,3 +55,39 @@ def test_what_if_is_answered_for_the_document_of_a_concurrent_save(operators, mo
     answer = birch.read_json("add cell y --channels 1 --replace --dry-run")["what_if"]
     assert (answer["status"], answer["assignment"]) == ("retunes_neighbours", {"y": 1, "z": 5})
     assert alder.get_result().channels == {"x": 1}
+
+
+def test_repeated_lock_waits_for_a_vote_that_moves_the_cell(live, operators, monkeypatch):
+    alder, birch = operators
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(alder.host.runners["alder"], "receive_control", drop_after_vote(alder))
+    birch.run_command("add cell y --channels 1 --replace --wait")
+    for line in ("lock x", "lock x", "set x --locked 1"):
+        assert "may have moved a locked cell" in alder.run_command(line, exit_code=4)
+
+
+def drop_after_vote(operator):
+    """Return a receiver that loses the leader's messages once the agent has voted for a retuning."""
+    runner = operator.host.runners[operator.name]
+    receive_control = runner.receive_control
+
+    def receive_until_vote(message):
+        if not runner.core._committed.candidates:
+            receive_control(message)
+
+    return receive_until_vote
+
+
+def test_revert_command_saves_no_document_that_left_force_before_its_write(operators, monkeypatch):
+    alder, birch = operators
+    birch.run_command("add cell y --channels 2,3 --current 2 --replace --wait")
+    birch.stop_agent()
+    alder.run_command("add cell x --channels 2 --current 2 --replace")
+
+    def commit_revision():
+        birch.start_agent()
+        alder.run_command("get --wait")
+
+    run_before_first_call(monkeypatch, AgentClient, "write_document", commit_revision)
+    assert "the revision in force is 2, not 1" in alder.run_command("revert", exit_code=1)
+    assert alder.read_json("status")["saved_revision"] == 2

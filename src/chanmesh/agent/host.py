@@ -37,6 +37,8 @@ from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
 
 logger = logging.getLogger(__name__)
 
+_ENDPOINTS_RETRY_S = 2.0
+
 
 @dataclass(frozen=True, slots=True)
 class HostSettings:
@@ -59,6 +61,7 @@ class Host:
         self.services: dict[str, AgentService] = {}
         self._settings = settings
         self._resources = contextlib.AsyncExitStack()
+        self._endpoints_retry: asyncio.TimerHandle | None = None
 
     async def __aenter__(self) -> "Host":
         try:
@@ -183,15 +186,30 @@ class Host:
             peer_address = await self._mesh.listen(settings.listen)
         api_address = await self._start_api()
         self.endpoints = Endpoints(api_address, settings.advertise or peer_address, os.getpid())
-        for directory in {OperatorDirectory(settings.data_directory), *directories}:
-            try:
-                directory.write_endpoints(self.endpoints)
-            except OSError as error:
-                logger.error("cannot write the endpoints file", extra={"error": str(error)})
+        self._write_endpoints({OperatorDirectory(settings.data_directory), *directories})
+        resources.callback(self._cancel_endpoints_retry)
         control.start(self.endpoints.peer_address)
         resources.push_async_callback(control.close)
         # Closing the runners first ends long polls, which the API's shutdown would wait for.
         resources.push_async_callback(self._close_runners)
+
+    def _write_endpoints(self, directories: set[OperatorDirectory]) -> None:
+        """Commands cannot find this process without the file, so a failed write is repeated."""
+        for directory in list(directories):
+            try:
+                directory.write_endpoints(self.endpoints)
+            except OSError as error:
+                if self._endpoints_retry is None:
+                    logger.error("cannot write the endpoints file", extra={"error": str(error)})
+            else:
+                directories.remove(directory)
+        if directories:
+            loop = asyncio.get_running_loop()
+            self._endpoints_retry = loop.call_later(_ENDPOINTS_RETRY_S, self._write_endpoints, directories)
+
+    def _cancel_endpoints_retry(self) -> None:
+        if self._endpoints_retry is not None:
+            self._endpoints_retry.cancel()
 
     async def _start_runners(self, credentials: list[pki.Credentials]) -> None:
         """Every store that opened gets a runner, which closes it if another one failed."""

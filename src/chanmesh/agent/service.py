@@ -26,7 +26,7 @@ from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeE
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import apply_patch
-from chanmesh.model.replies import WriteReply
+from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
 from chanmesh.model.restrictions import apply_band_plan
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
@@ -154,6 +154,7 @@ class AgentService:
             ),
             declined=causes.get("declined", ()),
             unbound_causes=causes,
+            has_unconfirmed_lock=core.has_unconfirmed_lock,
             has_withdrawn_acceptance=any(grant.name for grant in _load_withdrawals(core)),
             last_known=None
             if state == "revoked" or is_removed or status.lost_revisions or status.is_restored
@@ -269,10 +270,7 @@ class AgentService:
         try:
             await establish_read(self._runner)
         except UndecidedError:
-            raise UndecidedError(
-                f"revision {revision} is saved, but the coordinator has not answered, and may have moved a "
-                "locked cell before the lock; read the assignment once it answers"
-            ) from None
+            raise UndecidedError(describe_unconfirmed_lock(revision)) from None
 
     async def _refresh_links(self, timeout_s: float) -> bool:
         """Return whether the links are those of the latest epoch. A session alone does not show that."""

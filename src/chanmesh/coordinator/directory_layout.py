@@ -10,7 +10,9 @@ from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
 from chanmesh.net.pki import (
     AUTHORITY_FILE,
+    AUTHORITY_KEY_FILE,
     COORDINATORS_FILE,
+    SUCCESSOR_FILE,
     Authority,
     read_coordinators,
     write_coordinators,
@@ -163,8 +165,10 @@ class CooperativeDirectory:
         return self._read_text(self.api_address_path, "start `chanmesh coordinator` first")
 
     def _create_directory(self) -> None:
-        if (self.path / AUTHORITY_FILE).exists():
-            raise InputError(f"{self.path}: the directory already holds {AUTHORITY_FILE}")
+        used = (self.registry_path, self.etcd_marker_path, self.epoch_marker_path)
+        for name in (AUTHORITY_FILE, AUTHORITY_KEY_FILE, SUCCESSOR_FILE, *(path.name for path in used)):
+            if (self.path / name).exists():
+                raise InputError(f"{self.path}: the directory already holds {name}")
         try:
             self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
             self.path.chmod(0o700)

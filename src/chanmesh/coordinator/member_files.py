@@ -29,6 +29,17 @@ _MAX_RETRY_COUNT = 32
 """Operators in one retry of failed saves, whose fsyncs block the event loop."""
 
 
+def _read_common_cooperative_id(credentials: Sequence[pki.Credentials]) -> bytes:
+    """One process has one session, whose policy it writes into every directory."""
+    directories = {pki.read_cooperative_id(entry.directory): entry.directory for entry in credentials}
+    if len(directories) > 1:
+        first, second, *_ = directories.values()
+        raise InputError(
+            f"{first} and {second} belong to different cooperatives; start one agent on each directory"
+        )
+    return next(iter(directories))
+
+
 class MemberFiles:
     """`coordinators` overrides the stored and the published addresses."""
 
@@ -37,6 +48,7 @@ class MemberFiles:
         for entry in credentials:
             if self.credentials.setdefault(entry.operator, entry) is not entry:
                 raise InputError(f"{entry.directory}: operator {entry.operator!r} appears twice")
+        self._cooperative_id = _read_common_cooperative_id(credentials)
         self.revocations = RevocationList()
         self._has_unsaved_revocations = False
         for entry in credentials:
@@ -47,7 +59,6 @@ class MemberFiles:
         self.identity = pki.HostIdentity(primary)
         self.coordinators = tuple(coordinators or pki.read_coordinators(primary.directory))
         self.is_overridden = bool(coordinators)
-        self._cooperative_id = pki.parse_cooperative_id((primary.directory / pki.AUTHORITY_FILE).read_bytes())
         self._directory_inodes = {entry.operator: entry.directory.stat().st_ino for entry in credentials}
         self._identity_pems: dict[str, bytes] = {}
         """The content of each identity file when `reload_credentials` last found no new key in it."""

@@ -19,3 +19,10 @@ class ErrorReply(Struct, frozen=True, omit_defaults=True):
     code: str
     changes: tuple[ConsentChange, ...] = ()
     """With code `consent_change`: the effects that need confirmation."""
+
+
+def describe_unconfirmed_lock(revision: int) -> str:
+    return (
+        f"revision {revision} is saved, but the coordinator has not answered, and may have moved a "
+        "locked cell before the lock; read the assignment once it answers"
+    )

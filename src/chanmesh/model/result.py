@@ -114,6 +114,8 @@ class ReplayBounds(Struct, frozen=True):
     """Earlier channels may have had another unit or origin than the band plan has."""
     first_plan_epoch: int = 0
     """Earlier channels had no band plan."""
+    replaced_plan_epoch: int = 0
+    """Like `renumbering_epoch`, but only where the agent has recorded the other unit or origin."""
 
 
 class AgentStatus(Struct, frozen=True):
@@ -158,6 +160,8 @@ class AgentStatus(Struct, frozen=True):
     """For the edited constraints in `unbound`: the accepted terms that bind in their place."""
     has_withdrawn_acceptance: bool = False
     """An export must then state an empty `accepted`, or a neighbour could return the entry after a loss."""
+    has_unconfirmed_lock: bool = False
+    """A vote that moves a locked cell may still commit."""
     has_unknown_channels: bool = False
     """The store was restored or has lost its state, so other channels than it has may be in force."""
     loss_cause: str = ""

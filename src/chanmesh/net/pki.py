@@ -11,6 +11,7 @@ further signatures, however many operators they run.
 """
 
 import hashlib
+import os
 import secrets
 import time
 from collections.abc import Sequence
@@ -248,9 +249,16 @@ class Authority:
                     return cls(successor)  # `save` was interrupted at the end of a rotation.
             return cls(Issuer.decode(key_pem + (directory / AUTHORITY_FILE).read_bytes()), successor)
         except (OSError, ValueError) as error:
+            is_new = not any(
+                os.path.exists(directory / name) for name in (AUTHORITY_FILE, AUTHORITY_KEY_FILE)
+            )
+            remedy = (
+                "create it with `chanmesh cooperative init`, or restore a copy of this directory"
+                if is_new
+                else "take the file from another replica, or from the copy of this directory"
+            )
             raise InputError(
-                f"{directory}: cannot load the certificate authority ({error}); "
-                "create it with `chanmesh cooperative init`"
+                f"{directory}: cannot load the certificate authority ({error}); {remedy}"
             ) from error
 
     def save(self, directory: Path) -> None:

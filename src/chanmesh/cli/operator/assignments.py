@@ -18,6 +18,7 @@ from chanmesh.cli.operator.connection import (
     add_wait_option,
     pass_client,
     read_display_plan,
+    read_epoch_plan,
     read_unbound_causes,
     refresh_local_state,
     wait_for_revision,
@@ -90,6 +91,10 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         listing = await read_listing(client)
         if is_json:
             output.print_json(listing)
+        elif resource == "retunings":
+            output.print_retunings(
+                listing, plan, (await client.get_status()).replay_bounds.replaced_plan_epoch
+            )
         else:
             print_listing(listing, plan)
         if resource == "neighbour-constraints" and (peers := (await client.get_status()).unverified):
@@ -156,7 +161,7 @@ async def get_command(
         await _print_resource(client, resource, is_json)
         return ExitCode.DONE
     result = await _read_result(client, epoch, is_waiting, timeout_s)
-    plan, causes = await read_display_plan(client, is_json), await read_unbound_causes(client, result)
+    plan, causes = await read_epoch_plan(client, epoch, is_json), await read_unbound_causes(client, result)
     output.print_result(result, is_json, plan, causes)
     return STATUS_EXIT_CODES[result.status]
 
@@ -174,7 +179,7 @@ async def _print_last_retuning(client: AgentClient, is_json: bool) -> None:
         output.print_json({**epochs, "changes": changes, "causes": causes, "retunings": retunings})
         return
     output.print_line(f"Epoch {epoch} retuned:" if changes else "The agent's history has no retuning.")
-    output.print_channel_changes(changes, await client.get_band_plan())
+    output.print_channel_changes(changes, await read_epoch_plan(client, epoch and epoch - 1))
     for item in retunings:
         output.print_line(f"{item.cell} moved because of {output.describe_cause(item)}.")
     if first_epoch is not None and epoch in (None, first_epoch):
@@ -208,7 +213,7 @@ async def diff_command(
         output.print_json({"from_epoch": from_epoch, "to_epoch": new.epoch, "changes": changes})
     else:
         output.print_line(f"Epoch {from_epoch} to {new.epoch}:{'' if changes else ' no difference.'}")
-        output.print_channel_changes(changes, await client.get_band_plan())
+        output.print_channel_changes(changes, await read_epoch_plan(client, min(from_epoch, new.epoch)))
     return ExitCode.DONE
 
 
@@ -217,7 +222,7 @@ def _format_export(result: Result, plan: BandPlan | None, unit: FrequencyUnit | 
     rows = [(*item, result.epoch, result.status) for item in sorted((result.channels or {}).items())]
     if plan is None:
         if unit is not None:
-            raise InputError(f"--unit is {unit}, but the cooperative publishes no band plan")
+            raise InputError(f"--unit is {unit}, but no band plan is known for epoch {result.epoch}")
         return format_csv(header, rows)
     unit = unit or plan.display_unit
     return format_csv(
@@ -266,7 +271,7 @@ async def export_command(
     else:
         # Excel needs the byte order mark to read a file as UTF-8.
         encoding = "utf-8" if output_path is None else "utf-8-sig"
-        content = _format_export(result, await client.get_band_plan(), unit).encode(encoding)
+        content = _format_export(result, await read_epoch_plan(client, epoch), unit).encode(encoding)
     try:
         if output_path is None or str(output_path) == "-":
             click.echo(content, nl=False)

@@ -33,7 +33,7 @@ from chanmesh.errors import ChanmeshError, ConflictError, ExitCode, RevisionMism
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, describe_recovery
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
-from chanmesh.model.replies import WriteReply
+from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
 
 MAX_WRITE_ATTEMPT_COUNT = 8
 RESTORED_REASON = "the store was restored from a backup and has reached no coordinator yet"
@@ -120,6 +120,7 @@ class _Change:
     is_replacement: bool
     kept_sections: tuple[str, ...]
     is_unsharing: bool
+    reverted_to: int | None
 
     def get_replaced_sections(self) -> dict[str, Any]:
         return {name: each for name, each in asdict(self.new).items() if name not in self.kept_sections}
@@ -199,6 +200,18 @@ async def _require_whole_document(client: AgentClient) -> None:
         raise ConflictError(f"{RESTORED_REASON}, so it may lack revisions; nothing was saved")
 
 
+async def _confirm_locks(client: AgentClient, revision: int) -> str:
+    """Wait as a write of `revision` would for votes that move a locked cell, and return its warning."""
+    status = await client.get_status()
+    if status.has_unconfirmed_lock:
+        try:
+            await client.get_assignment()
+        except UndecidedError:
+            raise UndecidedError(describe_unconfirmed_lock(revision)) from None
+        status = await client.get_status()
+    return " ".join(status.pending_protections)
+
+
 async def _is_saved(client: AgentClient, change: _Change) -> bool:
     """Return whether the document is known to have `change`, after a write that got 503."""
     try:
@@ -213,6 +226,10 @@ async def _save_change(
 ) -> WriteReply:
     async def write_change(is_forced: bool) -> WriteReply:
         await _verify_server(client)
+        if change.reverted_to is not None:
+            return await client.write_document(
+                "POST", "revert", {}, change.revision, is_forced=is_forced, reverted_to=change.reverted_to
+            )
         if change.is_replacement:
             return await client.write_document(
                 "PUT", "document", change.get_replaced_sections(), change.revision, is_forced=is_forced
@@ -285,6 +302,7 @@ async def submit_change(
     kept_sections: tuple[str, ...] = (),
     refresh_input: Callable[[], Awaitable[bool]] | None = None,
     is_unsharing: bool = False,
+    reverted_to: int | None = None,
 ) -> ExitCode:
     """Save `edit` of the current document. If another client writes in between, edit its revision instead.
 
@@ -293,6 +311,7 @@ async def submit_change(
     its `kept_sections` to the agent, which also recovers the entries of a lost disk.
     After a save with a warning, `refresh_input` returns whether `edit` was outdated and has to be repeated.
     With `is_unsharing`, no neighbour returns a lost acceptance on a cell whose consent the edit withdraws.
+    With `reverted_to`, `edit` returns that revision's document, which is saved only while it is in force.
     """
     consent_changes: tuple[ConsentChange, ...] = ()
     if_revision, context = options.if_revision, click.get_current_context()
@@ -302,7 +321,14 @@ async def submit_change(
             raise RevisionMismatchError(f"the saved revision is {revision}, not {if_revision}")
         new = edit(old)
         change = _Change(
-            revision, old, new, create_patch(old, new), is_replacement, kept_sections, is_unsharing
+            revision,
+            old,
+            new,
+            create_patch(old, new),
+            is_replacement,
+            kept_sections,
+            is_unsharing,
+            reverted_to,
         )
         if options.is_dry_run:
             return await _try_change(client, change, options)
@@ -310,19 +336,20 @@ async def submit_change(
         try:
             if is_saving:
                 reply = await _save_change(client, change, options, confirmed)
-                revision, consent_changes = reply.revision, reply.changes
+                revision, consent_changes, warning = reply.revision, reply.changes, reply.warning
                 context.meta[_SAVED_KEY] = True
-                if reply.warning and refresh_input is not None and await refresh_input():
-                    if attempt_number == MAX_WRITE_ATTEMPT_COUNT:
-                        raise UndecidedError(f"revision {revision} is saved. {reply.warning}")
-                    if_revision = None if if_revision is None else revision
-                    continue
             else:
                 await _require_whole_document(client)
                 context.meta[_SAVED_KEY] = True
+                warning = await _confirm_locks(client, revision)
+            if warning and refresh_input is not None and await refresh_input():
+                if attempt_number == MAX_WRITE_ATTEMPT_COUNT:
+                    raise UndecidedError(f"revision {revision} is saved. {warning}")
+                if_revision = None if if_revision is None else revision
+                continue
             break
         except RevisionMismatchError:
-            if attempt_number == MAX_WRITE_ATTEMPT_COUNT:
+            if attempt_number == MAX_WRITE_ATTEMPT_COUNT or reverted_to is not None:
                 raise
         except ConflictError:
             if not is_replacement:

@@ -12,7 +12,7 @@ from typing import Any
 import click
 
 from chanmesh.agent.directory import OperatorDirectory, find_operator_directory
-from chanmesh.cli.operator.output import UnboundCauses, format_waiting_for
+from chanmesh.cli.operator.output import UnboundCauses, format_waiting_for, print_line
 from chanmesh.cli.parameters import (
     DEFAULT_DATA_DIRECTORY,
     Command,
@@ -136,6 +136,17 @@ def pass_client(command: Callable[..., Coroutine[Any, Any, ExitCode]]) -> Comman
 async def read_display_plan(client: AgentClient, is_json: bool) -> BandPlan | None:
     """Return the band plan for printing frequencies. JSON output has channel numbers only."""
     return None if is_json else await client.get_band_plan()
+
+
+async def read_epoch_plan(client: AgentClient, epoch: int | None, is_json: bool = False) -> BandPlan | None:
+    """Like `read_display_plan`, but None if the past `epoch` had another unit or origin."""
+    plan = await read_display_plan(client, is_json)
+    if plan is None or epoch is None:
+        return plan
+    if epoch >= (await client.get_status()).replay_bounds.replaced_plan_epoch:
+        return plan
+    print_line(f"Epoch {epoch} had another band plan, so its frequencies are left out.", is_error=True)
+    return None
 
 
 async def read_unbound_causes(client: AgentClient, result: Result) -> UnboundCauses | None:

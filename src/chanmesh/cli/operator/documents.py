@@ -141,4 +141,6 @@ async def revert_command(client: AgentClient, options: ChangeOptions) -> ExitCod
         raise ConflictError("no revision is in force, so there is none to return to; edit the document")
     if options.if_revision is None:
         options = dataclasses.replace(options, if_revision=saved_revision)
-    return await submit_change(client, options, lambda _: document, confirmed=("unbind",))
+    return await submit_change(
+        client, options, lambda _: document, confirmed=("unbind",), reverted_to=revision
+    )

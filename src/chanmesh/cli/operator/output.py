@@ -229,7 +229,8 @@ def describe_cause(retuning: Retuning) -> str:
     return f"{RETUNING_CAUSES[retuning.cause]} {format_names(retuning.causes + retuning.rules)}".rstrip()
 
 
-def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None) -> None:
+def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None, plan_epoch: int = 0) -> None:
+    """`plan` gives the frequencies from `plan_epoch` on."""
     print_table(
         ("epoch", "time", "cell", "from", "to", "caused by"),
         (
@@ -237,8 +238,8 @@ def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None) -> Non
                 item.epoch,
                 format_time(item.time),
                 item.cell,
-                format_channel(item.previous_channel, plan),
-                format_channel(item.channel, plan),
+                format_channel(item.previous_channel, plan if item.epoch > plan_epoch else None),
+                format_channel(item.channel, plan if item.epoch >= plan_epoch else None),
                 describe_cause(item),
             )
             for item in retunings

@@ -57,6 +57,7 @@ export function renderCells(state) {
 
 export function renderRetunings(state) {
   const firstEpoch = state.status.first_epoch;
+  const planEpoch = state.status.replay_bounds.replaced_plan_epoch;
   const cellNames = new Set(listCellNames(state));
   const retunings = (state.listings.retunings ?? [])
     .filter(({ cell }) => cellNames.has(cell))
@@ -68,8 +69,8 @@ export function renderRetunings(state) {
       getNames: ({ cell, causes, rules }) => [cell, ...causes, ...rules],
       buildRow: (retuning) => [
         retuning.cell,
-        createChannel(retuning.previous_channel, state.plan),
-        createChannel(retuning.channel, state.plan),
+        createChannel(retuning.previous_channel, retuning.epoch > planEpoch ? state.plan : null),
+        createChannel(retuning.channel, retuning.epoch >= planEpoch ? state.plan : null),
         createText(retuning.epoch, "value"),
         createText(formatTime(retuning.time), "phrase"),
         `${RETUNING_CAUSES[retuning.cause]} ${formatNames([...retuning.causes, ...retuning.rules])}`,

@@ -39,7 +39,9 @@ class BoundsTracker:
         row, bounds = self._row, self._row.bounds
         numbering = row.numbering if plan is None else (plan.unit_hz, plan.origin_hz)
         if numbering != row.numbering:
-            if row.numbering is None and row.is_plan_recorded:
+            if row.numbering is not None:
+                bounds = replace(bounds, renumbering_epoch=epoch, replaced_plan_epoch=epoch)
+            elif row.is_plan_recorded:
                 bounds = replace(bounds, first_plan_epoch=epoch)
             else:
                 bounds = replace(bounds, renumbering_epoch=epoch)

@@ -1,0 +1,11 @@
+# `cooperative init` overwrote the authority's key
+
+Found by the `tools6` tester (a model).
+
+**Symptom.** Only `ca.pem` was missing. The coordinator's error advised `init`, which replaced `ca-key.pem` and locked everyone out.
+
+**Cause.** `init` and `add-replica` looked only for `ca.pem`.
+
+**Fix.** They refuse a directory with any file of an authority or of a registry, and the error advises a copy.
+
+**Test.** `tests/coordinator/test_used_directory.py`
