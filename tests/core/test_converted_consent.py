@@ -104,7 +104,6 @@ def test_backup_with_outdated_links_adds_no_consent(is_standing, variant):
     assert "p" in agent.document.cells if is_offline else agent.saved_revision == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no remaining disk has the converted end")
 def test_backup_of_format_1_adds_no_consent_after_the_neighbour_loses_its_disk():
     b = create_document("b", [5], "a") | {"constraints": {"request": create_separation("x", "a/x", 2)}}
     cooperative = Cooperative(DOCUMENT, b)
@@ -120,6 +119,29 @@ def test_backup_of_format_1_adds_no_consent_after_the_neighbour_loses_its_disk()
     cooperative.clients.save_document(cooperative.documents["b"])
     cooperative.run_for(60)
     assert cooperative.read_latest("b").status != "solved"
+    assert cooperative.agents["a"].agent.get_status().lost_revisions == (2, 2)
+    save_document(cooperative, DOCUMENT)
+    assert (cooperative.read_latest("a").status, cooperative.read_latest("b").unbound) == (
+        "solved",
+        ("request",),
+    )
+    results = [each[0] for (name, _), each in cooperative.history.results.items() if name == "b"]
+    assert "solved" not in [each.status for each in results]
+
+
+def test_backup_of_format_1_keeps_standing_consent_that_the_fingerprint_confirms():
+    b = create_document("b", [5], "a") | {"constraints": {"request": create_separation("x", "a/x", 2)}}
+    cooperative = Cooperative(create_document("a", [1], "b", "b"), b)
+    backup = update_header(cooperative.agents["a"].store.rows, has_implied_consent=True)
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [6]}}})
+    cooperative.run_for(60)
+    cooperative.stop_agent("a", backup | {RESTORED_KEY: b""})
+    cooperative.stop_agent("b", {})
+    for operator in "ab":
+        cooperative.start_agent(operator)
+    cooperative.clients.save_document(cooperative.documents["b"])
+    cooperative.run_for(60)
+    assert cooperative.read_statuses() == {"solved"}
 
 
 @pytest.mark.parametrize("is_returned", [False, True])

@@ -107,7 +107,6 @@ def test_key_of_a_neighbour_confirms_no_channel_that_is_shared_only_with_another
     assert guesses.get(record.fingerprint) != 7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a returned acceptance is not authenticated")
 def test_altered_copy_adds_no_consent_after_a_lost_disk(monkeypatch):
     cooperative = Cooperative(NAMING_DOCUMENT, create_document("b", [1], differs_from="a"))
     send = cooperative.network.send

@@ -129,7 +129,8 @@ def test_removal_from_before_the_backup_does_not_end_a_later_constraint():
     cooperative.read_statuses()
     cooperative.stop_agent("b")
     restore_backups(cooperative, store)
-    cooperative.clients.supply_lost_document("a")
+    edit = {"constraints": {"k": {"distance": 1}}}
+    save_document(cooperative, merge_patch(cooperative.documents["a"], edit))
     assert read_earlier_distance(cooperative) == 3
 
 
@@ -148,7 +149,7 @@ def test_removal_that_is_undone_after_the_copy_keeps_the_lost_terms():
     cooperative.start_agent("b")
     cooperative.run_for(10)
     assert cooperative.agents["a"].agent.in_force is None
-    edit_before_the_copy(cooperative, [2], is_replacement=False)
+    save_patch(cooperative, {"constraints": {"k": create_separation("x", "b/x", 2)}}, is_replacement=False)
     cooperative.start_agent("c")
     cooperative.run_for(30)
     assert get_status(cooperative).earlier_terms["k"].distance == 3

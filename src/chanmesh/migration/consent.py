@@ -10,6 +10,7 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.transaction import Table
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.terms import have_same_terms, mirror_constraint
@@ -18,6 +19,8 @@ from chanmesh.wire.declaration import Declaration, NamedConstraints
 from chanmesh.wire.peer import CopyReply
 
 _UNCONVERTED_KEY = "unconverted-peers"
+_OTHER_CONVERSION_KEY = "other-conversion"
+"""Present if the registry has recorded other ends than those that this store's conversion derived."""
 
 
 def add_implied_consent(document: Document, declarations: Mapping[str, Declaration | None]) -> Document:
@@ -116,7 +119,17 @@ class ConvertingAgent(Agent):
             self._unconverted_peers = peers
             self.metadata.put(_UNCONVERTED_KEY, encode(sorted(peers)))
 
+    def _compare_fingerprint(self, fingerprint: bytes) -> None:
+        """Only a converted store gives the registry a fingerprint. This store's report will replace it."""
+        committed, header = self._committed, self._committed.header
+        key = derive_recovery_key(header.secret, header.shared_generation)
+        summary = committed.build_summary(header.in_force, committed.index, header.values, key, False)
+        if summary.fingerprint != fingerprint:
+            self.metadata.put(_OTHER_CONVERSION_KEY, b"")
+
     def _apply_update(self, update: Update, now: float) -> None:
+        if self._committed.header.has_implied_consent and update.fingerprint:
+            self._compare_fingerprint(update.fingerprint)
         super()._apply_update(update, now)
         header, rows = self._committed.header, self.revisions.rows
         linked = [peer for peer in self._dropped_consent if peer in self.links and not self.links[peer].state]
@@ -149,9 +162,26 @@ class ConvertingAgent(Agent):
             copies = {peer: end for peer, end in self.copied_ends.items() if peer in peers}
             unverified = peers & self._committed.link_digests.keys()
             self._store_unconverted_peers(unverified - self._recovery.copier.replies.keys())
+            if self._stop_derived_consent(old, peers & unverified):
+                return None
             if copies and (document := self._adopt_copied_consent(old, copies)) != self.document:
                 return document
         return super()._compare_copies()
+
+    def _stop_derived_consent(self, old: Document, peers: set[str]) -> bool:
+        """Report a lost revision if only a lost copy could confirm standing consent that `old` gives."""
+        committed, replies = self._committed, self._recovery.copier.replies
+        copies = {}
+        for peer in sorted(peers & replies.keys()):
+            own = committed.index.get_declaration(peer)
+            derived = {terms.cells[0] for _, terms in own.constraints}.difference(own.restricted)
+            if derived and replies[peer].declaration is None and not replies[peer].is_unlinked:
+                copies[peer] = replace(own, restricted=tuple(sorted(derived)))
+        if not copies or _OTHER_CONVERSION_KEY not in self.metadata:
+            return False
+        self._adopt_copied_consent(old, copies)  # The revision in force is repaired before any replacement.
+        self._recovery.lost_entries.on_unconfirmed_conversion(min(copies))
+        return True
 
     def _adopt_copied_consent(self, old: Document, copies: Mapping[str, Declaration]) -> Document:
         """Return the saved document with the consent in `copies`. `old` is the document in force."""

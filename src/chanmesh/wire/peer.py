@@ -167,6 +167,8 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     """The last epoch that committed a vote of the receiver for this end, or 0 if unknown."""
     verified_epoch: Counter = 0
     """If `written_epoch` is unknown: an epoch in which the sender held this end as verified, or 0."""
+    gap_epoch: Counter = 0
+    """If the sender has missed epochs and not verified the link since: the last one before them."""
 
 
 CopyMessage = CopyRequest | CopyReply

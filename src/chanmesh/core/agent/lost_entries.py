@@ -17,6 +17,7 @@ from chanmesh.core.agent.link.binding import find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.agent.link.superseded import build_entry
+from chanmesh.core.agent.outdated_copies import OutdatedCopies
 from chanmesh.core.agent.resharing import ResharingGuard
 from chanmesh.core.agent.storage.decision_log import DecisionLog
 from chanmesh.core.agent.storage.rows import CopyCheck
@@ -149,6 +150,7 @@ class LostEntries:
         """The peers whose links a gap left unverified while the own end was one from before 0.6.0."""
         self.resharing = ResharingGuard(context, self._is_end_unknown)
         self.decisions = DecisionLog(context.transaction)
+        self._outdated = OutdatedCopies(context)
         self._listed: object = None
         """The inputs of the last `_record_uncopied_peers`."""
         self._restored: Document | None = None
@@ -327,6 +329,12 @@ class LostEntries:
         self._forget_verified_links()
         self._record_uncopied_peers()
         self._adopt_unlisted_terms(replies)
+        if peers := self._outdated.take_peers(replies, self._relies_on_copy):
+            self._record_loss(
+                f"and {', '.join(peers[:MAX_DESCRIBED_CHANGE_COUNT])} may hold an outdated copy of its "
+                "consent, which only a file with the section `accepted` overrides"
+            )
+            return None
         if header.has_unchecked_consent and (cause := self._check_consent(replies)):
             self._record_loss(cause)
             return None
@@ -350,6 +358,17 @@ class LostEntries:
     @property
     def _keeps_consent(self) -> bool:
         return self._header.restored_consent is not None or self._header.awaits_consent
+
+    def _relies_on_copy(self, peer: str, copy: CopyReply) -> bool:
+        """Return whether a wrong `copy` could hide an omission, or return or drop an acceptance."""
+        if not self._compares_copy(peer):
+            return False
+        if self._header.copy_check is CopyCheck.UNCONFIRMED:
+            return True
+        if not self._owes_consent(peer) or copy.declaration is None:
+            return False
+        other = copy.sender_declaration
+        return bool(copy.declaration.accepted or other is None or self._list_undecided(peer, other))
 
     def _check_consent(self, replies: Mapping[str, CopyReply]) -> str:
         """Repeat the guard of the write once, because the loss or its neighbours may have been unknown."""
@@ -437,9 +456,13 @@ class LostEntries:
         if not self._find_later_values(copy).items() <= header.values.items():
             self._record_loss(f"whose link {peer} holds")
 
+    def on_unconfirmed_conversion(self, peer: str) -> None:
+        """The consent to `peer` is derived from a backup of format 1, and no copy can correct it."""
+        self._record_loss(f"whose consent neither the backup nor {peer}, which has lost its state, can show")
+
     def _record_loss(self, cause: str) -> None:
         header, saved_number = self._header, self._context.revisions.saved.number
-        is_replaced = header.copy_check is not CopyCheck.RESTORED
+        is_replaced = header.copy_check > CopyCheck.RESTORED
         header.lost_revision = max(header.replacement - 1, 1) if is_replaced else saved_number + 1
         header.loss_cause, header.has_unchecked_replacement = cause, False
         self._context.counters["lost_revision_count"] += 1

@@ -23,6 +23,8 @@ def build_copy(context: AgentContext, peer: str) -> CopyReply:
     )
     if link is None or link.peer == UNKNOWN_END:
         return replace(reply, is_unlinked=context.committed.is_in_force and (link is None or link.is_assumed))
+    held = context.committed.held_ends.get(peer)
+    restored_epoch = header.restored_epoch if link.state and peer in header.restored_links else 0
     return replace(
         reply,
         declaration=link.peer.declaration,
@@ -31,6 +33,7 @@ def build_copy(context: AgentContext, peer: str) -> CopyReply:
         sender_declaration=link.own.declaration,
         written_epoch=link.peer_epoch,
         verified_epoch=0 if link.peer_epoch else link.verified_epoch,
+        gap_epoch=restored_epoch or (held.epoch if held else 0),
     )
 
 
@@ -86,7 +89,7 @@ class LinkCopier:
         unlinked = (peer for index in indexes for peer in index.declarations if peer not in links)
         absent = set(filter(context.peers.is_absent, unlinked))
         if self._guessed != (inputs := (context.revisions.saved, len(self.replies), len(links), absent)):
-            self._guessed = inputs
+            self._guessed, context.committed.has_confirmed_ends = inputs, False
             for index in indexes:
                 self._confirm_guess(index)
         return inf

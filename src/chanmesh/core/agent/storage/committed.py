@@ -64,6 +64,8 @@ class CommittedState:
         """The registry's, once the leader has answered."""
         self._confirmed_values: dict[bytes | None, dict[str, int]] = {}
         """The shared cells' channels in a lost state, by the fingerprint that has confirmed them."""
+        self.has_confirmed_ends = False
+        """Of a lost state: the fingerprint matches the own ends, with all the copies so far."""
         self._hashed: dict[bytes, tuple[Mapping[str, Declaration], int]] = {}
         self._indexes: dict[Revision, DeclarationIndex] = {}
         self.superseded = SupersededLog(transaction, revisions, self.links)
@@ -300,7 +302,7 @@ class CommittedState:
 
     def confirm_values(self, values: dict[str, int]) -> None:
         """`fingerprint` shows that the shared cells have `values` in the lost state."""
-        self._confirmed_values = {self.fingerprint: values}
+        self._confirmed_values, self.has_confirmed_ends = {self.fingerprint: values}, True
         self.set_preferred_values(values)
         self.apply_restrictions()
 
