@@ -43,9 +43,14 @@ def _join_thousands(groups: list[str]) -> list[str]:
 
 
 def _is_one_number(groups: list[str]) -> bool:
-    """Return whether `groups` have a leading zero, which no list has, and are too few for two numbers."""
+    """Return whether `groups` have a leading zero, and are too few for two numbers."""
     is_padded = any(group[0] == "0" for group in groups)
     return is_padded and len(_join_thousands(groups)) == 1 and sum(map(len, groups)) < 12
+
+
+def _may_be_padded_list(groups: list[str], is_frequency: bool) -> bool:
+    """Return whether `groups` can be channels of three digits each, as "101 087 093" can."""
+    return not is_frequency and all(len(group) == 3 and group != "000" for group in groups)
 
 
 def _is_decimal(groups: list[str], is_frequency: bool) -> bool:
@@ -68,7 +73,7 @@ def has_megahertz_reading(text: str, plan: BandPlan | None) -> bool:
     )
 
 
-def _apply_comma_meaning(run: str, comma: CommaMeaning | None) -> str:
+def _apply_comma_meaning(run: str, comma: CommaMeaning | None, is_frequency: bool = True) -> str:
     """Rewrite `run` if `comma` states its meaning, or if it has one reading only."""
     groups = run.split(",")
     if comma == "list":
@@ -83,13 +88,19 @@ def _apply_comma_meaning(run: str, comma: CommaMeaning | None) -> str:
         raise InputError(
             f"the commas of {format_value(run)} do not group thousands; separate numbers with ';'"
         )
-    if comma == "thousands" or (len(groups) > 2 and _is_one_number(groups)):
+    is_grouped = len(groups) > 2 and _is_one_number(groups) and not _may_be_padded_list(groups, is_frequency)
+    if comma == "thousands" or is_grouped:
         return "".join(groups)
     return groups[0] if groups[1:] == ["00"] else run
 
 
-def _join_padded_groups(match: re.Match[str]) -> str:
-    return match[0].replace(" ", "") if _is_one_number(match[0].split(" ")) else match[0]
+def _join_padded_groups(match: re.Match[str], is_frequency: bool = True) -> str:
+    groups = match[0].split(" ")
+    return (
+        "".join(groups)
+        if _is_one_number(groups) and not _may_be_padded_list(groups, is_frequency)
+        else match[0]
+    )
 
 
 def _find_other_readings(text: str, is_frequency: bool) -> list[str]:
@@ -121,8 +132,8 @@ def resolve_list(text: str, comma: CommaMeaning | None, is_frequency: bool) -> s
 
     Raise `InputError`, with every reading, if there are several. With `is_frequency`, "36,40" has two.
     """
-    text = _COMMA_RUN.sub(lambda match: _apply_comma_meaning(match[0], comma), text)
-    text = _SPACE_RUN.sub(_join_padded_groups, text)
+    text = _COMMA_RUN.sub(lambda match: _apply_comma_meaning(match[0], comma, is_frequency), text)
+    text = _SPACE_RUN.sub(lambda match: _join_padded_groups(match, is_frequency), text)
     if readings := _find_other_readings(text, is_frequency):
         readings.append(re.sub("(?<=[0-9])[, ](?=[0-9])", ", ", text))
         choices = " or ".join(format_value(reading)[1:-1] for reading in readings)

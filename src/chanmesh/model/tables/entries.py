@@ -23,7 +23,7 @@ from chanmesh.model.parsing import (
     prefix_errors,
 )
 from chanmesh.model.rules import Constraint, Offset, Rule
-from chanmesh.model.tables.header_units import check_multiplier
+from chanmesh.model.tables.header_units import check_multiplier, check_title_step
 from chanmesh.model.tables.headers import FREQUENCY_COLUMNS
 from chanmesh.model.tables.misreadings import check_note_after_cells
 from chanmesh.model.tables.reading import Row, Table
@@ -229,6 +229,9 @@ def _check_multipliers(table: Table, numbers: NumberFormat) -> None:
         if column in FREQUENCY_COLUMNS:
             with prefix_errors(f"{table.source}: row {header.number}"):
                 check_multiplier(text, column, replace(numbers, unit=header.units.get(column)))
+    for number, values in table.distance_titles:
+        with prefix_errors(f"{table.source}: row {number}"):
+            check_title_step(",".join(filter(None, values)), numbers)
 
 
 def find_named_cells(tables: Sequence[Table]) -> set[str]:

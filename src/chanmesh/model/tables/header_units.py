@@ -31,6 +31,20 @@ _WHOLE_UNIT = re.compile(
 )
 _STEP = re.compile(r"(?:steps|units|multiples) of [0-9.,]+ ?[kmg]?hz|in [0-9.,]+ ?[kmg]?hz (?:steps|units)")
 _MAX_TITLE_LENGTH = 4096
+_MAX_STEP_HZ = 25_000_000
+"""A greater frequency in a title names a band."""
+_CYRILLIC_WORD = re.compile(r"[\u0430-\u044f]+")
+_TITLE_SPELLINGS = {
+    "ヘルツ": "hz",
+    "キロhz": "khz",
+    "メガhz": "mhz",
+    "ギガhz": "ghz",
+}
+_CYRILLIC_UNIT = re.compile(
+    r"(?:(?P<k>\u043a|кило)|(?P<m>\u043c|мега)|(?P<g>\u0433|гига))?\u0433(?:\u0435\u0440)?\u0446(?:\u0430\u0445|ы)?"
+)
+_NAME_WITH_UNIT = re.compile(r"(?i:sub-? ?ghz)|Gigahertz(?= [A-Z])|\([KMG]C\)|\bC/S\b")
+"""A band, a company, or an abbreviation in capitals."""
 
 
 def _normalize_header(header: str, max_length: int = limits.MAX_NAME_LENGTH) -> str:
@@ -57,12 +71,44 @@ def is_unit_label(text: str) -> bool:
     return bool(_UNIT.fullmatch(_normalize_header(text).strip("()[] ")))
 
 
+def _normalize_title(title: str) -> str:
+    """Like `_normalize_header`, without names that resemble a unit, and with units in Latin letters."""
+
+    def transliterate_unit(word: re.Match[str]) -> str:
+        unit = _CYRILLIC_UNIT.fullmatch(word[0])
+        return f"{unit.lastgroup or ''}hz" if unit else word[0].replace("\u0446", "")
+
+    title = title[:_MAX_TITLE_LENGTH]
+    text = _normalize_header(title if title.isupper() else _NAME_WITH_UNIT.sub("", title), _MAX_TITLE_LENGTH)
+    for spelling, unit in _TITLE_SPELLINGS.items():
+        text = text.replace(spelling, unit)
+    return _CYRILLIC_WORD.sub(transliterate_unit, text)
+
+
+def _convert_to_hertz(frequency: re.Match[str]) -> Fraction:
+    exponent = UNIT_EXPONENTS[UNITS_BY_FOLDED_NAME[frequency[2]]]
+    return Fraction(frequency[1].replace(",", ".")) * Fraction(10) ** exponent
+
+
 def states_unit(title: str, counts_step: bool) -> bool:
     """Return whether the prose `title` has a unit that is no part of a name or a frequency."""
-    text = _normalize_header(title, _MAX_TITLE_LENGTH)
+    text = _normalize_title(title)
     return bool(
         _WHOLE_UNIT.search(text) or _UNCONVERTED_UNIT.search(text) or (counts_step and _STEP.search(text))
     )
+
+
+def check_title_step(title: str, numbers: NumberFormat) -> None:
+    """Refuse a `title` with a frequency that may be the step of distances, unless it is the band plan's."""
+    if numbers.plan is None or numbers.is_plan_assumed:
+        return
+    for frequency in _FREQUENCY.finditer(_normalize_title(title)):
+        step_hz = _convert_to_hertz(frequency)
+        if step_hz <= _MAX_STEP_HZ and step_hz != numbers.plan.unit_hz:
+            raise InputError(
+                f"the title {format_value(title)} may give the step of distance, but in the band plan "
+                f"{numbers.plan.describe_unit()}; give each distance a unit, or delete the title"
+            )
 
 
 def check_multiplier(header: str, column: str, numbers: NumberFormat) -> None:
@@ -77,10 +123,8 @@ def check_multiplier(header: str, column: str, numbers: NumberFormat) -> None:
     if frequency is None or find_unit(header):
         is_exact = not has_factor
     elif column == "distance":
-        unit = UNITS_BY_FOLDED_NAME[frequency[2]]
-        step_hz = Fraction(frequency[1].replace(",", ".")) * 10 ** UNIT_EXPONENTS[unit]
         plan = None if numbers.is_plan_assumed else numbers.plan
-        is_exact = numbers.unit is None and (plan is None or plan.unit_hz == step_hz)
+        is_exact = numbers.unit is None and (plan is None or plan.unit_hz == _convert_to_hertz(frequency))
     else:
         is_band_name = numbers.unit or re.search(r"[^\W_]", text[frequency.end() :])  # "900 MHz channels"
         is_exact = bool(is_band_name) and not has_factor

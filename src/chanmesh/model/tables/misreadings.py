@@ -1,7 +1,7 @@
 """Refuses rows that are valid as they stand, but that their author probably meant otherwise."""
 
 import re
-from collections.abc import Collection, Container, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from itertools import pairwise, zip_longest
 
 from chanmesh.errors import InputError
@@ -38,7 +38,12 @@ _SUBTOTAL_NAME = re.compile(
 _CONVERTED_NAME = re.compile(
     rf"\d([.,]\d+)?E\+\d\d|\d\d?-({MONTHS})|({MONTHS})-\d\d|\d{{4}}-\d\d-\d\d 00:00:00", re.IGNORECASE
 )
-_TITLE_LABELS = {*COLUMNS, "version", "revision", "year", "date", "page"}
+_TITLE_LABELS = {
+    *COLUMNS,
+    *("version", "revision", "rev", "year", "date", "page", "band"),
+    *("版本", "年份", "日期", "页码", "频段"),
+}
+_BAND_NAME = re.compile(r"(1800|1900|2100|2600) ?mhz|(2\.4|3\.5|5\.8) ?ghz", re.IGNORECASE)
 _MAX_FREQUENCY_RATIO = 4
 _FRACTION = re.compile(r"[0-9]\.0*[1-9]")
 _DIGIT_GROUP = re.compile(r"[0-9.]+ ?([kmg]?hz)?", re.IGNORECASE)
@@ -46,8 +51,14 @@ _DIGIT_GROUP = re.compile(r"[0-9.]+ ?([kmg]?hz)?", re.IGNORECASE)
 
 def _is_band_name(channels: str, note: str) -> bool:
     """Return whether the unit of `note` cannot be that of `channels` too, as for "1-5" and "900 MHz"."""
-    if has_unit(channels) or "." in channels or not has_unit(note):
+    if has_unit(channels) or "." in channels.replace("..", "-") or not has_unit(note):
         return False
+    if _BAND_NAME.fullmatch(note):
+        return re.search("[-.]", channels) is not None or _is_far_above(channels, note)
+    return _is_far_above(channels, note)
+
+
+def _is_far_above(channels: str, note: str) -> bool:
     numbers = [list(map(int, re.findall("[0-9]{1,18}", text))) for text in (channels, note)]
     return all(numbers) and numbers[1][0] > _MAX_FREQUENCY_RATIO * max(numbers[0])
 
@@ -63,6 +74,9 @@ def _is_continuation(header: Header, values: Sequence[str], index: int, delimite
         is_item = is_item and (bool(header.units) or not _is_band_name(values[index], value))
         return (has_surplus and value[0].isdigit()) or ((has_surplus or is_text) and is_item)
     if column in ("distance", "current", "locked") and delimiter == ",":
+        channels = dict(zip(header.columns, values, strict=False)).get("channels", "")
+        if channels and not header.units and not has_surplus and _is_band_name(channels, value):
+            return False  # The cell's other numbers are no frequencies.
         return is_text and (is_frequency or has_surplus) and bool(_DIGIT_GROUP.fullmatch(value))
     return column in ("cells", "shared_with") and has_surplus and is_text
 
@@ -112,12 +126,17 @@ def _is_header(texts: Sequence[str], mapping: ColumnMapping) -> bool:
     return has_name_column or has_column_names(texts, mapping)
 
 
+def lacks_unit(header: Header, column: str, rows: Iterable[Mapping[str, str]]) -> bool:
+    """Return whether `column` may hold frequencies, and has a number that is read as channels."""
+    if column not in FREQUENCY_COLUMNS or header.units.keys() & {column, "channels"}:
+        return False
+    return any(re.search(r"\d", row[column]) and not has_unit(row[column]) for row in rows)
+
+
 def check_title_units(header: Header, titles: Sequence[Record], rows: Sequence[Mapping[str, str]]) -> None:
     """Refuse a unit or multiplier among `titles` that may be meant for a number of `rows` without one."""
     for index, column in enumerate(header.columns if titles else ()):
-        if column not in FREQUENCY_COLUMNS or header.units.keys() & {column, "channels"}:
-            continue
-        if not any(re.search(r"\d", row[column]) and not has_unit(row[column]) for row in rows):
+        if not lacks_unit(header, column, rows):
             continue
         for number, values in titles:
             # Above an ignored column, a unit without other words is that column's.

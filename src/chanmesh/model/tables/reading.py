@@ -54,6 +54,8 @@ class Table:
     source: str
     grouped_numbers: dict[int, str]
     """For each row that has one: a workbook's number with thousands separators."""
+    distance_titles: Sequence[Record] = ()
+    """The rows above the header, if a distance has no unit."""
 
 
 def _map_fields(columns: Sequence[str], values: Sequence[str], delimiter: str) -> dict[str, str]:
@@ -134,8 +136,10 @@ def _build_table(
                 check_entry_count(header.section, len(rows))
     for row in channel_rows.values():
         row.fields["channels"] = "\n".join(row.channel_texts)
-    misreadings.check_title_units(header, titles, [row.fields for row in rows])
-    return Table(header, rows, source, grouped_numbers)
+    row_fields = [row.fields for row in rows]
+    misreadings.check_title_units(header, titles, row_fields)
+    has_steps = "distance" in header.columns and misreadings.lacks_unit(header, "distance", row_fields)
+    return Table(header, rows, source, grouped_numbers, titles if has_steps else ())
 
 
 def parse_table(text: str, source: str, mapping: ColumnMapping = NO_MAPPING) -> Table:

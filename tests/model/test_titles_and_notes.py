@@ -1,0 +1,62 @@
+"""A band's name in a title or a note is ignored, but a step of the distances is not."""
+
+import pytest
+
+from chanmesh.errors import InputError
+from chanmesh.model.notation import NumberFormat, parse_channels
+from tests.model.test_misread_tables import PLAN, merge_texts
+
+RULES = "rule,type,cells,distance\nr,separation,a;b,4"
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Distance unit: 25 kHz",
+        "Distances x 25 kHz",
+        "距离单位 25kHz",
+        "Raster 6,25 kHz",
+        "Шаг 25 кГц",
+        "1 MHz each",
+    ],
+)
+def test_step_in_a_title_is_refused_in_any_wording(title):
+    with pytest.raises(InputError, match="row 1: the title"):
+        merge_texts(f"{title}\n{RULES}")
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        f"Channel spacing {PLAN.unit_hz / 1000} kHz",
+        "Separations at 900 MHz",
+        "Sub-GHz sites",
+        "Gigahertz Networks Ltd",
+        "Станции на улице Герцена",
+        "Сеть 400 МГц",
+        "400メガヘルツ帯",
+        "Sites by C/S",
+        "Kansas City (KC) sites",
+    ],
+)
+def test_name_or_band_in_a_title_is_ignored(title):
+    assert merge_texts(f"{title}\n{RULES}").rules["r"].distance == 4
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "cell,channels,notes\nhall,1-5,2.4 GHz",
+        "cell,channels,notes\nhall,1..5,900 MHz",
+        "cell,channels,current,notes\nhall,1-5,2,900 MHz",
+        "Band,900 MHz\n版本,2\nRev,3\ncell,channels\nhall,1..5",
+    ],
+)
+def test_band_beside_channel_numbers_is_ignored(text):
+    assert merge_texts(text).cells["hall"].channels == (1, 2, 3, 4, 5)
+
+
+@pytest.mark.parametrize("text", ["101 087 093", "124,036,048", "101 087"])
+def test_padded_list_is_not_read_as_one_channel(text):
+    with pytest.raises(InputError, match="readings"):
+        parse_channels(text, NumberFormat())
