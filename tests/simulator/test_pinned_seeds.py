@@ -105,3 +105,7 @@ def test_seed_that_once_failed_passes(mode, seed):
 
 def test_earlier_terms_outlast_repeated_losses_at_both_ends():
     assert run_seed(914000111, has_faults=True, has_losses=True).violations == []
+
+
+def test_replacement_lists_the_terms_of_an_older_revision_that_comes_into_force_first():
+    assert run_seed(12150001423, has_faults=True, has_losses=True).violations == []

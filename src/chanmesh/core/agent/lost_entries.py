@@ -151,6 +151,8 @@ class LostEntries:
         self.resharing = ResharingGuard(context, self._is_end_unknown)
         self.decisions = DecisionLog(context.transaction)
         self._outdated = OutdatedCopies(context)
+        self._has_regained_state = False
+        """Since the last `compare_copies`."""
         self._listed: object = None
         """The inputs of the last `_record_uncopied_peers`."""
         self._restored: Document | None = None
@@ -195,6 +197,7 @@ class LostEntries:
     def on_new_state(self) -> None:
         """Call it before the standing changes."""
         header = self._header
+        self._has_regained_state |= not self._committed.is_in_force
         header.awaits_consent |= header.standing is Standing.LOST and self._regains_consent
         header.restored_consent = header.restored_consent if header.awaits_consent else None
         if header.standing is Standing.CURRENT and not (header.state_epoch or header.restored_epoch):
@@ -329,6 +332,7 @@ class LostEntries:
         self._forget_verified_links()
         self._record_uncopied_peers()
         self._adopt_unlisted_terms(replies)
+        self._adopt_regained_terms()
         if peers := self._outdated.take_peers(replies, self._relies_on_copy):
             self._record_loss(
                 f"and {', '.join(peers[:MAX_DESCRIBED_CHANGE_COUNT])} may hold an outdated copy of its "
@@ -473,6 +477,14 @@ class LostEntries:
         ended = self.decisions.removals.find_ended(peer, entries)
         if committed.superseded.adopt_entries(peer, entries, header.replacement, ended):
             committed.set_state(header.in_force, header.values)
+
+    def _adopt_regained_terms(self) -> None:
+        """If an old store's revision has come into force after its replacement was saved, that edits it."""
+        committed = self._committed
+        if self._has_regained_state and 0 < committed.held_revision.number < self._header.replacement:
+            for peer, end in list(committed.index.declarations.items()):
+                self._adopt_earlier_terms(peer, list_end_entries(end, None))
+        self._has_regained_state = False
 
     def _adopt_unlisted_terms(self, replies: Mapping[str, CopyReply]) -> None:
         """A store from before 0.6.0 knows only the earlier terms that bound when it was written."""

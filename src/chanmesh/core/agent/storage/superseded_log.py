@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from math import inf
 
 from chanmesh.core.agent.link.binding import find_earlier_terms
-from chanmesh.core.agent.link.state import Link
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link
 from chanmesh.core.agent.link.superseded import (
     Entries,
     build_entry,
@@ -26,7 +26,7 @@ from chanmesh.model.terms import mirror_constraint
 from chanmesh.wire.declaration import OUTDATED, Declaration
 
 MAX_UNACCEPTED_COUNT = 256
-"""A link keeps this many of its latest entries, and all that the neighbour is known to accept."""
+"""A link keeps this many of its latest entries, besides those that the neighbour may accept unnoticed."""
 
 
 def list_end_entries(own: Declaration, other: Declaration | None) -> Entries:
@@ -163,11 +163,22 @@ class SupersededLog:
         return bool(changes)
 
     def _limit_entries(self, peer: str, entries: Entries) -> Entries:
-        if len(entries) <= MAX_UNACCEPTED_COUNT:
+        """Keep the accepted terms, each constraint's previous ones, and those of every stored revision."""
+        link = self._links.get(peer)
+        if len(entries) <= MAX_UNACCEPTED_COUNT or (
+            link and link.peer == UNKNOWN_END and not link.is_assumed
+        ):
             return entries
-        accepted = self._links[peer].peer.declaration.accepted if peer in self._links else ()
+        accepted = link.peer.declaration.accepted if link else ()
         kept = {build_entry(name, mirror_constraint(terms, peer)) for name, terms in accepted}
-        kept.update(entries[-MAX_UNACCEPTED_COUNT:])
+        kept.update(
+            entries[-MAX_UNACCEPTED_COUNT:], {get_entry_name(each): each for each in entries}.values()
+        )
+        names = {get_entry_name(each) for each in entries if each not in kept}
+        for document in self._revisions.rows.documents.values():
+            kept.update(
+                build_entry(name, document.constraints[name]) for name in names & document.constraints.keys()
+            )
         return tuple(each for each in entries if each in kept)
 
     def _store_row(self, peer: str, changes: dict[int, Entries]) -> None:

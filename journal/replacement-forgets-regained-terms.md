@@ -1,0 +1,12 @@
+# A replacement forgot the terms of an older revision that came into force first
+
+**Found by** the `links` fixer (a model), with `chanmesh simulate --seeds 12150001423 --losses`.
+
+**Symptom.** "P11: revision 3 of opa5 in epoch 12732 forgets the terms of 'kf23' that bound opa7".
+
+**Cause.** On an old disk beside a lost registry, the replacement started without earlier terms, and no neighbour had a copy. The disk's own revision then came into force, and its terms bound.
+The replacement edited them without listing them, so an acceptance of them would have stopped binding.
+
+**Fix.** When a state is regained at a revision from before the replacement, the later revisions adopt its terms like those of a copy.
+
+**Test.** `test_replacement_lists_the_terms_of_an_older_revision_that_comes_into_force_first`.
