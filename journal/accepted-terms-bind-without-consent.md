@@ -19,4 +19,8 @@ An empty registry that may replace a lost one still starts at 5, because the lev
 **Open at level 5.** Two defences of the declarer were considered, and neither was built. It cannot refuse a vote, because an acceptance that fits the channels in force commits without one.
 If it ignored that neighbour's frames instead, an honest acceptance of removed terms would block every change of that neighbour that needs the declarer.
 
+No change to the declarer can close it. Take one execution in which it edits distance 4 to 3, and one in which it always declared 3, and let the neighbour accept 4 in both.
+An agent of 0.5.0 ignores the list, so it reads the same declaration in both. It commits without the declarer's vote, and lists distance 4 as bound. Any declared name allows that,
+so the declarer could only declare nothing to such a neighbour. Feature level 6 refuses it instead. `test_neighbour_that_has_not_upgraded_binds_no_undeclared_terms` is the expected failure.
+
 **Test.** `tests/core/test_superseded_terms.py::test_terms_that_were_never_declared_do_not_bind`.

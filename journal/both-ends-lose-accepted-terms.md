@@ -14,16 +14,20 @@ the declarer's unbound constraint stops an unconfirmed replacement once, and `st
 
 **Cost.** That stop also happens for a request that was never accepted. The neighbour's recovery waits until the operator applies a document again.
 
-**Open.** No process can tell these pairs of executions apart, because both disks are gone and the files are equal:
+**Open.** In each pair, `a` declares `k`, `b`'s file accepts distance 3 under that name, and `a`'s file has distance 2. Both disks are then lost. No process can tell the two executions apart:
 
-- The accepted constraint was edited, or it was removed and its name used again. The terms must bind in the first, so they bind in the second too, as in 0.5.0. So do terms
-  that were never declared. The declarer's `status` lists them, and removing the constraint ends them (`test_removed_terms_stay_unbound_after_both_disks_are_lost`).
-- The constraint was accepted after the file was written, or never. The acceptance cannot return (`test_acceptance_returns_after_both_neighbours_lose_their_disks`).
-- The registry is empty too, or both operators are newcomers. Undeclared terms must not bind in the second, so the earlier terms do not bind in the first.
+| Test | Distance 3 must bind | It must not | What remains is equal |
+| --- | --- | --- | --- |
+| `test_removed_terms_stay_unbound_after_both_disks_are_lost`, and six seeds of `test_bound_terms_match_the_model` | `a` declares 3, saves again unchanged, and edits it to 2. | `a` declares 3, removes `k`, and declares 2. | The files, the revision numbers and the neighbours. The fingerprint omits earlier terms, and the keys of the sealed log were on the disks. |
+| `test_accepted_terms_outlast_both_disks_and_the_registry` | `a` declares 3 and edits it to 2. The registry is lost too. | The registry is lost before either saves its first document, so `a` never declared 3. | The files, two empty stores and an empty registry. |
+
+The terms bind in the first pair, as in 0.5.0, and do not in the second. In both, `a` is `incomplete`, and `b` has the request for distance 2. In the first, `a`'s `status` lists the terms, and
+removing the constraint ends them. [An acceptance that is in no file](acceptance-lost-with-both-disks.md) cannot return either.
 
 **Rejected.** A sealed list in the registry or a MAC needs a key, and with both disks gone only the files are left. Terms are easy to guess, so a key from the files would let the
 coordinator test them. A key in the export breaks clients of 0.5.0, and a spreadsheet has none. Leaving the terms unbound and listing the link as `unverified` would let the cells take one channel.
-Not tried: a flag in the registry for each link with an acceptance that does not bind. It would tell the first pair apart where both files are the latest.
+Not tried: a flag in the registry for each link with an acceptance that does not bind. It would tell the first pair apart where both files are the latest and the link has one such name.
+Either end changes that fact without the other's vote, so the leader would have to store it for each link, and would learn of the disagreement.
 
 **The checker** demanded that the declarer lists every term that had bound. In seed 9600001668 those bound by standing consent, no file had them, and the new terms bound in their place.
 After the neighbour's disk is lost too, it now demands the terms that the neighbour accepts, from the first epoch in which the declarer has verified the link.

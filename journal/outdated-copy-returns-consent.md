@@ -1,6 +1,6 @@
 # A neighbour's old disk returned a withdrawn acceptance, or dropped a later one
 
-**Found by** the `decisions` fixer (a model), in the simulator.
+**Found by** the `decisions` fixer (a model), in the simulator. The script shows it on real processes of 0.5.0.
 
 **Symptom.** One operator lost its disk, and its neighbour restored a backup. A file without `accepted` regained an acceptance that had been withdrawn, and both were `solved`.
 In the other direction, an acceptance from after the backup was dropped, and the acceptor was `solved` on its neighbour's channel.
@@ -14,4 +14,4 @@ A forced file with the section `accepted` uses no copy, and is not stopped.
 
 **Open.** A neighbour of 0.5.0 does not send the field, so only [the check of complete copies](altered-copy-forges-consent.md) covers it.
 
-**Test.** `tests/core/test_outdated_copies.py`.
+**Tests.** `tests/core/test_outdated_copies.py`, and `scripts/reproductions/history/outdated-copy-returns-consent.py`.
