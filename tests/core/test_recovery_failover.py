@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT
 from tests.core.test_lost_entries import (
@@ -69,3 +70,16 @@ def test_restored_member_lists_a_stateless_old_disk_whose_state_a_link_shows(ord
     cooperative.run_for(30)
     assert cooperative.read_latest("b").unbound == ("a",)
     assert cooperative.read_latest("a").unverified == ()
+
+
+@pytest.mark.parametrize("order", ["ac", "ca"])
+def test_restored_member_is_solved_beside_a_restored_member_without_a_state(order):
+    cooperative = Cooperative(OTHER_DOCUMENT, {"operator": "c"} | CONTRADICTION)
+    cooperative.run_for(5)
+    for operator in order:
+        cooperative.stop_agent(operator, cooperative.agents[operator].store.rows | {RESTORED_KEY: b""})
+    cooperative.replace_registry(cooperative.cluster.registry | RESTORED)
+    for operator in order:
+        cooperative.start_agent(operator)
+        cooperative.run_for(20)
+    assert cooperative.read_latest("a").status == "solved"

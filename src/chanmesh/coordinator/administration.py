@@ -179,7 +179,9 @@ class Administration:
                     f"level is {level}, but {address} supports {build.format_levels()}; upgrade it first"
                 )
         members = self.membership.members.items()
-        outdated = [name for name, row in members if row.build and not row.build.supports_level(level)]
+        outdated = [
+            name for name, row in members if row.last_build and not row.last_build.supports_level(level)
+        ]
         if outdated and not request.is_forced:
             raise ConflictError(
                 f"members do not support level {level}: {_format_names(outdated)}; with --force, they keep "

@@ -95,6 +95,7 @@ class ControlClient:
         credentials: Sequence[pki.Credentials],
         listener: ControlListener,
         coordinators: Sequence[str] = (),
+        is_relay: bool = False,
     ) -> None:
         self.entries: dict[str, DirectoryEntry] = {}
         """The directory's last answer for each watched operator."""
@@ -109,6 +110,7 @@ class ControlClient:
         with contextlib.suppress(InputError):
             self._enrolment_addresses = pki.read_coordinators(self.identity.credentials.directory)
         self._listener = listener
+        self._is_relay = is_relay
         self._loop = asyncio.get_running_loop()
         self._generator = random.Random()
         self._dialler = ReplicaDialler(self.files, self._generator)
@@ -355,7 +357,7 @@ class ControlClient:
             credentials = self.files.credentials[operator]
             proof = credentials.sign_proof(challenge, self.identity.host_id)
             claims.append(wire.Claim(operator, credentials.certificate, proof))
-        self._send_frame(wire.Register(self._peer_address, claims))
+        self._send_frame(wire.Register(self._peer_address, claims, self._is_relay))
         self._loop.call_soon(self._register, operators[wire.MAX_CLAIMS_PER_FRAME :], challenge)
 
     def _open_sessions(self, operators: list[str]) -> None:

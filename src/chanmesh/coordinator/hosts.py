@@ -206,7 +206,9 @@ class HostSession:
             if host.connection.is_closed:
                 return
             try:
-                self._router.add_claim(host, self._verify_claim(claim), registration.address)
+                self._router.add_claim(
+                    host, self._verify_claim(claim), registration.address, registration.is_relay
+                )
             except pki.CertificateError as error:
                 self._router.refuse_claim(host, wire.Rejected(claim.operator, "invalid", str(error)))
         self._limit.rate = limits.MAX_CONTROL_MESSAGE_RATE * max(len(host.claims), 1)

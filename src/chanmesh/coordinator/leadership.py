@@ -43,6 +43,7 @@ REATTACH_TIMEOUT_S = 4.0
 _MAX_STEP_MESSAGE_COUNT = 10_000
 """Bounds how long one step blocks the event loop."""
 _MAINTENANCE_INTERVAL_S = 1.0
+_RELAY_FLAG_LEVEL = 6
 
 
 @dataclass(eq=False, slots=True)
@@ -159,7 +160,10 @@ class Leadership:
         status = self._core.get_status(time.monotonic())
         administration, members = self._administration, self._membership.members
         health = administration.health.summarize_members(administration.requirements, time.time())
-        offline = tuple(sorted({*status.offline, *(name for name in self._detached if name in members)}))
+        unrecorded = self._membership.list_unrecorded_members()
+        offline = tuple(
+            sorted({*status.offline, *unrecorded, *(name for name in self._detached if name in members)})
+        )
         max_levels = [*health.max_levels, *(link.build.max_level for link in self._links)]
         changes = tuple(sorted(status.changes, key=attrgetter("age_s"), reverse=True))
         attempts = tuple(sorted(status.attempts, key=attrgetter("age_s"), reverse=True))
@@ -180,7 +184,7 @@ class Leadership:
             down_replicas=administration.list_down_replicas({link.address for link in self._links}),
             trends=self._trends.list_trends(attempts),
             unbound=health.unbound,
-            member_count=len(self._membership.members),
+            member_count=len(members) + len(unrecorded),
             settings=self._schedule.settings,
             next_nightly_at=self._schedule.next_run_at if self._is_nightly_enabled else None,
             last_nightly_at=self._schedule.last_run_at,
@@ -342,6 +346,11 @@ class Leadership:
         self._remove_route(operator, reject_duplicate(operator))
         self._routes[operator], link.attachments[operator] = link, claim.attachment_id
         self._detached.discard(operator)
+        # A relay of 0.5.0 does not say what it is.
+        is_old_relay = (
+            claim.build.max_level < _RELAY_FLAG_LEVEL and operator in self._schedule.settings.relays
+        )
+        self._core.set_relay(operator, claim.is_relay or is_old_relay)
         link.publication.accepted.append((operator, claim.attachment_id))
 
     def _remove_route(self, operator: str, rejection: Rejected | None) -> None:
@@ -355,6 +364,7 @@ class Leadership:
     def _end_session(self, operator: str, rejection: Rejected | None = None) -> None:
         self._remove_route(operator, rejection)
         self._detached.add(operator)
+        self._core.set_relay(operator, False)
         self._administration.health.record_disconnection(operator, time.time())
         self._core.on_disconnected(operator)
 

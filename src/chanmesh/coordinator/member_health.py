@@ -73,6 +73,11 @@ def iterate_conditions(
         yield "old_band_plan"
 
 
+def _select_without_plan(unrecorded: frozenset[str], requirements: Requirements) -> frozenset[str]:
+    """A member whose row was lost with a registry has reported no band plan."""
+    return unrecorded - requirements.relays if requirements.band_plan_version else frozenset()
+
+
 def _format_version(build: Build) -> str:
     return build.release or f"protocol {build.max_level}"
 
@@ -135,13 +140,14 @@ class MemberHealth:
             for name in {*self._members, *unrecorded, *expiries, *self._membership.revocations}
             if text in name.casefold()
         )
-        statuses = {}
+        statuses, without_plan = {}, _select_without_plan(unrecorded, requirements)
         for name in sorted(names, key=len)[: request.limit]:
             if (member := self._members.get(name)) is None:
                 statuses[name] = admin.MemberStatus(
                     name,
                     "offline" if name in unrecorded else "invited" if name in expiries else "revoked",
                     invitation_expires_at=expiries.get(name),
+                    condition="old_band_plan" if name in without_plan else None,
                 )
                 continue
             build = member.build
@@ -176,8 +182,14 @@ class MemberHealth:
         for build, count in builds.items():
             versions[_format_version(build)] += count
         max_levels = {build.max_level for build in builds if build.supports_level(requirements.feature_level)}
-        if self._membership.list_unrecorded_members():
+        replaced = filter(
+            None, {member.replaced_build for _, member in self._members.items() if not member.build}
+        )
+        max_levels.update(max(build.max_level, requirements.feature_level) for build in replaced)
+        if unrecorded := self._membership.list_unrecorded_members():
             max_levels.add(requirements.feature_level)
+            if names := _select_without_plan(unrecorded, requirements):
+                conditions.setdefault("old_band_plan", []).extend(names)
         return HealthSummary(
             {condition: tuple(sorted(names)) for condition, names in conditions.items()},
             dict(versions.most_common()),

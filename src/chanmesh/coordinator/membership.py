@@ -29,7 +29,7 @@ from chanmesh.model.diagnostics import suggest_name
 from chanmesh.model.parsing import validate_operator_name
 from chanmesh.net.pki import CERTIFICATE_LIFETIME_S, DAY_S
 from chanmesh.net.revocations import NO_REMOVAL, RemovalRecord
-from chanmesh.versions import Build
+from chanmesh.versions import Build, get_build
 
 MICROSECONDS_PER_S = 1_000_000
 _RETRY_WINDOW_S = 7 * DAY_S
@@ -53,6 +53,12 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     is_outside_band_plan: bool = False
     unbound_count: int = 0
     """These three are as its agent last reported them."""
+    replaced_build: Build | None = None
+    """After a new key, until an agent connects with it: the build that may still run."""
+
+    @property
+    def last_build(self) -> Build | None:
+        return self.build or self.replaced_build
 
 
 class Invitation(Struct, frozen=True, array_like=True):
@@ -211,6 +217,10 @@ class Membership:
         generation = max(
             invitation.generation, self._get_next_generation(operator, 0 if invitation.generation else now)
         )
+        replaced_build = member.last_build if member else None
+        if member is None and self._is_taken(operator) and not self._is_removed(operator):
+            level = get_build().min_level  # Its row was lost with a registry.
+            replaced_build = Build("", level, level)
         # The certificate that is replaced may be unknown to a restored registry.
         if invitation.is_replacement or operator in self.revocations:
             # A known epoch stays, because a lost readmission may have followed that removal.
@@ -224,6 +234,7 @@ class Membership:
             expires_at=now + CERTIFICATE_LIFETIME_S,
             issuer_number=issuer_number,
             enrolled_at=now,
+            replaced_build=replaced_build,
         )
         self._invitations[operator] = replace(
             invitation,

@@ -183,7 +183,7 @@ class Router:
 
     # The hosts' side
 
-    def add_claim(self, host: Host, identity: Identity, address: str) -> None:
+    def add_claim(self, host: Host, identity: Identity, address: str, is_relay: bool) -> None:
         """Route the operator of a verified certificate to `host`, and ask the leader for its session."""
         operator = identity.name
         if self.revocations.is_revoked(host.identity):
@@ -202,6 +202,7 @@ class Router:
                 address,
                 host.identity.public_key,
                 host.connection.peer_build,
+                is_relay,
             )
             if self.has_leader.is_set():
                 self._forward_claim(host, claim)

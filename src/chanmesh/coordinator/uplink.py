@@ -40,6 +40,7 @@ class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
     address: str
     host_id: bytes
     build: Build
+    is_relay: bool = False
 
     @property
     def operator(self) -> str:

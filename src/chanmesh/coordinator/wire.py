@@ -56,6 +56,8 @@ class Register(Struct, array_like=True, tag=0):
     address: Address
     """Where peers reach the host. The replica replaces a wildcard IP address by the connection's source."""
     claims: Annotated[list[Claim], Meta(max_length=MAX_CLAIMS_PER_FRAME)]
+    is_relay: bool = False
+    """The host is a dedicated relay, so it sends no `Sync`."""
 
 
 class Send(Struct, array_like=True, tag=1):

@@ -236,7 +236,8 @@ class AttemptDecider:
         epoch = self._registry.open_epoch()
         if attempt.id.is_global:
             epoch.kind = "cold"
-            epoch.unanswered = tuple(sorted(self._registry.records.keys() - votes.keys()))
+            members = {*self._registry.records, *self._recovery.list_unreported_names()}
+            epoch.unanswered = tuple(sorted(members - votes.keys()))
         epoch.initiator_count += len(attempt.id.initiators or votes)
         epoch.voter_count += len(votes)
         epoch.duration_s = max(epoch.duration_s, now - attempt.opened_at)

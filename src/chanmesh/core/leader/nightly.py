@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
 
 
@@ -20,7 +21,7 @@ class NightlyRun:
             self.missing.pop(operator, None)
             self.deadline = now + self._quiet_s
 
-    def decide_if_finished(self, registry: RegistryState, now: float) -> bool:
+    def decide_if_finished(self, registry: RegistryState, recovery: RegistryRecovery, now: float) -> bool:
         """Make this step's epoch the run's, once no further answer is expected. Return whether it did."""
         if self.missing and now < self.deadline:
             return False
@@ -28,7 +29,8 @@ class NightlyRun:
             self.deadline = now  # A cold solve or a recovery has this epoch, so the run takes the next.
             return False
         epoch.kind, epoch.duration_s = "nightly", now - self._started_at
-        epoch.unanswered = tuple(sorted((registry.records.keys() | self.missing.keys()) - self.answered))
+        members = {*registry.records, *self.missing, *recovery.list_unreported_names()}
+        epoch.unanswered = tuple(sorted(members - self.answered))
         epoch.voter_count = len(self.answered)
         epoch.initiator_count = epoch.voter_count + len(epoch.unanswered)
         registry.update_header(is_nightly_due=False)

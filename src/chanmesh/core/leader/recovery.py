@@ -15,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Collection
 from enum import Enum, auto
 from functools import cached_property
+from itertools import filterfalse
 from math import inf
 
 from chanmesh.core.leader.registry_state import RegistryState
@@ -60,6 +61,7 @@ class RegistryRecovery:
         """The members that list every unreported one, because they may lack any neighbour."""
         self._unrecorded = Table(self._registry.transaction, "unrecorded/", str, bool)
         """The members that have reported since, and of which no store, record or link has shown a state."""
+        self._relays: dict[str, None] = {}
         self._pending: dict[str, None] = {}
         self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
         """Each member's unmatched link digests, with the state epoch that they belong to."""
@@ -111,6 +113,8 @@ class RegistryRecovery:
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
             self._apply_event(operator, Event.REGISTRY_BEHIND, unconfirmed=())
+        for operator in self._relays:
+            self._mark_unrecorded(operator)
         for operator in self._changes.pending | self._registry.refuted:
             self._changes.drop_change(operator, self._registry.get_record(operator).state_epoch)
 
@@ -126,7 +130,7 @@ class RegistryRecovery:
             for peer, digest in sync.link_digests.items():
                 if digest and (
                     record_linked_member(registry, peer, record.held_epoch)
-                    or self._record_lost_state(peer, record.held_epoch)
+                    | self._record_lost_state(peer, record.held_epoch)
                 ):
                     self._sessions.republish((peer,))
                     for name in filter(registry.records.__contains__, self._restored):
@@ -237,19 +241,40 @@ class RegistryRecovery:
         )
         return self._registry.get_standing(operator) is _UNREPORTED and (summary.is_restored or is_behind)
 
+    def _mark_unrecorded(self, operator: str) -> None:
+        """`operator` holds no state. A refuted first revision or an earlier recovery leaves such a record."""
+        record = self._registry.get_record(operator)
+        is_stateless = record.standing is _UNREPORTED and not (record.state_epoch or record.linked_epoch)
+        if is_stateless or operator not in self._registry.records:
+            self._unrecorded.put(operator, True)
+            self._pending |= dict.fromkeys(self._restored)
+
+    def set_relay(self, operator: str, is_relay: bool) -> None:
+        """A connected dedicated relay has no store and sends no report, so this stands for an empty one."""
+        if not is_relay:
+            self._relays.pop(operator, None)
+        elif operator not in self._relays:
+            self._relays[operator] = None
+            if self._registry.get_standing(operator) is _UNREPORTED:
+                self._mark_unrecorded(operator)
+
+    def list_unreported_names(self) -> list[str]:
+        """Return the members that may have channels which the registry has lost."""
+        registry = self._registry
+        names = self.member_names if registry.header.base_epoch else ()
+        return [
+            name
+            for name in names
+            if registry.get_standing(name) is _UNREPORTED and name not in self._unrecorded
+        ]
+
     def _answer_report(self, operator: str, sync: Sync, summary: StateSummary) -> None:
         registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
         standing, naming = registry.get_standing(operator), self._naming.pop(operator, ())
         was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
         may_lack_neighbours = self._may_lack_neighbours(operator, sync, summary)
-        # A refuted first revision leaves a record without a state, which only an intact store can confirm.
-        is_intact = summary.held_epoch > 0 and not summary.is_restored
-        is_stateless = (
-            is_intact and standing is _UNREPORTED and not (record.state_epoch or record.linked_epoch)
-        )
-        if self._restored and not state_epoch and (is_stateless or operator not in registry.records):
-            self._unrecorded.put(operator, True)
-            self._pending |= dict.fromkeys(self._restored)
+        if self._restored and not state_epoch:
+            self._mark_unrecorded(operator)
         # A restored record can hold a state that a later history revoked, or undid before it was applied.
         first_epoch = max(record.state_epoch + 1, registry.removal_epochs.get(operator, 0))
         is_later = max(state_epoch, summary.held_epoch) >= first_epoch
@@ -287,7 +312,9 @@ class RegistryRecovery:
             self._restored.put(operator, True)
             names = (*registry.records, *sorted(self.member_names))
             unreported = (name for name in names if registry.get_standing(name) is _UNREPORTED)
-            entry.possible_links |= dict.fromkeys(unreported, False)
+            entry.possible_links |= dict.fromkeys(
+                filterfalse(self._unrecorded.__contains__, unreported), False
+            )
         if may_lack_neighbours or not (is_held and was_unreported):
             # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
             may_share = named is None and registry.is_in_force(operator)

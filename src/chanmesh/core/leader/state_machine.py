@@ -139,6 +139,10 @@ class Leader:
         drop_removed_record(self._tables, operator)
         self._recovery.recheck_links(operator)
 
+    def set_relay(self, operator: str, is_relay: bool) -> None:
+        """`is_relay` is whether `operator` is connected as a dedicated relay."""
+        self._recovery.set_relay(operator, is_relay)
+
     def set_member_names(self, names: Collection[str]) -> None:
         """`names` has those of all present and former members, also of a lost history, and may grow."""
         self._recovery.member_names = names
@@ -366,7 +370,9 @@ class Leader:
             self._nightly = NightlyRun(sessions.take_number(), sessions.sessions, quiet_s, now)
             self._sessions.add_recipients(sessions.sessions, is_broadcast=True)
             return now
-        if self._nightly is not None and self._nightly.decide_if_finished(self._registry, now):
+        if self._nightly is not None and self._nightly.decide_if_finished(
+            self._registry, self._recovery, now
+        ):
             self._nightly = None
         return inf if self._nightly is None else self._nightly.deadline
 
