@@ -7,6 +7,7 @@ depend on its outcome (journal/joint-attempts.md).
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from functools import partial
 from itertools import chain
 from math import inf
 
@@ -15,6 +16,7 @@ from chanmesh.backoff import Backoff
 from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.combinations import CombinationFinder
 from chanmesh.core.leader.merges import iterate_merges
+from chanmesh.core.leader.subgroups import MAX_GROUP_SIZE, SubgroupScheduler
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.options import MAX_RETRY_COUNT, scale_timeout
 from chanmesh.wire.control import ChangeState, Closure, Outcome, Presence, Sync, count_yields
@@ -22,8 +24,6 @@ from chanmesh.wire.peer import AttemptId, AttemptKind
 
 MAX_BLOCKED_JOINT_COUNT = 8
 """A blocked change gets no further joint attempt while it has this many."""
-MAX_BLOCKED_GROUP_SIZE = 8
-"""More blocked neighbours than this are only tried in pairs."""
 MAX_RETRY_DELAY_S = 64.0
 _RETRY_BACKOFF = Backoff(4.0, MAX_RETRY_DELAY_S)
 
@@ -83,6 +83,9 @@ class JointScheduler:
         """For the initiators of each blocked joint attempt: whom it needed."""
         self._reached: dict[str, set[str]] = {}
         """For the owner of a change: the initiators of the blocked attempts that it has taken part in."""
+        self._subgroups = SubgroupScheduler()
+        self._open_subgroups: set[tuple[str, ...]] = set()
+        """They are too many to be kept in `_blockers`."""
         self.has_groups = False
 
     def on_sync(self, operator: str, sync: Sync) -> None:
@@ -101,6 +104,8 @@ class JointScheduler:
         if not attempt.id.is_joint:
             return
         key = (attempt.id.kind, attempt.id.initiators)
+        is_subgroup = attempt.id.initiators in self._open_subgroups
+        self._open_subgroups.discard(attempt.id.initiators)
         if closure.outcome in (Outcome.SOLVED, Outcome.REFUTED):
             self._retries.pop(key, None)
             self._yield_counts.pop(key, None)
@@ -113,7 +118,8 @@ class JointScheduler:
         if closure.outcome is Outcome.CANCELLED:
             self._retries[key] = (MAX_RETRY_COUNT, now + MAX_RETRY_DELAY_S)
         elif closure.waiting_for:
-            self._blockers[attempt.id.initiators] = closure.waiting_for
+            if not is_subgroup:
+                self._blockers[attempt.id.initiators] = closure.waiting_for
         elif closure.outcome in (Outcome.ABORTED, Outcome.REFUTED):
             self._merge_changes([attempt], now)  # Or all that have yielded return to the overloaded agent.
 
@@ -141,10 +147,10 @@ class JointScheduler:
         cycles = [each for each in dict.fromkeys(parts) if not self._is_contradictory(each)]
         groups = chain(
             self._iterate_awaited(owners, dependencies, finder),
-            self._iterate_blocked_neighbours(dependencies),
+            self._iterate_blocked_neighbours(dependencies, now),
         )
         blocked = [each for each in dict.fromkeys(groups) if self._may_help(*each)]
-        self.has_groups = bool(cycles or blocked)
+        self.has_groups = bool(cycles or blocked) or self._subgroups.has_components
         self._retries = {
             key: each for key, each in self._retries.items() if now < each[1] + 4 * MAX_RETRY_DELAY_S
         }
@@ -154,8 +160,11 @@ class JointScheduler:
         running = (each.id for each in self._attempts.open.values() if each.id.is_joint) if blocked else ()
         counts = Counter(name for each in running for name in each.initiators)
         for kind, group in sorted(blocked, key=lambda key: self._retries.get(key, (0, -inf))[1]):
-            if max(map(counts.__getitem__, group)) < MAX_BLOCKED_JOINT_COUNT:
-                counts.update(group if self._open_unless_running(kind, group, now) else ())
+            has_room = max(map(counts.__getitem__, group)) < MAX_BLOCKED_JOINT_COUNT
+            if has_room and self._open_unless_running(kind, group, now):
+                counts.update(group)
+                if kind is AttemptKind.CHANGE and self._subgroups.remove_group(group):
+                    self._open_subgroups.add(group)
 
     def _may_help(self, kind: AttemptKind, group: tuple[str, ...]) -> bool:
         """A revision that waits only for deferred members is in force, so its attempt changes nothing."""
@@ -203,7 +212,7 @@ class JointScheduler:
                 yield from (key for key in keys if len(key[1]) > 1)
 
     def _iterate_blocked_neighbours(
-        self, dependencies: Mapping[str, list[str]]
+        self, dependencies: Mapping[str, list[str]], now: float
     ) -> Iterator[tuple[AttemptKind, tuple[str, ...]]]:
         """Yield the neighbours that fixed members block. No proof shows whether they need each other.
 
@@ -219,9 +228,15 @@ class JointScheduler:
             for peer in sorted(blocked.keys() & self._reached.get(name, ())):
                 edges[name].append(peer)
                 edges[peer].append(name)
-        groups = [(name, peer) for name, peers in edges.items() for peer in peers if name < peer]
-        components = [each for each in find_cycles(edges) if len(each) <= MAX_BLOCKED_GROUP_SIZE]
-        return ((AttemptKind.CHANGE, group) for group in (*groups, *components))
+        groups: list[tuple[str, ...]] = [
+            (name, peer) for name, peers in edges.items() for peer in peers if name < peer
+        ]
+        components = find_cycles(edges)
+        groups += (each for each in components if len(each) <= MAX_GROUP_SIZE)
+        groups += self._subgroups.list_due(
+            components, edges, partial(self._may_help, AttemptKind.CHANGE), now
+        )
+        return ((AttemptKind.CHANGE, group) for group in groups)
 
     def _split_cycle(self, cycle: tuple[str, ...], finder: CombinationFinder) -> Iterator[tuple[str, ...]]:
         """Yield `cycle` and, if it is contradictory or blocked, the parts that may commit alone."""

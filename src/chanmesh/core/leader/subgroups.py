@@ -1,0 +1,82 @@
+"""Lists the parts of a group of blocked neighbours, of which one may commit without the rest.
+
+No proof shows which blocked changes need each other. The parts can be too many to try at once, so they take
+turns, the smallest first.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from itertools import islice
+
+Group = tuple[str, ...]
+
+MAX_GROUP_SIZE = 8
+BATCH_SIZE = 8
+BATCH_INTERVAL_S = 4.0
+
+
+def _iterate_connected(
+    edges: Mapping[str, Collection[str]], group: Group, candidates: list[str], seen: set[str], size: int
+) -> Iterator[Group]:
+    """Yield once each connected set of `size` that extends `group`, by `candidates` and unseen names."""
+    if len(group) == size:
+        yield tuple(sorted(group))
+        return
+    for index, name in enumerate(candidates):
+        added = sorted(set(edges[name]) - seen)
+        rest = [*candidates[index + 1 :], *added]
+        yield from _iterate_connected(edges, (*group, name), rest, seen.union(added), size)
+
+
+def iterate_subgroups(component: Group, edges: Mapping[str, Collection[str]]) -> Iterator[Group]:
+    """Yield the connected proper subsets of `component` with 3 to `MAX_GROUP_SIZE` members."""
+    members = set(component)
+    edges = {name: members.intersection(edges[name]) for name in component}
+    for size in range(3, min(len(component), MAX_GROUP_SIZE + 1)):
+        for index, name in enumerate(component):
+            yield from _iterate_connected(edges, (), [name], set(component[: index + 1]), size)
+
+
+@dataclass(slots=True)
+class _Turns:
+    remaining: Iterator[Group]
+    due_at: float
+    batch: list[Group] = field(default_factory=list)
+
+
+class SubgroupScheduler:
+    def __init__(self) -> None:
+        self._turns: dict[Group, _Turns] = {}
+
+    @property
+    def has_components(self) -> bool:
+        return bool(self._turns)
+
+    def list_due(
+        self,
+        components: Iterable[Group],
+        edges: Mapping[str, Collection[str]],
+        may_help: Callable[[Group], bool],
+        now: float,
+    ) -> list[Group]:
+        """Return the subgroups whose turn it is. Each is returned until it is removed, or cannot help."""
+        self._turns = {
+            each: self._turns.get(each) or _Turns(iter(()), now + BATCH_INTERVAL_S)
+            for each in components
+            if len(each) > 3
+        }
+        for component, turns in self._turns.items():
+            if not turns.batch and now >= turns.due_at:
+                if not (batch := list(islice(turns.remaining, BATCH_SIZE))):
+                    turns.remaining = iterate_subgroups(component, edges)
+                    batch = list(islice(turns.remaining, BATCH_SIZE))
+                turns.batch, turns.due_at = batch, now + BATCH_INTERVAL_S
+            turns.batch = list(filter(may_help, turns.batch))
+        return [group for turns in self._turns.values() for group in turns.batch]
+
+    def remove_group(self, group: Group) -> bool:
+        """End the turn of `group`, and return whether it had one."""
+        batch = next((turns.batch for turns in self._turns.values() if group in turns.batch), None)
+        if batch is not None:
+            batch.remove(group)
+        return batch is not None
