@@ -60,3 +60,28 @@ def test_feed_has_a_change_that_begins_at_a_skipped_number():
     history.append(Entry(12, 1, {"x": 1}))
     result = history.find_next_result(1)
     assert (result.epoch, result.status) == (10, "incomplete")
+
+
+IS_DROPPED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the leader has dropped the verdict"
+)
+
+
+@pytest.mark.parametrize("is_online", [True, pytest.param(False, marks=IS_DROPPED)])
+def test_idle_agent_has_epochs_from_before_many_refutations(monkeypatch, is_online):
+    monkeypatch.setattr("chanmesh.core.timeline.MAX_CHANGE_COUNT", 4)
+    cooperative = Cooperative(*({"operator": name, "cells": {"x": {"channels": [1]}}} for name in "ab"))
+    cooperative.run_for(30)
+    monkeypatch.setattr("chanmesh.core.agent.storage.verdict_history.MAX_CHANGE_COUNT", 4)
+    monkeypatch.setattr("chanmesh.core.agent.storage.verdict_history.SEGMENT_LENGTH", 2)
+    if not is_online:
+        cooperative.stop_agent("a")
+    first_epoch = cooperative.history.epochs[-1].number + 1
+    for patch in [CONTRADICTION, {"rules": {"typo": None}}] * 4:
+        cooperative.patch_document("b", patch)
+        cooperative.run_for(5)
+    if not is_online:
+        cooperative.start_agent("a")
+    cooperative.read_latest("a")
+    result = cooperative.agents["a"].agent.history.find_result(first_epoch)
+    assert result and result.refuted_count == 1

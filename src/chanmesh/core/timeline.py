@@ -16,6 +16,7 @@ class VerdictTimeline:
     def __init__(self, changes: Iterable[tuple[int, int]] = ()) -> None:
         self.changes = list(changes)
         """(first epoch, verdict), in order."""
+        self._added_count = 0
 
     def get_verdict(self, epoch: int) -> int:
         index = self._count_changes(epoch)
@@ -29,7 +30,15 @@ class VerdictTimeline:
         del changes[self._count_changes(epoch - 1) :]
         changes.append((epoch, verdict))
         del changes[:-MAX_CHANGE_COUNT]
+        self._added_count += 1
         return True
+
+    def take_is_half_replaced(self) -> bool:
+        """Return True once for each half of `MAX_CHANGE_COUNT` changes, so that copies can be refreshed."""
+        is_half_replaced = self._added_count >= MAX_CHANGE_COUNT // 2
+        if is_half_replaced:
+            self._added_count = 0
+        return is_half_replaced
 
     def list_changes_after(self, epoch: int) -> tuple[tuple[int, int], ...]:
         """Return what a copy that is correct up to `epoch` lacks."""

@@ -265,6 +265,8 @@ class Leader:
         registry.prune_unconfirmed()
         if registry.has_open_epoch:
             sessions.add_recipients(registry.close_epoch())
+            if registry.timeline.take_is_half_replaced():
+                sessions.add_recipients(sessions.sessions, is_broadcast=True)
             self._followers_due_at = self._followers_pushed_at + self._options.follower_interval_s
         if now >= self._followers_due_at:
             sessions.add_recipients(sessions.followers, is_broadcast=True)
