@@ -18,5 +18,9 @@
 - **Not changed.** Ordinary joint attempts yield only [an extra engine](search-waits-behind-undecidable-ones.md). They can commit, and the own attempts yield to them.
 - **Result.** That is not enough. With `--recovery-timeout 180`, on a shared machine, two runs before the fix and two after it all failed: 46 and 52 agents had no covering epoch before, and 51 and 53 after.
   One run before it ended with three relaxed attempts open, and those after it with none and one. But two or three joint attempts over most members remained, beside six or more turns.
+- **A later trace** of the third row, with `--recovery-timeout 600`, failed too: no epoch in about ten minutes, and two blocked changes that should have been refuted. The two unavailable members had lost their disks,
+  and their replacements were among the 33 undecided changes. Six joint attempts covered nearly all members, and five of them ran throughout. By reading, they did not merge because a joint attempt that a lost member blocks is bisected.
+  Their initiators' turns added about twelve searches, so each had about a tenth of a core. All that were watched kept spreading, so this is thrashing and no deadlock.
+  Not tried: an overloaded agent could serve the searches of lost members first, which would let the others merge.
 - **Tests.** `tests/core/test_search_contention.py`. What remains is the expected failure in `tests/core/test_shared_cpu.py`, where a hub's searches share one simulated CPU.
   Five changes commit in 100 s one after the other, and in 200 s if they are saved 2 s apart. It models the repeated work, and does not replay the chaos run.
