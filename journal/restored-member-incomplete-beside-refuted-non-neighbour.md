@@ -6,6 +6,6 @@ Found by the `tools5` tester (a model).
 
 **Cause.** Only a member without a record counted as stateless, and a refutation creates a record.
 
-**Fix.** A record without a state counts too, if no link has shown a state ([also with a restored store](restored-member-waits-for-restored-empty-member.md)). As for a member without a record, an old disk that bypassed `restore` looks the same.
+**Fix.** A record without a state counts too, if no link has shown a state and the reporting store is [neither empty nor restored](restored-member-waits-for-restored-empty-member.md). As for a member without a record, an old disk that bypassed `restore` looks the same.
 
 **Test.** `tests/core/test_recovery_failover.py::test_restored_member_is_solved_beside_a_member_whose_only_revision_is_refuted`

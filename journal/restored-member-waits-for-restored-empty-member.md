@@ -1,11 +1,12 @@
-# A restored member stayed `incomplete` beside a restored member without channels
+# A restored member stays `incomplete` beside a restored member without channels (open)
 
 Found by the `tools6` tester (a model). It breaks O7 and B5.
 
-**Symptom.** It listed that online member as `unverified` for good, if it had reported first.
+**Symptom.** It lists that online member as `unverified` until that has channels or is revoked.
 
-**Cause.** A member whose record has no state counted as stateless only with an intact store.
+**Cause.** Restore `a`, `b` and the registry from backups in which `b` has no channels. In one execution nothing happened after the backups. In the other, `b` took channel 1
+and `a` accepted to avoid it. Every disk is the same in both. In the second, the radios of `b` are still on channel 1, so P12 forbids `a` to be `solved` there.
 
-**Fix.** Any store counts, as it did without a record or in the other order of reports. A link that shows a lost state still has the name listed. A link that both restored stores lack [stays unknown](solved-on-neighbour-channel-after-restores.md), as between two members with channels.
+**Failed attempt.** 96ccc8c6 counted any store without a state as stateless. That made `a` `solved` in the second execution, and was undone.
 
-**Test.** `tests/core/test_recovery_failover.py::test_restored_member_is_solved_beside_a_restored_member_without_a_state`
+**Test.** `tests/core/test_recovery_failover.py::test_restored_member_is_solved_beside_a_restored_member_without_a_state`, an expected failure.

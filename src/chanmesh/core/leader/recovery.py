@@ -15,7 +15,6 @@ from collections import defaultdict
 from collections.abc import Collection
 from enum import Enum, auto
 from functools import cached_property
-from itertools import filterfalse
 from math import inf
 
 from chanmesh.core.leader.registry_state import RegistryState
@@ -268,12 +267,19 @@ class RegistryRecovery:
             if registry.get_standing(name) is _UNREPORTED and name not in self._unrecorded
         ]
 
+    def _may_have_unknown_links(self, operator: str) -> bool:
+        """Return whether `operator` may use channels whose links no store has reported."""
+        is_stateless = operator in self._unrecorded and not self._registry.is_in_force(operator)
+        return self._registry.get_standing(operator) is not _CURRENT and not is_stateless
+
     def _answer_report(self, operator: str, sync: Sync, summary: StateSummary) -> None:
         registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
         standing, naming = registry.get_standing(operator), self._naming.pop(operator, ())
         was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
         may_lack_neighbours = self._may_lack_neighbours(operator, sync, summary)
-        if self._restored and not state_epoch:
+        has_record = operator in registry.records
+        # A backup may predate the first state, and so may an empty store of a member that has run before.
+        if not (state_epoch or summary.is_restored) and (summary.held_epoch or not has_record):
             self._mark_unrecorded(operator)
         # A restored record can hold a state that a later history revoked, or undid before it was applied.
         first_epoch = max(record.state_epoch + 1, registry.removal_epochs.get(operator, 0))
@@ -308,13 +314,14 @@ class RegistryRecovery:
             entry.possible_links |= dict.fromkeys(sorted(unnamed), True)
         if not (is_held or is_lost):
             return  # It is known to have no state, so a neighbour's copy of a link is from before a reset.
+        if not has_record and self._may_have_unknown_links(operator):
+            for name in filter(registry.records.__contains__, self._restored):
+                registry.open_entry(name).possible_links.setdefault(operator, False)
         if may_lack_neighbours:
             self._restored.put(operator, True)
             names = (*registry.records, *sorted(self.member_names))
-            unreported = (name for name in names if registry.get_standing(name) is _UNREPORTED)
-            entry.possible_links |= dict.fromkeys(
-                filterfalse(self._unrecorded.__contains__, unreported), False
-            )
+            unknown = (name for name in names if name != operator and self._may_have_unknown_links(name))
+            entry.possible_links |= dict.fromkeys(unknown, False)
         if may_lack_neighbours or not (is_held and was_unreported):
             # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
             may_share = named is None and registry.is_in_force(operator)
