@@ -12,6 +12,7 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
+from tests.core.test_lost_histories import mark_open_bug
 from tests.core.test_unmarked_disks import RESTORED
 
 
@@ -72,6 +73,7 @@ def test_restored_member_lists_a_stateless_old_disk_whose_state_a_link_shows(ord
     assert cooperative.read_latest("a").unverified == ()
 
 
+@mark_open_bug("the backup of c may predate its first channels")
 @pytest.mark.parametrize("order", ["ac", "ca"])
 def test_restored_member_is_solved_beside_a_restored_member_without_a_state(order):
     cooperative = Cooperative(OTHER_DOCUMENT, {"operator": "c"} | CONTRADICTION)
@@ -82,4 +84,41 @@ def test_restored_member_is_solved_beside_a_restored_member_without_a_state(orde
     for operator in order:
         cooperative.start_agent(operator)
         cooperative.run_for(20)
+    assert cooperative.read_latest("a").status == "solved"
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+@pytest.mark.parametrize("kind", ["backup without a record", "backup with a record", "empty disk"])
+def test_restored_member_lists_a_member_whose_later_channels_are_lost(order, kind):
+    """After all backups, b takes channel 1 and a accepts to avoid it. No remaining disk has that link."""
+    cooperative = Cooperative(OTHER_DOCUMENT)
+    backups = create_backups(cooperative)
+    cooperative.add_member(create_document("b", [1]) | ({} if kind == "empty disk" else CONTRADICTION))
+    cooperative.run_for(10)
+    store, registry = backups if kind == "backup without a record" else create_backups(cooperative)
+    disk = {} if kind == "empty disk" else cooperative.agents["b"].store.rows | {RESTORED_KEY: b""}
+    cooperative.clients.save_document(create_document("b", [1], differs_from="a"))
+    assert cooperative.wait_for_commit("b", 10)
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    cooperative.stop_agent("a", store)
+    cooperative.stop_agent("b", disk)
+    cooperative.replace_registry(registry)
+    for operator in order:
+        cooperative.start_agent(operator)
+        cooperative.run_for(20)
+    assert cooperative.read_latest("a").unverified == ("b",)
+    cooperative.clients.save_document(create_document("b", [3]))
+    cooperative.run_for(30)
+    assert cooperative.read_statuses() == {"solved"}
+
+
+def test_restored_member_is_solved_after_an_intact_member_without_channels_has_reported():
+    cooperative = Cooperative(OTHER_DOCUMENT, {"operator": "c"} | CONTRADICTION)
+    cooperative.run_for(5)
+    store, registry = create_backups(cooperative)
+    cooperative.stop_agent("a", store)
+    cooperative.replace_registry(registry)
+    cooperative.run_for(20)
+    cooperative.start_agent("a")
+    cooperative.run_for(20)
     assert cooperative.read_latest("a").status == "solved"
