@@ -6,6 +6,6 @@ Found by the `tools6` tester (a model).
 
 **Cause.** `init` and `add-replica` looked only for `ca.pem`.
 
-**Fix.** They refuse a directory with any file of an authority or of a registry, and the error advises a copy.
+**Fix.** They refuse a directory with any file of an authority, and the error advises a copy. Refusing a registry too was undone: it is not overwritten, and everyone can enrol again beside it.
 
 **Test.** `tests/coordinator/test_used_directory.py`

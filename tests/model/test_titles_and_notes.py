@@ -1,9 +1,11 @@
 """A band's name in a title or a note is ignored, but a step of the distances is not."""
 
+import openpyxl
 import pytest
 
 from chanmesh.errors import InputError
 from chanmesh.model.notation import NumberFormat, parse_channels
+from chanmesh.model.tables import load_tables
 from tests.model.test_misread_tables import PLAN, merge_texts
 
 RULES = "rule,type,cells,distance\nr,separation,a;b,4"
@@ -60,3 +62,14 @@ def test_band_beside_channel_numbers_is_ignored(text):
 def test_padded_list_is_not_read_as_one_channel(text):
     with pytest.raises(InputError, match="readings"):
         parse_channels(text, NumberFormat())
+
+
+def test_second_row_of_a_merged_header_is_refused(tmp_path):
+    workbook = openpyxl.Workbook()
+    for row in (["cell", "channels"], [None, 1, 2, 3], ["north", 4, 5, 6]):
+        workbook.active.append(row)
+    workbook.active.merge_cells("A1:A2")
+    workbook.active.merge_cells("B1:D1")
+    workbook.save(tmp_path / "cells.xlsx")
+    with pytest.raises(InputError, match="repeats the header"):
+        load_tables(tmp_path / "cells.xlsx")

@@ -165,8 +165,7 @@ class CooperativeDirectory:
         return self._read_text(self.api_address_path, "start `chanmesh coordinator` first")
 
     def _create_directory(self) -> None:
-        used = (self.registry_path, self.etcd_marker_path, self.epoch_marker_path)
-        for name in (AUTHORITY_FILE, AUTHORITY_KEY_FILE, SUCCESSOR_FILE, *(path.name for path in used)):
+        for name in (AUTHORITY_FILE, AUTHORITY_KEY_FILE, SUCCESSOR_FILE):
             if (self.path / name).exists():
                 raise InputError(f"{self.path}: the directory already holds {name}")
         try:

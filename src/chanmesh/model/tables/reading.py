@@ -92,6 +92,8 @@ def _build_row(header: Header, values: Sequence[str], delimiter: str, source: st
         note = misreadings.find_note_after_cells(header.columns, values, delimiter)
     misreadings.check_converted_names(fields)
     name = fields[required[0]]
+    if not delimiter and not labels and name == header.texts[header.columns.index(required[0])]:
+        raise InputError(f"{format_value(name)} repeats the header; give the header one row, and unmerge it")
     for label in (name, values[0]):
         # A subtotal of rules or constraints lacks a required value.
         misreadings.check_summary_label(label, labels if header.section == "cells" else None)
