@@ -7,10 +7,13 @@ from chanmesh.core.leader.registry_state import RegistryState
 
 
 class NightlyRun:
-    def __init__(self, number: int, members: Iterable[str], quiet_s: float, now: float) -> None:
+    def __init__(
+        self, number: int, members: Iterable[str], recovery: RegistryRecovery, quiet_s: float, now: float
+    ) -> None:
         self.number = number
         self.missing = dict.fromkeys(members)
         self.answered: set[str] = set()
+        self._recovery = recovery
         self._quiet_s = quiet_s
         self._started_at = now
         self.deadline = now + quiet_s
@@ -21,7 +24,7 @@ class NightlyRun:
             self.missing.pop(operator, None)
             self.deadline = now + self._quiet_s
 
-    def decide_if_finished(self, registry: RegistryState, recovery: RegistryRecovery, now: float) -> bool:
+    def decide_if_finished(self, registry: RegistryState, now: float) -> bool:
         """Make this step's epoch the run's, once no further answer is expected. Return whether it did."""
         if self.missing and now < self.deadline:
             return False
@@ -29,7 +32,7 @@ class NightlyRun:
             self.deadline = now  # A cold solve or a recovery has this epoch, so the run takes the next.
             return False
         epoch.kind, epoch.duration_s = "nightly", now - self._started_at
-        members = {*registry.records, *self.missing, *recovery.list_unreported_names()}
+        members = {*registry.records, *self.missing, *self._recovery.list_unreported_names()}
         epoch.unanswered = tuple(sorted(members - self.answered))
         epoch.voter_count = len(self.answered)
         epoch.initiator_count = epoch.voter_count + len(epoch.unanswered)

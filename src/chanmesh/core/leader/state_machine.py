@@ -369,12 +369,12 @@ class Leader:
         if self._nightly is None and header.is_nightly_due and not sessions.reconnect_deadline:
             self._cancellations.remove_cancellations()
             quiet_s = self._options.nightly_quiet_s
-            self._nightly = NightlyRun(sessions.take_number(), sessions.sessions, quiet_s, now)
+            self._nightly = NightlyRun(
+                sessions.take_number(), sessions.sessions, self._recovery, quiet_s, now
+            )
             self._sessions.add_recipients(sessions.sessions, is_broadcast=True)
             return now
-        if self._nightly is not None and self._nightly.decide_if_finished(
-            self._registry, self._recovery, now
-        ):
+        if self._nightly is not None and self._nightly.decide_if_finished(self._registry, now):
             self._nightly = None
         return inf if self._nightly is None else self._nightly.deadline
 
