@@ -1,12 +1,15 @@
-# A participant's crash can repeat a whole refutation
+# A participant's crash repeated a whole refutation
 
 **Found** in the project's own journal ([design-review.md](design-review.md)), and reproduced in process.
 
 **Trigger.** It crashes late in the search. In a simulated refutation of 9 s, 5 of 8 crashes from the sixth second on made it 18 to 19 s, and none of 14 earlier ones did.
 
-**Cause.** The audit fails on a nogood that was sent before its row was stored. Rows are stored once a second.
+**Cause.** The audit fails on a nogood that was sent before its row was stored. Rows were stored once a second.
 
-**Open.** Storing each row first would put an fsync before every nogood. A prototype in the simulator synced each step that logs a nogood, from a search's second second on, and sent its frames afterwards.
-It passed the test, with 217 fsyncs instead of 89 in one refutation without a crash. It was not built for the real driver, and its cost on hard searches is not measured.
+**Fix.** Once a search is a second old, a step that sends a nogood stores the derivations first, and its frames wait for that fsync (`AgentOutput.delays_peer_messages`).
+A global attempt does not, because thousands of co-hosted agents would share one disk's fsyncs. A crash in a search's first two seconds can still lose a derivation.
 
-**Test.** `tests/core/test_outage_limits.py::test_restart_of_a_participant_does_not_repeat_a_refutation`, an expected failure.
+**Cost.** One fsync in each such step: 217 instead of 89 in one simulated refutation. On real processes, a prototype that applied the rule to a cold solve refuted four channels for the Mycielski graph of 23 operators
+in 31 and 25 s, against 28 and 40 s without it. With 20 ms added to each commit, it took 33 and 32 s, against 27 and 33 s. These are two runs each on a busy machine.
+
+**Test.** `tests/core/test_outage_limits.py::test_restart_of_a_participant_does_not_repeat_a_refutation`, and `tests/agent/test_delayed_frames.py` for the real driver.

@@ -73,7 +73,6 @@ def test_contradiction_through_a_lost_cell_is_refuted():
     assert cooperative.agents["a"].agent.get_status().state == "refuted"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nogoods are sent before their rows are stored")
 def test_restart_of_a_participant_does_not_repeat_a_refutation():
     """Six cells need five channels. Each run crashes one agent a little later in the search."""
     names, channels = "abcdef", [1, 2, 3, 4, 5]

@@ -349,9 +349,11 @@ class AgentRunner:
             self._runtime.transport.watch_peers(self.operator, output.watched)
             if self.core is not core:
                 return  # The core failed on a presence report, which discarded this output.
-        self._send_messages([] if output.disclosure_writes else output.peer_messages, output.control_messages)
+        output.delays_peer_messages |= bool(output.disclosure_writes)
+        peer_messages = [] if output.delays_peer_messages else output.peer_messages
+        self._send_messages(peer_messages, output.control_messages)
         needs_sync = output.needs_sync or self._sync_waiters or store.staged_bytes > MAX_STAGED_BYTES
-        if output.disclosure_writes or (needs_sync and store.has_staged_writes):
+        if output.delays_peer_messages or (needs_sync and store.has_staged_writes):
             self._committing_waiters, self._sync_waiters = self._sync_waiters, []
             self._start_commit(output)
             return
@@ -419,7 +421,7 @@ class AgentRunner:
             if self.core is not None:
                 self._failure_count = 0
                 self._record_durable_state(self.core)
-                peer_messages = output.peer_messages if output.disclosure_writes else []
+                peer_messages = output.peer_messages if output.delays_peer_messages else []
                 self._send_messages(peer_messages, output.synced_control_messages)
                 self._publish_progress(self.core)
         except Exception as error:

@@ -45,6 +45,8 @@ class AgentOutput(Struct, gc=False):
     """
     disclosure_writes: dict[str, bytes] = {}
     """Durable before `peer_messages` leave. They share no key with `writes`, and need no order with those."""
+    delays_peer_messages: bool = False
+    """With `needs_sync`: `peer_messages` wait for it too."""
     peer_messages: list[tuple[str, PeerMessage]] = []
     control_messages: list[AgentMessage] = []
     synced_control_messages: list[AgentMessage] = []

@@ -263,7 +263,7 @@ class AgentDriver(Process):
     def _apply_output(self, generation: int, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
         if generation != self.generation:
             return
-        self._send(output.peer_messages, output.control_messages)
+        self._send([] if output.delays_peer_messages else output.peer_messages, output.control_messages)
         self._run_step_callbacks()
         timing = self.cluster.timing
         if output.needs_sync or self._needs_sync:
@@ -295,7 +295,9 @@ class AgentDriver(Process):
         self._run_step(generation)
 
     def _finish_step(self, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
-        self._send([], output.synced_control_messages)
+        self._send(
+            output.peer_messages if output.delays_peer_messages else [], output.synced_control_messages
+        )
         for on_saved in saves:
             on_saved()
 

@@ -10,13 +10,14 @@ from msgspec.msgpack import encode
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.link.state import map_values
+from chanmesh.search.derivation import LOG_PREFIX
 from chanmesh.search.interface import AttemptContext, SearchOutput
 from chanmesh.wire.control import Revision
 from chanmesh.wire.peer import AttemptKind
 from chanmesh.wire.search.abt import PriorityUpdate
 
 SYNC_INTERVAL_S = 1.0
-"""A crash loses the rows of this long. A refutation that needs one fails its audit, and is repeated."""
+"""A crash loses the rows of this long, apart from those that `SearchRun` stores before it sends a nogood."""
 
 LONG_LOCAL_SOLVE_S = 10.0
 
@@ -39,13 +40,14 @@ class SearchRun:
         self._attempt = self._overlay.attempt
         self._committed_values = self._context.committed.header.values
         self._unwritten: dict[str, bytes | None] = {}
-        self._write_at = inf
+        self._write_at = self._first_write_at = inf
+        self._has_unwritten_derivation = False
 
     def start(self, now: float, may_resume: bool) -> None:
         """With `may_resume`, the stored rows are loaded, unless they may name a detached peer."""
         context, attempt, overlay = self._context, self._attempt, self._overlay
         committed, detached = context.committed, context.peers.get_detached(attempt)
-        self._write_at = now + context.options.row_delay_s * overlay.timer_factor
+        self._write_at = self._first_write_at = now + context.options.row_delay_s * overlay.timer_factor
         fixed = {*filter(self._is_fixed, (*context.peers.unreachable, *committed.unverified)), *detached}
         overlay.fixed, self._unreachable = fixed, fixed & context.peers.unreachable.keys()
         self.search.set_document(overlay.index.document)
@@ -123,6 +125,11 @@ class SearchRun:
         self.wake_at = inf if output.wake_at is None else output.wake_at
         self.is_batching = output.is_batching
         self._unwritten.update(output.writes)
+        self._has_unwritten_derivation |= any(key.startswith(LOG_PREFIX) for key in output.writes)
+        # A lost derivation fails the audit, which repeats the whole search unless the attempt is global.
+        is_lasting = now >= self._first_write_at and not self._attempt.is_global
+        if output.items and self._has_unwritten_derivation and is_lasting:
+            self._write_at, self._context.output.delays_peer_messages = now, True
         self._solving_since = min(self._solving_since, now) if self.wake_at <= now else inf
         if now >= self._solving_since + LONG_LOCAL_SOLVE_S:
             self.assumed_peers |= self._unreachable.intersection(self._context.committed.links).difference(
@@ -170,7 +177,7 @@ class SearchRun:
     def write_rows(self, revision: Revision) -> None:
         if self._unwritten:
             self._context.rows.write_rows(self._attempt, revision, self._unwritten)
-            self._unwritten = {}
+            self._unwritten, self._has_unwritten_derivation = {}, False
 
     def close(self) -> None:
         self.search.end_attempt()
