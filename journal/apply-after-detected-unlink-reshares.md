@@ -1,11 +1,11 @@
-# An older file shares a cell again on a detected old disk (open)
+# An older file shared a cell again on a detected old disk
 
 Found by the `core6` tester (a model).
 
-**Symptom.** With the registry lost, it needs no confirmation.
+**Symptom.** With the registry lost, it needed no confirmation.
 
-**Cause.** By reading, `find_unlinked_grants` returns early while a state is in force.
+**Cause.** The guard for members without a link returned early while a state was in force, and a neighbour's answer that it has no link was compared with nothing.
 
-**Fix.** None was attempted.
+**Fix.** That answer counts as an end without consent, during the write or when it arrives later. See [the rule](older-file-reshares-after-restore.md).
 
-**Test.** `scripts/reproductions/history/apply-after-detected-unlink-reshares.py`
+**Test.** `tests/core/test_outdated_exports.py::test_file_stops_only_if_it_shares_with_an_unlinked_member_again`

@@ -1,11 +1,11 @@
-# Open: a file applied to a disconnected old disk shares a cell again
+# A file applied to a disconnected old disk shared a cell again
 
 **Found by** the `core5` tester (a model).
 
-**Symptom.** An `unshare` removes a link, and the disk returns to a snapshot. An older file that is applied before the agent reaches a coordinator gives the consent again unconfirmed.
+**Symptom.** An `unshare` removed a link, and the disk returned to a snapshot. An older file that was applied before the agent reached a coordinator gave the consent again unconfirmed.
 
-**Cause.** `find_unlinked_grants` runs only during the write. The later check needs a copy, and no unlinked peer is asked for one.
+**Cause.** The guard for members without a link ran only during the write. The gap that revealed the loss also cleared the mark of an unconfirmed replacement.
 
-**Fix.** None has been attempted. The check could run again once the registry has listed the links of the lost state.
+**Fix.** The mark lasts until the registry names the replacement, and [the guard](older-file-reshares-after-restore.md) runs again once the leader has listed the neighbours of the lost state.
 
-**Test.** `test_disconnected_replacement_on_an_old_disk_shares_no_cell_again`, an expected failure.
+**Test.** `test_disconnected_replacement_on_an_old_disk_shares_no_cell_again`

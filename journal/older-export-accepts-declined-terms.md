@@ -1,11 +1,11 @@
-# An older export accepts terms that were declined (open)
+# An older export accepted terms that were declined
 
 Found by the `core6` tester (a model).
 
-**Symptom.** After a lost disk, it needs no confirmation, and the cell is retuned.
+**Symptom.** After a lost disk, it needed no confirmation, and the cell was retuned.
 
-**Cause.** By reading, `find_omissions` compares acceptances by name only.
+**Cause.** The guard compared acceptances with the neighbour's copy by name only.
 
-**Fix.** None was attempted.
+**Fix.** It compares the terms too, as part of [one rule](older-file-reshares-after-restore.md).
 
-**Test.** `scripts/reproductions/history/older-export-accepts-declined-terms.py`
+**Test.** `tests/product/test_write_guards.py::test_older_export_after_a_loss_accepts_no_declined_terms`

@@ -5,5 +5,6 @@
 - **Cause:** The record of withdrawals was lost with the store, and the neighbours' copies were searched only for entries that the file lacks.
 - **Fix:** Consent that the file has and a copy lacks needs confirmation. A copy that arrives later stops the unconfirmed replacement. A backup's consent to a member that the lost state had no link with needs it too.
 - **Cost:** Consent that the file gives for the first time needs confirmation as well, because it looks the same.
-- **Open:** With an empty disk and no remaining link, nothing tells a withdrawn share from a new neighbour, and the file passes.
+- **Later fix:** With an empty disk and no remaining link, the file passed. `core/agent/resharing.py` now has one rule for all neighbours: every cell and consent that the last state in force lacked needs confirmation. The leader lists whom a lost state named, non-members too. A new neighbour in such a file therefore needs `--force`.
+- **Open:** The lost state names an operator, and no link has the cells: it is no member, was deferred, or has lost its disk too. In one execution the operator unshares one of two cells with it, and in the other it edits a private cell. After the loss, all processes and the file are equal. The latest file has to pass in the second, so it passes in the first (`test_older_file_shares_no_second_cell_again_with_a_non_member`). A file that is applied after the recovery also looks like new consent.
 - **Test:** `tests/product/test_write_guards.py::test_older_file_after_a_loss_repeats_no_withdrawn_consent`, `tests/core/test_outdated_exports.py::test_late_copy_stops_an_export_with_withdrawn_consent`

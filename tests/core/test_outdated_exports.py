@@ -1,9 +1,17 @@
 """After a loss, an unconfirmed older export unbinds no constraint that was accepted since."""
 
+import pytest
+
 from chanmesh.core.leader.rows import RESTORED_KEY
-from tests.core.cooperative import create_separation
+from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, save_document
-from tests.core.test_lost_entries import commit_patch, create_backups, create_cooperative, restore_backups
+from tests.core.test_lost_entries import (
+    commit_patch,
+    create_backups,
+    create_cooperative,
+    get_status,
+    restore_backups,
+)
 
 
 def replace_store(cooperative, store, registry, *documents, keeps_consent=False):
@@ -52,3 +60,41 @@ def test_late_copy_stops_an_export_with_withdrawn_consent():
     replace_store(cooperative, {}, None, OTHER_DOCUMENT | {"accepted": ACCEPTED})
     assert cooperative.read_latest("b").unbound == ("a",)
     assert "may have withdrawn" in cooperative.agents["a"].agent.get_status().loss_cause
+
+
+SHARING_DOCUMENT = OTHER_DOCUMENT | {"cells": {"x": OTHER_DOCUMENT["cells"]["x"] | {"shared_with": ["b"]}}}
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize("loss", ["empty disk", "backup", "backup and registry", "old disk and registry"])
+def test_file_stops_only_if_it_shares_with_an_unlinked_member_again(loss, is_offline, is_withdrawn):
+    cooperative = Cooperative(SHARING_DOCUMENT, create_document("b", [1]))
+    cooperative.read_statuses()
+    stores = {"empty": {}, "old": dict(cooperative.agents["a"].store.rows)}
+    stores["backup"], registry = create_backups(cooperative)
+    patch = {"x": {"shared_with": []}} if is_withdrawn else {"private": {"channels": [9]}}
+    commit_patch(cooperative, "a", {"cells": patch})
+    if is_offline:
+        cooperative.stop_agent("b")
+    restore_backups(cooperative, stores[loss.split()[0]], registry if "registry" in loss else None)
+    save_document(cooperative, SHARING_DOCUMENT, keeps_consent=True, is_confirmed=False)
+    if is_offline:
+        cooperative.start_agent("b")
+    cooperative.run_for(30)
+    assert ("may have withdrawn" in get_status(cooperative).loss_cause) == is_withdrawn
+    assert bool(get_status(cooperative).lost_revisions) == is_withdrawn
+    save_document(cooperative, SHARING_DOCUMENT, keeps_consent=True, is_confirmed=True)
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").status == "solved"
+
+
+def test_latest_file_is_not_stopped_by_a_deferred_member():
+    cooperative = Cooperative(OTHER_DOCUMENT, create_document("b", [1]))
+    cooperative.stop_agent("b")
+    save_document(cooperative, SHARING_DOCUMENT)
+    restore_backups(cooperative, {})
+    save_document(cooperative, SHARING_DOCUMENT, keeps_consent=True, is_confirmed=False)
+    cooperative.start_agent("b")
+    cooperative.run_for(60)
+    assert cooperative.read_latest("a").status == "solved"

@@ -1,6 +1,7 @@
 """The disclosure counts and the what-if budgets never understate what a neighbour was shown."""
 
 import json
+import shutil
 from contextlib import closing
 
 import pytest
@@ -80,6 +81,28 @@ def test_recovery_does_not_renew_the_budget(live, recovery):
     poll_until(lambda: b.read_json("status")["neighbours"] == {"a": "online"})
     assert list_statuses(4, 5) == ["undecided"] * 2
     assert ("  3 of 8" if has_store else "at least 1 of 8") in a.run_command("get disclosure")
+
+
+@pytest.mark.parametrize("has_lost_revision", [False, True])
+def test_restore_over_an_old_disk_gives_a_lower_bound(live, tmp_path, has_lost_revision):
+    a, b = add_neighbours(live)
+    save_patch(b, {"constraints": {"k": {"type": "offset", "cells": ["y", "a/x"], "distance": 0}}})
+    a.run_command("backup a.backup")
+    a.stop_agent()
+    shutil.copytree(a.directory, tmp_path / "snapshot")
+    a.start_agent()
+    if has_lost_revision:
+        save_patch(a, {"cells": {"z": {"channels": [9]}}})
+    save_patch(b, {"cells": {"y": {"channels": [2]}}})
+    a.get_result()
+    a.stop_agent()
+    a.start_agent()  # The registry truncates the log of a.
+    a.get_result()
+    delete_store(a)
+    shutil.copytree(tmp_path / "snapshot", a.directory, dirs_exist_ok=True)
+    a.run_command("restore a.backup --force")
+    a.start_agent()
+    assert get_disclosure(a).is_lower_bound
 
 
 def test_running_change_counts_its_own_list_and_the_channel_in_force():

@@ -5,9 +5,13 @@ import json
 import pytest
 
 from chanmesh.agent import service
+from chanmesh.agent.consent import find_consent_changes
 from chanmesh.errors import UndecidedError
 from chanmesh.model.consent import ConsentChangeError
-from tests.core.cooperative import CONTRADICTION, create_separation
+from chanmesh.model.parsing import apply_patch
+from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+from tests.core.test_lost_entries import create_backups, restore_backups
+from tests.core.test_lost_histories import mark_open_bug
 from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
 
@@ -171,6 +175,49 @@ def test_older_file_on_an_empty_disk_repeats_no_consent_to_an_unlinked_member(li
     test_older_file_after_a_loss_repeats_no_withdrawn_consent(live, tmp_path, "standing", False, False)
 
 
+def test_older_export_after_a_loss_accepts_no_declined_terms(live):
+    a, b = add_neighbours(live, "accepted")
+    far = {"b/k": create_separation("x", "b/y", 2)}
+    b.run_command("patch - --wait", 5, json.dumps({"constraints": {"k": create_separation("y", "a/x", 2)}}))
+    a.run_command("decline b k --wait")
+    delete_store(a)
+    a.start_agent()
+    assert "may have withdrawn" in a.apply_document(exit_code=2, cells=CELLS, accepted=far)
+    a.apply_document(**CONSENT["accepted"])
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_file_after_a_loss_shares_with_a_non_member_only_as_the_lost_state_did(live, is_withdrawn):
+    a = live.add_operator("a", **CONSENT["standing"])
+    if is_withdrawn:
+        a.run_command("unshare x b --wait")
+    delete_store(a)
+    a.start_agent()
+    output = a.apply_document(exit_code=2 if is_withdrawn else 0, **CONSENT["standing"])
+    assert ("may have withdrawn" in output) == is_withdrawn
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no link has the cells of a non-member")
+def test_older_file_shares_no_second_cell_again_with_a_non_member(live):
+    cells = CONSENT["standing"]["cells"] | {"z": {"channels": [9], "shared_with": ["b"]}}
+    a = live.add_operator("a", cells=cells)
+    a.run_command("unshare x b --wait")
+    delete_store(a)
+    a.start_agent()
+    a.apply_document(exit_code=2, cells=cells)
+
+
+@pytest.mark.parametrize("kind", CONSENT)
+def test_listing_after_a_loss_shows_the_consent_in_force(live, kind):
+    a, b = add_neighbours(live, kind)
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    delete_store(a)
+    a.start_agent()
+    poll_until(lambda: a.read_json("status")["lost_revisions"])
+    (listed,) = poll_until(lambda: a.call_client(lambda client: client.list_neighbour_constraints()))
+    assert (listed.consent, listed.bound) == (kind, listed.constraint)
+
+
 def test_local_what_if_that_undoes_a_removal_keeps_the_accepted_terms(live):
     _, b = add_neighbours(live, "accepted")
     b.run_command("patch - --wait", stdin=DECLARATION)
@@ -182,3 +229,30 @@ def test_local_what_if_that_undoes_a_removal_keeps_the_accepted_terms(live):
         cells={"y": {"channels": [1], "shared_with": ["a"]}},
         constraints=constraints,
     )
+
+
+@pytest.mark.parametrize(
+    "store",
+    ["backup", "latest", pytest.param("stopped", marks=mark_open_bug("only the neighbour has that epoch"))],
+)
+def test_unknown_mirror_after_a_lost_registry_needs_confirmation(store):
+    """With the latest store, b has declared no mirror, and the removal passes."""
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2], "a"))
+    cooperative.read_statuses()
+    backup, registry = create_backups(cooperative)
+    cooperative.stop_agent("a")
+    if store != "latest":
+        cooperative.patch_document("b", {"constraints": {"k": create_separation("x", "a/x")}})
+        cooperative.run_for(10)
+    cooperative.stop_agent("b")
+    cooperative.replace_registry(registry)
+    cooperative.start_agent("a")
+    if store == "backup":
+        restore_backups(cooperative, backup, registry)
+    cooperative.run_for(10)
+    core = cooperative.agents["a"].agent
+    document = apply_patch(core.document, {"constraints": None})
+    (change,) = find_consent_changes(
+        core.declarations, document, core.links, (), False, core.links, core.list_outdated_peers()
+    )
+    assert change.kind == ("drop" if store == "latest" else "unbind")

@@ -38,15 +38,25 @@ def _get_request_state(document: Document, cell: str) -> Literal["waiting", "unk
 
 
 def list_incoming_constraints(
-    index: DeclarationIndex, links: Mapping[str, Link], retuning_counts: Mapping[str, int]
+    index: DeclarationIndex,
+    links: Mapping[str, Link],
+    retuning_counts: Mapping[str, int],
+    lost_peers: Collection[str],
 ) -> list[IncomingConstraint]:
-    """Return every constraint that a neighbour declares on this operator, with its consent in `index`."""
+    """Return every constraint that a neighbour declares on this operator, with its consent in `index`.
+
+    The links to `lost_peers` are from later revisions than `index`, so their own ends give the consent.
+    """
     peers = {peer for peer, link in links.items() if link.peer.declaration.constraints}
     document, incoming = index.document, []
     for peer in sorted(peers):
-        own = index.get_declaration(peer)
-        bound = _find_bound_terms(own, links[peer])
         committed = links[peer].own.declaration
+        own = committed if peer in lost_peers else index.get_declaration(peer)
+        bound, accepted, refusals = (
+            _find_bound_terms(own, links[peer]),
+            dict(own.accepted),
+            dict(own.refusals),
+        )
         in_force = bound if committed == own else _find_bound_terms(committed, links[peer])
         for name, constraint in links[peer].peer.declaration.constraints:
             key, entry = f"{peer}/{name}", mirror_constraint(constraint, peer)
@@ -55,12 +65,13 @@ def list_incoming_constraints(
             if name in in_force and bound.get(name) not in (in_force[name], constraint):
                 consent = "withdrawing"
             elif bound.get(name) != constraint:
-                is_declined = have_same_terms(document.declined.get(key), entry)
-                consent = "declined" if is_declined else _get_request_state(document, cell)
+                consent = "waiting" if peer in lost_peers else _get_request_state(document, cell)
+                if have_same_terms(refusals.get(name), entry):
+                    consent = "declined"
             elif cell not in own.restricted:
                 consent = "standing"
             else:
-                consent = "accepted" if have_same_terms(document.accepted.get(key), entry) else "mirrored"
+                consent = "accepted" if have_same_terms(accepted.get(name), entry) else "mirrored"
             count = retuning_counts.get(key, 0)
             incoming.append(
                 IncomingConstraint(peer, name, constraint, cell, consent, in_force.get(name), count)
@@ -221,9 +232,13 @@ def depends_on_links(old: Document, new: Document) -> bool:
 
 
 def _find_unknown_mirrors(
-    old: Document, new: Document, links: Mapping[str, Link], stale_peers: Collection[str], is_refreshed: bool
+    old: Document,
+    new: Document,
+    links: Mapping[str, Link],
+    stale_peers: Collection[str],
+    outdated_peers: Collection[str],
 ) -> Iterator[ConsentChange]:
-    """A verified link has every mirror up to the latest epoch, if that `is_refreshed`."""
+    """Outside `outdated_peers`, only a constraint without known consent needs confirmation."""
     bound: dict[str, set[str]] = {}
     for name in _list_dropped_terms(old, new) if stale_peers else ():
         terms = old.constraints[name]
@@ -232,7 +247,7 @@ def _find_unknown_mirrors(
                 ends = links[peer].own.declaration, links[peer].peer.declaration
                 bound[peer] = {each.name for each in bind_constraints(*ends) if each.is_own}
             message = f"may unbind a constraint of {peer} that mirrors {name!r}, which cannot be checked now"
-            is_known = is_refreshed and not links[peer].state and name in bound[peer]
+            is_known = peer not in outdated_peers and name in bound[peer]
             yield ConsentChange("drop" if is_known else "unbind", message)
 
 
@@ -264,16 +279,17 @@ def find_consent_changes(
     withdrawals: Collection[Grant],
     is_strict: bool,
     stale_peers: Collection[str] = (),
-    is_refreshed: bool = True,
+    outdated_peers: Collection[str] = (),
 ) -> list[ConsentChange]:
     """Return the effects of replacing `old.document` by `new` that need the operator's confirmation.
 
     With `is_strict`, every withdrawal on a remaining cell counts, even if no constraint in `links` depends on
     it. `stale_peers` may have constraints that `links` lacks, so whatever could unbind one of those counts.
+    For `outdated_peers`, the store is known to lack epochs that may have changed the link.
     """
     unbindings = _find_unbindings(old, new, links, is_strict, stale_peers)
     changes = [ConsentChange("unbind", message) for message in unbindings]
-    changes += _find_unknown_mirrors(old.document, new, links, stale_peers, is_refreshed)
+    changes += _find_unknown_mirrors(old.document, new, links, stale_peers, outdated_peers)
     if withdrawals:
         changes += [
             ConsentChange("reshare", each) for each in _find_resharings(old, new, links, set(withdrawals))

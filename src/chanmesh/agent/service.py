@@ -169,8 +169,10 @@ class AgentService:
     def list_neighbour_constraints(self) -> list[IncomingConstraint]:
         core = self._runner.get_core()
         counts = Counter(cause for retuning in core.history.list_retunings() for cause in retuning.causes)
+        copied = core.copied_links
+        lost_peers = copied.keys() if self.has_lost_revisions else ()
         return consent.list_incoming_constraints(
-            core.declarations, {**core.links, **core.copied_links}, counts
+            core.declarations, {**core.links, **copied}, counts, lost_peers
         )
 
     def list_retunings(self) -> list[Retuning]:
@@ -347,7 +349,7 @@ class AgentService:
             _load_withdrawals(core),
             is_strict,
             stale_peers,
-            is_refreshed,
+            core.list_outdated_peers() if is_refreshed else core.links,
         )
         changes += protections.find_dropped(saved, document)
         if edit.is_replacement:

@@ -18,7 +18,7 @@ from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.lost_entries import LostEntries
-from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE
+from chanmesh.core.agent.storage.disclosure import find_origin
 from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
@@ -68,7 +68,7 @@ class StoreRecovery:
         self._was_unreported = False
         """By the last update. The registry may since have copied the delayed report of an earlier disk."""
         self._is_restored = context.store.get(RESTORED_KEY) is not None
-        self._has_disclosure = context.store.get(RESTORED_KEY) == RESTORED_WITH_DISCLOSURE
+        self._disclosure_origin = find_origin(context.transaction)
         self._stored_epoch = self._header.applied_epoch
         self._known_in_force = self._header.in_force.whole
         """As of the last update."""
@@ -98,6 +98,7 @@ class StoreRecovery:
         """The store cannot answer for `epoch` and later ones."""
         committed, header = self._committed, self._header
         self.lost_entries.on_gap()
+        header.has_missed_epochs &= bool(committed.link_digests) or not committed.is_in_force
         if committed.is_in_force:
             self._record_held_ends()
         if header.standing is _CURRENT:
@@ -282,7 +283,8 @@ class StoreRecovery:
             lost, is_new_loss = max(lost, later, header.lost_revision), True
             header.has_unchecked_replacement, header.loss_cause = False, ""
             header.replacement = header.replacement_epoch = 0
-        if (is_new_loss or has_repeats or self._is_restored) and not self._has_disclosure:
+        origin = self._disclosure_origin
+        if (is_new_loss or has_repeats or self._is_restored) and not (origin and origin.is_latest(update)):
             self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
         if is_new_loss:
             self._context.counters["lost_revision_count"] += 1
@@ -306,6 +308,7 @@ class StoreRecovery:
         header.is_replacement_dated |= header.has_unchecked_replacement and bool(update.epoch)
         if self._is_restored:
             self._context.transaction.delete(RESTORED_KEY)
+            self._disclosure_origin = None
             self.lost_entries.decisions.discard_until(inf)
             if update.standing is _UNREPORTED or not update.epoch:
                 self.lost_entries.on_unconfirmed_restore(self._stored_epoch)

@@ -206,6 +206,11 @@ class Agent:
         index, guard = self.declarations.derive_index(document), self._recovery.lost_entries.resharing
         return list(guard.compare_index(index, self._recovery.copier.replies, keeps_consent))
 
+    def list_outdated_peers(self) -> set[str]:
+        """Return the neighbours whose links are not verified since this store was found to lack epochs."""
+        header, unverified = self._committed.header, set(self._committed.link_digests)
+        return unverified if header.has_missed_epochs else unverified.intersection(header.restored_links)
+
     def list_uncopied_peers(self) -> list[str]:
         """Return the neighbours that have not said which cells a lost state shares with them."""
         unlinked = {peer for peer, copy in self._recovery.copier.replies.items() if copy.is_unlinked}

@@ -6,14 +6,17 @@ from msgspec import DecodeError, Struct
 from msgspec.msgpack import encode
 
 from chanmesh.core.agent.link.state import Link, map_values
+from chanmesh.core.agent.storage.revisions import IDENTIFIER_PREFIX
 from chanmesh.core.agent.storage.rows import HEADER_KEY, LINK_PREFIX, RESTORED_KEY, Header
 from chanmesh.core.io import StoreReader
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.what_if import BUDGET_WINDOW_S, WhatIfBudget
+from chanmesh.wire.control import Standing, Update
 
 RESTORED_WITH_DISCLOSURE = b"disclosure"
 """The value of `RESTORED_KEY` if the store has the rows of `collect_disclosure_rows`."""
 _CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY = "disclosure/", "what-if/", "disclosure-loss"
+_ORIGIN_KEY = "disclosure-origin"
 _UNKNOWN_ANSWER_COUNT = 1 << 40
 """Above every limit."""
 
@@ -22,6 +25,25 @@ class _ShownChannels(Struct, array_like=True, gc=False):
     indexes: dict[int, int] = {}
     """Channel to its bit in `masks`."""
     masks: dict[str, bytes] = {}
+
+
+class DisclosureOrigin(Struct, frozen=True, array_like=True, gc=False):
+    """The store whose rows a restore has kept. It may itself have been an old disk."""
+
+    epoch: int
+    saved_number: int
+
+    def is_latest(self, update: Update) -> bool:
+        """Return whether an intact registry knows of no later disk."""
+        numbers = (update.in_force.number, update.refuted.number, update.saved.number)
+        is_intact = bool(update.epoch) and update.standing is not Standing.UNREPORTED
+        return is_intact and max(numbers) <= self.saved_number and update.truncated_epoch <= self.epoch
+
+
+def find_origin(transaction: Transaction) -> DisclosureOrigin | None:
+    """Return None unless the store is a restored one with the rows of `collect_disclosure_rows`."""
+    has_rows = transaction.store.get(RESTORED_KEY) == RESTORED_WITH_DISCLOSURE
+    return transaction.load(_ORIGIN_KEY, DisclosureOrigin) if has_rows else None
 
 
 def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str, bytes] | None:
@@ -33,13 +55,15 @@ def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str
         for peer, link in transaction.load_all(LINK_PREFIX, Link):
             log.on_link_replaced(peer, link, None)
         Table(transaction, _BUDGET_PREFIX, str, WhatIfBudget)
+        saved_number = max(Table(transaction, IDENTIFIER_PREFIX, int, bytes), default=0)
+        origin = find_origin(transaction) or DisclosureOrigin(new.applied_epoch if new else 0, saved_number)
     except (DecodeError, ValueError):
         return None
     is_successor = new and old and new.secret == old.secret and new.applied_epoch >= old.applied_epoch
     if not is_successor or store.get(RESTORED_KEY) not in (None, RESTORED_WITH_DISCLOSURE):
         return None
     rows = dict(row for prefix in (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY) for row in store.scan(prefix))
-    return rows | transaction.take_disclosure_writes()
+    return rows | transaction.take_disclosure_writes() | {_ORIGIN_KEY: encode(origin)}
 
 
 def build_loss_rows(wall_time: float) -> dict[str, bytes]:

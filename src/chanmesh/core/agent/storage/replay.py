@@ -45,6 +45,7 @@ class LogReplayer:
         if is_diverged or update.truncated_epoch > applied:
             self._counters["new_history_count" if is_diverged else "rejoin_count"] += 1
             self._recovery.on_gap(applied + 1)
+            header.has_missed_epochs |= update.truncated_epoch > applied
         verdicts = [each for each in update.verdicts if is_diverged or each[0] > applied]
         self._history.add_verdicts((max(epoch, applied + 1), verdict) for epoch, verdict in verdicts)
         is_removed = bool(update.entries or update.resets) and self._apply_entries(update, applied)

@@ -10,6 +10,7 @@ from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
 from chanmesh.wire.control import Revision
 
+IDENTIFIER_PREFIX = "revision/"
 IDEMPOTENCY_KEY_COUNT = 1000
 KEPT_IDENTIFIER_COUNT = 100
 """Of the revisions before the one in force. They tell this store's ancestors from another disk's."""
@@ -25,7 +26,7 @@ class RevisionLog:
         self._transaction = transaction
         self._random_bytes = random_bytes
         self._empty = Document(operator, {})
-        self._identifiers = Table(transaction, "revision/", int, bytes)
+        self._identifiers = Table(transaction, IDENTIFIER_PREFIX, int, bytes)
         self.rows = DocumentRows(transaction)
         self.loaded_numbers = tuple(self.rows.documents)
         self._reduced: dict[Revision, Document] = {}

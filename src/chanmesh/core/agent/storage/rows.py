@@ -92,6 +92,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """With `UNCONFIRMED`: revisions are known to be lost, whatever the copies show."""
     has_unchecked_consent: bool = False
     """The replacement's consent is not yet compared with the last state in force (`resharing.py`)."""
+    has_missed_epochs: bool = False
+    """The unverified links predate a part of the log that the registry had truncated."""
 
     @property
     def covered_number(self) -> int:
