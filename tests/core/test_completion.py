@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+from chanmesh.wire.control import Vote
+from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 
 NEEDS_HUB = {"cells": {"u": {"channels": [6]}}}
 
@@ -88,4 +89,20 @@ def test_refuted_completion_is_retried_after_the_neighbour_extends_its_list(is_i
         assert cooperative.sum_counters()["outdated_proof_count"] == 1
     cooperative.set_channels("b", [1, 2])
     assert cooperative.run_until(lambda: not cooperative.agents["a"].agent.get_status().unbound, 120)
+    cooperative.check_promises()
+
+
+def test_read_does_not_end_the_repair_that_unlists_a_revoked_member_behind_a_refuted_withdrawal():
+    cooperative = defer_members({"c": [3]})
+    constraints = cooperative.documents["a"]["constraints"]
+    removed = {name: None for name, each in constraints.items() if "c/x" in each["cells"]}
+    cooperative.patch_document("a", CONTRADICTION | {"constraints": removed})
+    cooperative.run_for(10)
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.cluster.remove_agent("c")
+    assert cooperative.run_until(lambda: bool(votes.deliveries), 10)
+    cooperative.clients.read_latest("a")
+    cooperative.run_for(0.1)
+    votes.release()
+    assert cooperative.run_until(lambda: not cooperative.agents["a"].agent.get_status().unverified, 0.2)
     cooperative.check_promises()

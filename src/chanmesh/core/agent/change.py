@@ -214,7 +214,9 @@ class ChangeScheduler:
                 committed.header.in_force if committed.is_in_force else committed.select_repair_revision()
             ):
                 indexes = (attempt.index, committed.index, committed.get_index(saved))
-                peers = attempt.index.find_changed_peers(indexes[-1])
+                peers = list(attempt.index.find_changed_peers(indexes[-1]))
+                if attempt.id.number == self._repair_number:  # Its vote skips a name without a state.
+                    peers = [peer for peer in peers if not self._context.peers.is_absent(peer)]
                 if any(has_withdrawn_grant(peer, committed.links.get(peer), *indexes) for peer in peers):
                     self._attempts.leave_attempt(attempt.id.number)
 
