@@ -1,7 +1,10 @@
 """Locks and withdrawals of consent while the saved revision is refuted, between real agents."""
 
+import json
+
 import pytest
 
+from chanmesh.cli.operator import changes
 from tests.product.live import poll_until
 
 
@@ -37,6 +40,59 @@ def test_withdrawal_behind_a_refuted_revision_does_not_look_effective(operators,
     alder.run_command("remove rule never --wait")
     assert read_consent(alder, "k") != "withdrawing" and "k" in birch.get_result().unbound
     assert "still holds" not in alder.run_command("status")
+
+
+WITHDRAWAL_SENTENCE = "Your consent to constraint 'k' of birch on 'x' still holds"
+
+
+@pytest.mark.parametrize(
+    ("line", "repeat_exit_code"),
+    [
+        ("unshare x birch", 4),
+        ("patch withdrawal.json --force", 4),
+        ("apply document.json --force", 4),
+        ("remove accepted birch/k", 2),
+        ("remove cell x", 2),
+    ],
+)
+def test_repeated_withdrawal_says_that_the_consent_still_holds(operators, tmp_path, line, repeat_exit_code):
+    alder, birch = operators
+    (tmp_path / "withdrawal.json").write_text(json.dumps({"accepted": None}))
+    (tmp_path / "document.json").write_text(json.dumps(alder.read_json("get document") | {"accepted": {}}))
+    assert WITHDRAWAL_SENTENCE in alder.run_command(line, exit_code=4)
+    poll_until(lambda: alder.get_result().status == "unsatisfiable")
+    assert WITHDRAWAL_SENTENCE in alder.run_command(line, exit_code=repeat_exit_code)
+    assert "k" not in birch.get_result().unbound
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "apply cells.csv --force",
+        "add cell x --channels 1-3 --share-with none --replace --force",
+        "unshare x birch --keep-constraints --force",
+    ],
+)
+def test_repeated_end_of_standing_consent_exits_with_4(operators, tmp_path, line):
+    alder, birch = operators
+    alder.run_command("revert --wait")
+    birch.run_command("remove constraint far --force --wait")
+    alder.run_command("share x birch --wait")
+    alder.run_command("add rule never p --type forbidden --tuples 7 --force --wait", exit_code=3)
+    (tmp_path / "cells.csv").write_text("cell,channels,shared_with\nx,1..3,\n")
+    for _ in range(2):
+        assert "standing consent to birch on 'x' still holds" in alder.run_command(line, exit_code=4)
+
+
+def test_pending_withdrawal_fails_neither_a_lock_nor_its_correction(operators, tmp_path, monkeypatch):
+    alder, birch = operators
+    monkeypatch.setattr(changes, "VERDICT_TIMEOUT_S", 60)
+    alder.run_command("unshare x birch", exit_code=4)
+    alder.run_command("lock x")
+    alder.run_command("unshare p birch", exit_code=2)
+    (tmp_path / "correction.json").write_text(json.dumps({"rules": None, "accepted": None}))
+    assert "still holds" not in alder.run_command("patch correction.json")
+    assert "k" in birch.get_result().unbound
 
 
 def test_withdrawal_returns_once_it_is_in_force(operators):

@@ -82,19 +82,25 @@ def find_lost_entries(new: Document, core: Agent, keeps_consent: bool) -> Iterat
         yield from find_omissions(core.get_copy(peer), peer, own, new.cells, end.cells, keeps_consent)
 
 
-def describe_withdrawals(core: Agent) -> Iterator[str]:
-    """Yield a sentence for each consent in force that the saved document withdraws on a remaining cell.
+def find_pending_withdrawals(core: Agent) -> list[tuple[str, str, str]]:
+    """Return (peer, cell, name) of each consent in force that the saved document withdraws.
 
-    A vote that the leader may have committed counts as in force.
+    A vote that the leader may have committed counts as in force. Consent on a removed cell counts only
+    while the saved revision is refuted, because the cell then stays on the air indefinitely.
     """
     saved, documents = core.document, (core.document_in_force, *core.list_voted_documents())
     grants = {
         grant for each in documents for grant in find_withdrawn(core.declarations, each, saved, core.links)
     }
-    for peer, cell, name in sorted(grants.union(core.lost_state_withdrawals)):
-        if cell in saved.cells:
-            consent = f"consent to constraint {name!r} of {peer}" if name else f"standing consent to {peer}"
-            yield f"Your {consent} on {cell!r} still holds, because its withdrawal is not in force."
+    pending = sorted(grants.union(core.lost_state_withdrawals))
+    remaining = [each for each in pending if each[1] in saved.cells]
+    return pending if remaining == pending or core.get_status().state == "refuted" else remaining
+
+
+def describe_withdrawals(core: Agent) -> Iterator[str]:
+    for peer, cell, name in find_pending_withdrawals(core):
+        consent = f"consent to constraint {name!r} of {peer}" if name else f"standing consent to {peer}"
+        yield f"Your {consent} on {cell!r} still holds, because its withdrawal is not in force."
 
 
 def describe_pending_acceptances(core: Agent) -> Iterator[str]:

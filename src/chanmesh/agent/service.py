@@ -164,6 +164,7 @@ class AgentService:
             band_plan=plan,
             band_plan_violations=tuple(islice(violations, MAX_LISTED_VIOLATION_COUNT)),
             pending_protections=tuple(pending[:MAX_LISTED_VIOLATION_COUNT]),
+            pending_withdrawals=tuple(protections.find_pending_withdrawals(core)),
         )
 
     def list_neighbour_constraints(self) -> list[IncomingConstraint]:

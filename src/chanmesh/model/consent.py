@@ -148,14 +148,19 @@ def share_cell(document: Document, cell: str, operators: Iterable[str]) -> Docum
     return apply_patch(document, {"cells": {cell: {"shared_with": shared_with}}})
 
 
-def unshare_cell(document: Document, cell: str, operators: Sequence[str]) -> Document:
-    """Withdraw the standing consent of `operators` on `cell`, and their accepted constraints on it."""
+def unshare_cell(
+    document: Document, cell: str, operators: Sequence[str], withdrawing: Collection[str] = ()
+) -> Document:
+    """Withdraw the standing consent of `operators` on `cell`, and their accepted constraints on it.
+
+    `withdrawing` are the operators whose consent on `cell` is still in force, although `document` lacks it.
+    """
     require_entry(document, "cells", cell)
     shared_with = document.cells[cell].shared_with
     accepted = {
         key: split_reference(key)[0] for key, entry in document.accepted.items() if entry.cells[0] == cell
     }
-    consented = {*shared_with, *accepted.values()}
+    consented = {*shared_with, *accepted.values(), *withdrawing}
     for operator in operators:
         if operator in consented:
             continue

@@ -156,6 +156,8 @@ class AgentStatus(Struct, frozen=True):
     """The first entries of the saved document that are outside `band_plan`."""
     pending_protections: tuple[str, ...] = ()
     """A sentence for each of the first saved locks, acceptances and withdrawals that are not in force."""
+    pending_withdrawals: tuple[tuple[str, str, str], ...] = ()
+    """(neighbour, cell, constraint) of each withdrawal that is not in force. "" is standing consent."""
     earlier_terms: dict[str, Constraint] = {}
     """For the edited constraints in `unbound`: the accepted terms that bind in their place."""
     has_withdrawn_acceptance: bool = False

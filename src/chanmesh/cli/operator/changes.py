@@ -1,5 +1,6 @@
 """Saves or tries a change, reports it, and waits for its epoch."""
 
+import contextlib
 import functools
 import sys
 from collections.abc import Awaitable, Callable, Iterable
@@ -29,13 +30,22 @@ from chanmesh.cli.operator.verdicts import (
 )
 from chanmesh.cli.parameters import Command, add_json_option
 from chanmesh.client import POLL_TIMEOUT_S, AgentClient
-from chanmesh.errors import ChanmeshError, ConflictError, ExitCode, RevisionMismatchError, UndecidedError
+from chanmesh.errors import (
+    ChanmeshError,
+    ConflictError,
+    ExitCode,
+    InputError,
+    RevisionMismatchError,
+    UndecidedError,
+)
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, describe_recovery
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
 from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
 
 MAX_WRITE_ATTEMPT_COUNT = 8
+VERDICT_TIMEOUT_S = 3.0
+"""How long a command waits for a revision that may put an earlier withdrawal in force."""
 RESTORED_REASON = "the store was restored from a backup and has reached no coordinator yet"
 
 _SAVED_KEY = "chanmesh.is_saved"
@@ -171,6 +181,17 @@ async def print_pending_protections(client: AgentClient) -> bool:
     return bool(status.pending_protections)
 
 
+async def _has_pending_withdrawal(client: AgentClient, change: _Change, revision: int) -> bool:
+    """Return whether a withdrawal is not in force, after the verdict on `revision` if that can decide it."""
+    status = await client.get_status()
+    may_be_pending = status.pending_withdrawals or change.old.cells.keys() - change.new.cells.keys()
+    if may_be_pending and 0 < status.solved_revision < change.revision < revision:
+        with contextlib.suppress(UndecidedError):
+            await client.wait_for_assignment(revision=revision, timeout_s=VERDICT_TIMEOUT_S)
+        status = await client.get_status()
+    return bool(status.pending_withdrawals)
+
+
 def is_interactive() -> bool:
     return sys.stdin is not None and sys.stdin.isatty()
 
@@ -303,6 +324,7 @@ async def submit_change(
     refresh_input: Callable[[], Awaitable[bool]] | None = None,
     is_unsharing: bool = False,
     reverted_to: int | None = None,
+    may_withdraw: bool = False,
 ) -> ExitCode:
     """Save `edit` of the current document. If another client writes in between, edit its revision instead.
 
@@ -312,6 +334,7 @@ async def submit_change(
     After a save with a warning, `refresh_input` returns whether `edit` was outdated and has to be repeated.
     With `is_unsharing`, no neighbour returns a lost acceptance on a cell whose consent the edit withdraws.
     With `reverted_to`, `edit` returns that revision's document, which is saved only while it is in force.
+    With `may_withdraw`, `edit` can repeat a saved withdrawal, so any that is not in force is reported.
     """
     consent_changes: tuple[ConsentChange, ...] = ()
     if_revision, context = options.if_revision, click.get_current_context()
@@ -319,7 +342,12 @@ async def submit_change(
         revision, old = await client.get_document()
         if if_revision not in (None, revision):
             raise RevisionMismatchError(f"the saved revision is {revision}, not {if_revision}")
-        new = edit(old)
+        try:
+            new = edit(old)
+        except InputError:
+            if may_withdraw and (await client.get_status()).pending_withdrawals:
+                await print_pending_protections(client)
+            raise
         change = _Change(
             revision,
             old,
@@ -373,11 +401,12 @@ async def submit_change(
     is_withdrawal = "unbind" in confirmed or any(item.kind == "unbind" for item in consent_changes)
     is_withdrawal |= bool(_find_removed_sharing(old, new) or old.accepted.keys() - new.accepted.keys())
     if not options.is_waiting:
+        is_withdrawal |= may_withdraw and await _has_pending_withdrawal(client, change, revision)
         is_pending = is_withdrawal and await print_pending_protections(client)
         return ExitCode.UNDECIDED if is_pending else ExitCode.DONE
     result = await wait_for_revision(client, revision, options.timeout_s)
     plan, causes = await read_display_plan(client, options.is_json), await read_unbound_causes(client, result)
     print_result(result, options.is_json, plan, causes)
-    if is_withdrawal:
+    if is_withdrawal or (may_withdraw and (await client.get_status()).pending_withdrawals):
         await print_pending_protections(client)
     return STATUS_EXIT_CODES[result.status]

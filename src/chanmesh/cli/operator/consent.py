@@ -67,8 +67,11 @@ async def unshare_command(
             and split_reference(terms.cells[1])[1] == cell
         ]
 
+    pending = (await client.get_status()).pending_withdrawals
+    withdrawing = {peer for peer, pending_cell, _ in pending if pending_cell == cell}
+
     def edit_document(saved: Document) -> Document:
-        return consent.accept_constraints(consent.unshare_cell(saved, cell, neighbours), kept)
+        return consent.accept_constraints(consent.unshare_cell(saved, cell, neighbours, withdrawing), kept)
 
     exit_code = await submit_change(
         client,
@@ -76,6 +79,7 @@ async def unshare_command(
         edit_document,
         confirmed=() if is_keeping else ("unbind",),
         is_unsharing=not is_keeping,
+        may_withdraw=True,
     )
     for item in () if is_keeping else await client.list_neighbour_constraints():
         if item.consent == "mirrored" and item.cell == cell and item.operator in neighbours:

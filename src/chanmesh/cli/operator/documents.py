@@ -95,7 +95,9 @@ async def apply_command(
             return keep_consent(document, saved, kept) if is_replacement else document
 
         confirmed: tuple[ChangeKind, ...] = ("unbind",) if is_unsharing else ()
-        return await submit_change(client, options, edit_document, is_replacement, confirmed, kept)
+        return await submit_change(
+            client, options, edit_document, is_replacement, confirmed, kept, may_withdraw=True
+        )
 
     loaded = load_files(files)
     if isinstance(loaded, DocumentFile):
@@ -115,6 +117,17 @@ async def apply_command(
     return await submit_document(lambda saved: merge_tables(saved, loaded, numbers), is_replacement=False)
 
 
+def _may_withdraw_consent(patch: object) -> bool:
+    """Return whether `patch` names a field that holds consent. It may be invalid."""
+    if not isinstance(patch, dict):
+        return False
+    cells = patch.get("cells")
+    return not patch.keys().isdisjoint(("constraints", *CONSENT_SECTIONS)) or any(
+        not isinstance(fields, dict) or "shared_with" in fields
+        for fields in (cells.values() if isinstance(cells, dict) else ())
+    )
+
+
 @click.command("patch")
 @click.argument("path", metavar="FILE", type=FILE_OR_STANDARD_INPUT)
 @add_change_options
@@ -127,7 +140,7 @@ async def patch_command(client: AgentClient, path: Path, options: ChangeOptions)
         with prefix_errors(get_source(path)):
             return apply_text_patch(document, patch, plan)
 
-    return await submit_change(client, options, edit_document)
+    return await submit_change(client, options, edit_document, may_withdraw=_may_withdraw_consent(patch))
 
 
 @click.command("revert")

@@ -94,7 +94,9 @@ async def add_cell(
         kept = msgspec.to_builtins(document.cells.get(name, {}))
         return editing.add_entry(document, "cells", name, {**kept, **fields}, is_replacing)
 
-    return await submit_change(client, options, edit_document, confirmed=("reshare",))
+    return await submit_change(
+        client, options, edit_document, confirmed=("reshare",), may_withdraw=is_replacing and bool(neighbours)
+    )
 
 
 def _register_add_relation(section: str, types: Mapping[str, type[Rule]], metavar: str, summary: str) -> None:
@@ -123,6 +125,7 @@ def _register_add_relation(section: str, types: Mapping[str, type[Rule]], metava
             options,
             lambda document: editing.add_entry(document, section, name, fields, is_replacing),
             confirmed=("reshare",),
+            may_withdraw=is_replacing and section == "constraints",
         )
 
 
@@ -149,4 +152,5 @@ async def remove_command(
         options,
         lambda document: editing.remove_entries(document, _SECTIONS_BY_KIND[kind], names, is_cascading),
         confirmed=("unbind",) if kind in ("cell", "accepted") else (),
+        may_withdraw=kind in ("cell", "accepted", "constraint"),
     )
