@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from chanmesh.agent.api.backend import Edit
 from chanmesh.coordinator.tables import CORE_PREFIX
 from tests.coordinator.helpers import create_document, wait_for_solution, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, request_channel
@@ -38,7 +39,9 @@ async def test_revision_numbers_continue_after_a_restore_and_a_lost_disk(tmp_pat
         alder = await cooperative.restart_agent("alder")
         await wait_until(lambda: alder.get_status().epoch)
         assert alder.get_status().lost_revisions == (1, number)
-        assert await alder.replace_document(create_document("alder", "birch")) == number + 1
+        # Until its report is answered, the agent does not know that birch held this consent.
+        edit = Edit(lambda _: create_document("alder", "birch"), is_replacement=True, confirmed=("reshare",))
+        assert (await alder.edit_document(edit)).revision == number + 1
         result = await wait_until(lambda: alder.read_assignment(revision=number + 1))
         assert result.channels == {"north": 1}
 
