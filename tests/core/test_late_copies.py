@@ -4,8 +4,9 @@ import pytest
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.wire.control import Standing
 from tests.core import test_superseded_terms
-from tests.core.cooperative import create_document, create_separation
+from tests.core.cooperative import CONTRADICTION, create_document, create_separation
 from tests.core.test_decisions_after_loss import save_patch
 from tests.core.test_lost_consent import ACCEPTED, NAMING_DOCUMENT, OTHER_DOCUMENT, save_document
 from tests.core.test_lost_entries import (
@@ -153,3 +154,25 @@ def test_removal_that_is_undone_after_the_copy_keeps_the_lost_terms():
     cooperative.start_agent("c")
     cooperative.run_for(30)
     assert get_status(cooperative).earlier_terms["k"].distance == 3
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_replacement_before_the_answer_to_its_report_continues_only_the_state_in_force(is_removed):
+    """The lost revisions have removed k and used its name again, or the only one is refuted."""
+    cooperative = test_superseded_terms.create_cooperative()
+    test_superseded_terms.declare_distance(cooperative, 2)
+    cooperative.read_statuses()
+    store, _ = create_backups(cooperative)
+    for distance in (None, 1) if is_removed else ():
+        test_superseded_terms.declare_distance(cooperative, distance)
+    cooperative.patch_document("a", CONTRADICTION)
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [6]}}})
+    cooperative.run_for(60)
+    cooperative.stop_agent("a", store)
+    (driver := cooperative.agents["a"]).start()
+    assert cooperative.run_until(lambda: driver.agent.get_status().lost_revisions, 5)
+    assert driver.agent._committed.header.standing is Standing.UNREPORTED
+    save_patch(cooperative, {"constraints": {"k": {"distance": 1}}})
+    assert cooperative.wait_for_commit("a", 30)
+    terms = get_status(cooperative).earlier_terms.get("k")
+    assert (terms and terms.distance) == (None if is_removed else 3)

@@ -109,3 +109,7 @@ def test_earlier_terms_outlast_repeated_losses_at_both_ends():
 
 def test_replacement_lists_the_terms_of_an_older_revision_that_comes_into_force_first():
     assert run_seed(12150001423, has_faults=True, has_losses=True).violations == []
+
+
+def test_replacement_before_the_report_is_answered_revives_no_terms_of_the_old_disk():
+    assert run_seed(12132000468, has_faults=True, has_losses=True).violations == []

@@ -33,6 +33,7 @@ from chanmesh.wire.peer import AttemptKind, CopyReply, Frame
 
 MAX_EARLIER_END_COUNT = 4
 """For each peer. The first ones are those of the backup or replacement."""
+_LACKS_ANCESTRY_KEY = "lacks_ancestry"
 
 
 def _list_unconsented_cells(copy: CopyReply, end: Declaration, peer: str) -> set[str]:
@@ -151,8 +152,8 @@ class LostEntries:
         self.resharing = ResharingGuard(context, self._is_end_unknown)
         self.decisions = DecisionLog(context.transaction)
         self._outdated = OutdatedCopies(context)
-        self._has_regained_state = False
-        """Since the last `compare_copies`."""
+        self._lacks_ancestry = bool(context.transaction.load(_LACKS_ANCESTRY_KEY, bool))
+        """The last replacement has started without earlier terms, and no stored revision is in force yet."""
         self._listed: object = None
         """The inputs of the last `_record_uncopied_peers`."""
         self._restored: Document | None = None
@@ -197,7 +198,6 @@ class LostEntries:
     def on_new_state(self) -> None:
         """Call it before the standing changes."""
         header = self._header
-        self._has_regained_state |= not self._committed.is_in_force
         header.awaits_consent |= header.standing is Standing.LOST and self._regains_consent
         header.restored_consent = header.restored_consent if header.awaits_consent else None
         if header.standing is Standing.CURRENT and not (header.state_epoch or header.restored_epoch):
@@ -213,6 +213,9 @@ class LostEntries:
     ) -> None:
         """With `is_recovery`, `document` may replace lost revisions. Its `kept` sections are the store's."""
         header, saved = self._header, self._context.revisions.saved_document
+        if not self._committed.has_saved_ancestry:
+            self._lacks_ancestry = True
+            self._context.transaction.put(_LACKS_ANCESTRY_KEY, True)
         is_pending = header.has_unchecked_replacement or not self._committed.is_in_force
         is_repeat = header.copy_check > CopyCheck.RESTORED and (
             bool(header.loss_cause) if header.lost_revision else is_pending
@@ -479,12 +482,15 @@ class LostEntries:
             committed.set_state(header.in_force, header.values)
 
     def _adopt_regained_terms(self) -> None:
-        """If an old store's revision has come into force after its replacement was saved, that edits it."""
+        """If a revision of the old store turns out to be in force, the replacement is an edit of it."""
         committed = self._committed
-        if self._has_regained_state and 0 < committed.held_revision.number < self._header.replacement:
-            for peer, end in list(committed.index.declarations.items()):
+        if not (self._lacks_ancestry and committed.held_revision.number):
+            return
+        self._lacks_ancestry = False
+        self._context.transaction.delete(_LACKS_ANCESTRY_KEY)
+        if committed.held_revision.number < self._header.replacement:
+            for peer, end in list(committed.get_index(committed.held_revision.whole).declarations.items()):
                 self._adopt_earlier_terms(peer, list_end_entries(end, None))
-        self._has_regained_state = False
 
     def _adopt_unlisted_terms(self, replies: Mapping[str, CopyReply]) -> None:
         """A store from before 0.6.0 knows only the earlier terms that bound when it was written."""

@@ -259,7 +259,7 @@ class Agent:
         `is_unsharing` is as in `DecisionLog.record_save`.
         """
         committed, self._context.has_event = self._committed, True
-        is_successor = not committed.header.lost_revision or bool(committed.held_revision.number)
+        is_successor = committed.has_saved_ancestry
         kept = list(compress(CONSENT_SECTIONS, (keeps_consent, keeps_refusals)))
         number = self._recovery.prepare_save(document, is_replacement, kept, is_confirmed, is_unsharing)
         old_locks = find_held_locks(self.document, committed.header.values)

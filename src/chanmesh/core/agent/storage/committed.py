@@ -99,6 +99,12 @@ class CommittedState:
         in_force = self.header.in_force
         return NO_REVISION if self._revisions.find_document(in_force) is None else in_force
 
+    @property
+    def has_saved_ancestry(self) -> bool:
+        """Whether the next save is known to descend from the revision in force, by stored revisions."""
+        is_held = bool(self.held_revision.number) and self.header.standing is not Standing.UNREPORTED
+        return is_held or not self.header.lost_revision
+
     def select_repair_revision(self) -> Revision:
         """Return the revision at which an attempt verifies links or regains a lost state."""
         header, held = self.header, self.held_revision
