@@ -3,7 +3,8 @@
 import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
-from tests.core.cooperative import Cooperative, create_document, create_separation
+from tests.core.cooperative import Cooperative, create_document, create_pair, create_separation
+from tests.core.test_decisions_after_loss import save_patch
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, save_document
 from tests.core.test_lost_entries import (
     commit_patch,
@@ -12,6 +13,7 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
+from tests.core.test_lost_histories import mark_open_bug
 
 
 def replace_store(cooperative, store, registry, *documents, keeps_consent=False):
@@ -98,3 +100,17 @@ def test_latest_file_is_not_stopped_by_a_deferred_member():
     cooperative.start_agent("b")
     cooperative.run_for(60)
     assert cooperative.read_latest("a").status == "solved"
+
+
+@mark_open_bug("the backup's revision, which allows the later channel, is pruned")
+def test_rule_that_is_added_after_a_restore_shows_no_lost_revision():
+    cooperative = create_pair()
+    commit_patch(cooperative, "a", {"cells": {"x": {"channels": [1, 3]}, "private": {"channels": [3]}}})
+    backups = create_backups(cooperative)
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [1]}}})
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, *backups)
+    save_patch(cooperative, {"rules": {"apart": create_separation("x", "private")}}, is_replacement=False)
+    cooperative.start_agent("b")
+    cooperative.run_for(30)
+    assert get_status(cooperative).lost_revisions is None
