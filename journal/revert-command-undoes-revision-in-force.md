@@ -6,6 +6,6 @@ Found by the `clients8` tester (a model).
 
 **Cause.** It sent a `PATCH`, which checks only the saved revision. The fix of `POST /revert` did not cover it.
 
-**Fix.** It sends `POST /revert?revision=N`, and exits with 1 if another revision is in force. It therefore needs an agent of 0.6.0.
+**Fix.** It sends `POST /revert?revision=N`, and exits with 1 if another revision is in force.
 
 **Test.** `tests/product/test_write_races.py::test_revert_command_saves_no_document_that_left_force_before_its_write`

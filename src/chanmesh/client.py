@@ -7,6 +7,7 @@ async with AgentClient("http://127.0.0.1:7400", "op17", token) as client:
 
 import asyncio
 import contextlib
+import functools
 import math
 import secrets
 import time
@@ -315,13 +316,17 @@ class AgentClient:
         }
         if if_match is not None:
             headers["If-Match"] = f'"{if_match}"'
-        query = {name: "true" for name, is_set in (("force", is_forced), ("unshare", is_unsharing)) if is_set}
+        query = {"force": "true"} if is_forced else {}
+        added = {"unshare": "true"} if is_unsharing else {}
         if reverted_to is not None:
-            query["revision"] = str(reverted_to)
-        reply, _ = await self._send_request(
-            method, resource, WriteReply, query=query, headers=headers, body=body
-        )
-        return reply
+            added["revision"] = str(reverted_to)
+        send = functools.partial(self._send_request, method, resource, WriteReply, headers=headers, body=body)
+        try:
+            return (await send(query=query | added))[0]
+        except InputError as error:
+            if not (added and str(error).startswith("unknown query parameter")):
+                raise
+        return (await send(query=query))[0]  # The agent still runs 0.5.0.
 
     async def _send_request(
         self,

@@ -124,3 +124,13 @@ def test_restored_store_does_not_know_its_channels_before_a_session(live, restor
     monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.05)
     alder.start_agent(is_connected=False)
     assert "does not know" in alder.run_command("lock x", exit_code=1)
+
+
+def test_lock_is_saved_without_a_coordinator_beside_a_pending_withdrawal(live, alder, monkeypatch):
+    live.add_operator("birch", cells={"y": {"channels": [5]}})
+    alder.run_command("add cell shared --channels 3 --share-with birch --wait")
+    live.run_coroutine(live.cooperative.stop_replica())
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.05)
+    alder.run_command("unshare shared birch --force", exit_code=4)
+    assert "Saved revision" in alder.run_command("lock x")
+    assert "No change" in alder.run_command("lock x")

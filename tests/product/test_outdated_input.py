@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from chanmesh.agent.api import documents
 from chanmesh.agent.service import AgentService
 from chanmesh.cli.operator import changes
 from tests.core.cooperative import create_separation
@@ -86,3 +87,17 @@ def test_row_that_reorders_cells_must_restate_its_ordered_fields(live, tmp_path,
     assert "No change" in alder.run_command(f"apply {path}")
     path.write_text(f"rule,type,cells\nr,{fields['type']},b;a\n")
     assert "keep that order" in alder.run_command(f"apply {path}", exit_code=2)
+
+
+def test_unshare_and_revert_work_with_an_agent_of_0_5_0(live, monkeypatch):
+    alder = live.add_operator("alder", cells={"a": {"channels": [1], "shared_with": ["birch"]}})
+    check_query = documents.check_query
+
+    def check_earlier_query(request, parameters=()):
+        check_query(request, tuple(name for name in parameters if name not in ("unshare", "revision")))
+
+    monkeypatch.setattr(documents, "check_query", check_earlier_query)
+    alder.run_command("unshare a birch --wait")
+    alder.run_command("add rule never a --type forbidden --tuples 1 --force --wait", exit_code=3)
+    alder.run_command("revert --wait")
+    assert alder.read_json("get document") == {"operator": "alder", "cells": {"a": {"channels": [1]}}}

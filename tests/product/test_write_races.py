@@ -3,10 +3,13 @@
 # ruff: noqa: F811
 import asyncio
 
+import pytest
+
 from chanmesh.agent import service
 from chanmesh.client import AgentClient
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import apply_patch
 from tests.product.test_withdrawal import operators  # noqa: F401
 
@@ -64,6 +67,18 @@ def test_repeated_lock_waits_for_a_vote_that_moves_the_cell(live, operators, mon
     birch.run_command("add cell y --channels 1 --replace --wait")
     for line in ("lock x", "lock x", "set x --locked 1"):
         assert "may have moved a locked cell" in alder.run_command(line, exit_code=4)
+
+
+def test_only_a_write_that_states_a_lock_waits_for_an_earlier_one(live, operators, monkeypatch):
+    alder, birch = operators
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(alder.host.runners["alder"], "receive_control", drop_after_vote(alder))
+    birch.run_command("add cell y --channels 1 --replace --wait")
+    alder.run_command("lock x", exit_code=4)
+    alder.run_command("add cell n --channels 5")
+    alder.run_command("set x --locked 1 --retune-cost 3", exit_code=4)
+    with pytest.raises(UndecidedError, match="may have moved"):
+        alder.call_client(lambda client: client.patch_document({"cells": {"x": {"locked": 1}}}))
 
 
 def drop_after_vote(operator):

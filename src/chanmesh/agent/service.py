@@ -27,7 +27,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
-from chanmesh.model.restrictions import apply_band_plan
+from chanmesh.model.restrictions import apply_band_plan, may_state_lock
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.net.removal_marker import has_removal_marker
@@ -254,7 +254,7 @@ class AgentService:
             reply = await self._save_edit(edit, if_match, idempotency)
         core = runner.get_core()
         await runner.wait_until_durable()
-        if core.has_unconfirmed_lock:
+        if core.has_unconfirmed_lock and may_state_lock(edit.apply, core.document):
             await self._confirm_locks(reply.revision)
         if core.is_ready and set(_list_pending_withdrawals(core)).difference(earlier):
             with contextlib.suppress(ChanmeshError, TimeoutError):
@@ -263,6 +263,8 @@ class AgentService:
         core = runner.core or core
         pending = _list_pending_withdrawals(core)
         pending += protections.describe_pending_locks(core.document, _get_committed_values(core))
+        if core.has_unconfirmed_lock:
+            pending.insert(0, "An earlier lock is not confirmed: its cell may have moved.")
         return replace(reply, warning=" ".join(pending[:MAX_LISTED_VIOLATION_COUNT]))
 
     def is_repeat(self, idempotency: Idempotency) -> bool:

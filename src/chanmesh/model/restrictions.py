@@ -5,10 +5,11 @@ revision in force stays satisfied by its channels: it keeps a withdrawn channel 
 only locks on channels in force. The saved document never changes, so a later plan can restore a channel.
 """
 
-from collections.abc import Container, Hashable, Mapping
+from collections.abc import Callable, Container, Hashable, Mapping
 
 from msgspec.structs import replace
 
+from chanmesh.errors import ChanmeshError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
@@ -24,6 +25,15 @@ def find_held_locks(document: Document, values: Mapping[str, int]) -> dict[str, 
     return {
         name: channel for name, channel in values.items() if name in cells and cells[name].locked == channel
     }
+
+
+def may_state_lock(edit: Callable[[Document], Document], saved: Document) -> bool:
+    """Return whether `edit` may state a lock, also one that `saved` already has."""
+    unlocked = replace(saved, cells={name: replace(cell, locked=None) for name, cell in saved.cells.items()})
+    try:
+        return any(cell.locked is not None for cell in edit(unlocked).cells.values())
+    except ChanmeshError:
+        return True
 
 
 def apply_band_plan(

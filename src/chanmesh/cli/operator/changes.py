@@ -42,6 +42,7 @@ from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
 from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
+from chanmesh.model.restrictions import may_state_lock
 
 MAX_WRITE_ATTEMPT_COUNT = 8
 VERDICT_TIMEOUT_S = 3.0
@@ -365,10 +366,12 @@ async def submit_change(
             if is_saving:
                 reply = await _save_change(client, change, options, confirmed)
                 revision, consent_changes, warning = reply.revision, reply.changes, reply.warning
-                context.meta[_SAVED_KEY] = True
             else:
                 await _require_whole_document(client)
-                context.meta[_SAVED_KEY] = True
+                warning = ""
+            context.meta[_SAVED_KEY] = True
+            # The patch lacks a lock that is already saved.
+            if (warning or not is_saving) and may_state_lock(edit, old):
                 warning = await _confirm_locks(client, revision)
             if warning and refresh_input is not None and await refresh_input():
                 if attempt_number == MAX_WRITE_ATTEMPT_COUNT:

@@ -113,7 +113,7 @@ async def lock_command(client: AgentClient, cells: tuple[str, ...], options: Cha
 
     async def refresh_channels() -> bool:
         """Return whether a cell was retuned between the last read and the lock."""
-        channels = (await client.get_assignment()).channels or {}
+        channels = (await read_last_known(client, REFRESH_TIMEOUT_S)).channels or {}
         moved = {
             cell: channels[cell] for cell in cells if channels.get(cell) not in (None, in_force.get(cell))
         }
