@@ -4,9 +4,10 @@ import openpyxl
 import pytest
 
 from chanmesh.errors import InputError
+from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.notation import NumberFormat, parse_channels
-from chanmesh.model.tables import load_tables
-from tests.model.test_misread_tables import PLAN, merge_texts
+from chanmesh.model.tables import load_tables, merge_tables, parse_table
+from tests.model.test_misread_tables import PLAN, SAVED, merge_texts
 
 RULES = "rule,type,cells,distance\nr,separation,a;b,4"
 
@@ -32,6 +33,9 @@ def test_step_in_a_title_is_refused_in_any_wording(title):
     [
         f"Channel spacing {PLAN.unit_hz / 1000} kHz",
         "Separations at 900 MHz",
+        "Rules for the 3,500 MHz band",
+        "杭州HZ基站表",
+        "HZ-01 sites",
         "Sub-GHz sites",
         "Gigahertz Networks Ltd",
         "Станции на улице Герцена",
@@ -73,3 +77,9 @@ def test_second_row_of_a_merged_header_is_refused(tmp_path):
     workbook.save(tmp_path / "cells.xlsx")
     with pytest.raises(InputError, match="repeats the header"):
         load_tables(tmp_path / "cells.xlsx")
+
+
+def test_step_below_the_width_of_a_band_is_refused():
+    plan = BandPlan(unit_hz=5_000_000, origin_hz=5_000_000_000, bands=(Band(1, 64),))
+    with pytest.raises(InputError, match="row 1: the title"):
+        merge_tables(SAVED, [parse_table(f"Distance unit: 40 MHz\n{RULES}", "plan.csv")], NumberFormat(plan))

@@ -27,12 +27,13 @@ _UNCONVERTED_UNIT = re.compile(
 """Japanese, Russian, cycles per second, and a prefix alone."""
 _ANY_UNIT = re.compile(f"hz|{_UNCONVERTED_UNIT.pattern}")
 _WHOLE_UNIT = re.compile(
-    r"(?<![a-z0-9])(?<![0-9][ _-])(?:[kmg]hz|(?<=[(\[])hz|(?<=in )hz|(?<=: )hz|hz(?![ _-]*[a-z]))(?![a-z])"
+    r"(?<![a-z0-9])(?<![0-9][ _-])(?:[kmg]hz|(?<=[(\[])hz|(?<=in )hz|(?<=: )hz|hz(?![ _-]*\w))(?![a-z])"
 )
 _STEP = re.compile(r"(?:steps|units|multiples) of [0-9.,]+ ?[kmg]?hz|in [0-9.,]+ ?[kmg]?hz (?:steps|units)")
 _MAX_TITLE_LENGTH = 4096
 _MAX_STEP_HZ = 25_000_000
-"""A greater frequency in a title names a band."""
+"""A frequency in a title names a band if it is above this, and above the width of every band."""
+_GROUPED_MEGAHERTZ = re.compile(r"(?<![0-9])([1-9][0-9]?),([0-9]{3}) ?mhz")
 _CYRILLIC_WORD = re.compile(r"[\u0430-\u044f]+")
 _TITLE_SPELLINGS = {
     "ヘルツ": "hz",
@@ -102,9 +103,11 @@ def check_title_step(title: str, numbers: NumberFormat) -> None:
     """Refuse a `title` with a frequency that may be the step of distances, unless it is the band plan's."""
     if numbers.plan is None or numbers.is_plan_assumed:
         return
-    for frequency in _FREQUENCY.finditer(_normalize_title(title)):
+    widths_hz = ((band.last - band.first) * numbers.plan.unit_hz for band in numbers.plan.bands)
+    max_step_hz = max([_MAX_STEP_HZ, *widths_hz])
+    for frequency in _FREQUENCY.finditer(_GROUPED_MEGAHERTZ.sub(r"\1\2 mhz", _normalize_title(title))):
         step_hz = _convert_to_hertz(frequency)
-        if step_hz <= _MAX_STEP_HZ and step_hz != numbers.plan.unit_hz:
+        if step_hz <= max_step_hz and step_hz != numbers.plan.unit_hz:
             raise InputError(
                 f"the title {format_value(title)} may give the step of distance, but in the band plan "
                 f"{numbers.plan.describe_unit()}; give each distance a unit, or delete the title"
