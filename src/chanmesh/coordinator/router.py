@@ -22,7 +22,7 @@ from chanmesh.net.connection import Connection
 from chanmesh.net.pki import Identity
 from chanmesh.net.revocations import RemovalRecord, Revocation
 from chanmesh.versions import Build, get_build
-from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
+from chanmesh.wire.control import AgentMessage, LeaderMessage
 
 Result = TypeVar("Result")
 
@@ -125,7 +125,7 @@ class Router:
         directory = publication.directory
         if publication.is_snapshot:
             directory = dict.fromkeys(self._directory, _UNKNOWN_ENTRY) | directory
-        changed_entries = self._update_directory(directory)  # `refuse_claim` reads it.
+        changed_entries = self._update_directory(directory)
         self.revocations.add_member_names(publication.member_names)
         if publication.revocations or publication.removals:
             self._merge_revocations(publication.revocations, publication.removals)
@@ -237,8 +237,7 @@ class Router:
 
     def refuse_claim(self, host: Host, rejection: wire.Rejected) -> None:
         self._counters["refused_claims"] += 1
-        presence = self._directory.get(rejection.operator, _UNKNOWN_ENTRY).presence
-        if rejection.kind == "revoked" and presence is not Presence.ABSENT:
+        if rejection.kind == "revoked" and self.revocations.has_valid_key(rejection.operator):
             rejection = reject_replaced(rejection.operator)
         host.send(rejection)
 

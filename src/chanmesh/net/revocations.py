@@ -74,6 +74,11 @@ class RevocationList:
     def get_removal(self, name: str) -> RemovalRecord:
         return self.entries.get(name, _NO_REVOCATION).removal
 
+    def has_valid_key(self, name: str) -> bool:
+        """Return whether the latest revocation of `name` only replaced its key."""
+        generation, removal = self.get_generation(name), self.get_removal(name)
+        return (removal if removal.generation >= generation else removal.infer_from(generation)).has_valid_key
+
     def is_revoked(self, identity: Identity) -> bool:
         return identity.generation < self.get_generation(identity.name)
 
