@@ -12,17 +12,23 @@ from chanmesh.core.options import AgentOptions
 
 
 @pytest.mark.parametrize("error", [None, StorageError("the disk is full")])
-def test_delayed_frame_is_sent_only_after_a_successful_commit(tmp_path, error):
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"writes": {"row": b"1"}, "needs_sync": True, "delays_peer_messages": True},
+        {"disclosure_writes": {"row": b"1"}},
+    ],
+    ids=["derivation", "disclosure count"],
+)
+def test_delayed_frame_is_sent_only_after_a_successful_commit(tmp_path, error, fields):
     store, runtime = (
         Store(tmp_path / "store.sqlite", "a"),
         Runtime(Mock(), Mock(), Mock(), AgentOptions(), Counter()),
     )
     runner = AgentRunner("a", store, runtime)
     runner._restart_core()
-    output = AgentOutput(
-        writes={"row": b""}, needs_sync=True, delays_peer_messages=True, peer_messages=[("b", "frame")]
-    )
-    runner._apply_output(output, 0.0)
+    runner._apply_output(AgentOutput(peer_messages=[("b", "frame")], **fields), 0.0)
+    assert store.get("row") == b"1"
     assert not runtime.transport.send_peer.called
     _, finish_commit = runtime.commit_pool.submit.call_args.args
     finish_commit(error)

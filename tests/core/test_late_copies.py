@@ -116,7 +116,8 @@ def test_only_a_pending_removal_is_undone_by_lost_terms(is_replacement, registry
     assert read_earlier_distance(cooperative) == (3 if is_undone and not registry else None)
 
 
-def test_removal_from_before_the_backup_does_not_end_a_later_constraint():
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_removal_from_before_the_backup_does_not_end_a_later_constraint(is_edited):
     cooperative = test_superseded_terms.create_cooperative()
     cooperative.stop_agent("b")
     restore_backups(cooperative, {}, {RESTORED_KEY: b""})
@@ -130,12 +131,16 @@ def test_removal_from_before_the_backup_does_not_end_a_later_constraint():
     cooperative.read_statuses()
     cooperative.stop_agent("b")
     restore_backups(cooperative, store)
-    edit = {"constraints": {"k": {"distance": 1}}}
-    save_document(cooperative, merge_patch(cooperative.documents["a"], edit))
+    if is_edited:
+        edit = {"constraints": {"k": {"distance": 1}}}
+        save_document(cooperative, merge_patch(cooperative.documents["a"], edit))
+    else:
+        cooperative.clients.supply_lost_document("a")
     assert read_earlier_distance(cooperative) == 3
 
 
-def test_removal_that_is_undone_after_the_copy_keeps_the_lost_terms():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_removal_that_is_undone_after_the_copy_keeps_the_lost_terms(is_restarted):
     cooperative = test_superseded_terms.create_cooperative()
     cooperative.add_member(create_document("c", [9], "a"))
     commit_patch(cooperative, "a", {"constraints": {"c": create_separation("x", "c/x")}})
@@ -151,6 +156,9 @@ def test_removal_that_is_undone_after_the_copy_keeps_the_lost_terms():
     cooperative.run_for(10)
     assert cooperative.agents["a"].agent.in_force is None
     save_patch(cooperative, {"constraints": {"k": create_separation("x", "b/x", 2)}}, is_replacement=False)
+    if is_restarted:
+        cooperative.stop_agent("a")
+        cooperative.start_agent("a")
     cooperative.start_agent("c")
     cooperative.run_for(30)
     assert get_status(cooperative).earlier_terms["k"].distance == 3
