@@ -1,16 +1,20 @@
 """`revert` saves the document in force, and no other than the one that its client named."""
 
 # ruff: noqa: F811
+from unittest.mock import AsyncMock
+
 import pytest
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
+from chanmesh.agent import service
 from chanmesh.agent.service import AgentService
 from chanmesh.cli.operator.connection import find_endpoint
-from chanmesh.errors import UndecidedError
+from chanmesh.errors import ConflictError, UndecidedError
 from tests.core.cooperative import create_separation
 from tests.product.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
 from tests.product.live import poll_until
+from tests.product.test_lost_disk import delete_store
 from tests.product.test_page import open_page
 from tests.product.test_withdrawal import WITHOUT_NINE, operators, publish_plan  # noqa: F401
 
@@ -56,3 +60,16 @@ def test_repeated_revert_needs_no_coordinator(operators, monkeypatch):
     assert alder.call_client(lambda client: client.revert_document(idempotency_key="first")) == 2
     monkeypatch.setattr(AgentService, "get_document_in_force", fail_read)
     assert alder.call_client(lambda client: client.revert_document(idempotency_key="first")) == 2
+
+
+@pytest.mark.parametrize("has_coordinator", [True, False])
+def test_revert_on_a_store_that_lost_revisions_is_a_conflict(live, monkeypatch, has_coordinator):
+    """A client repeats a write after a 503, but only a restore or a replacement ends this state."""
+    a = live.add_operator("a", cells={"x": {"channels": [1]}})
+    delete_store(a)
+    a.start_agent()
+    poll_until(lambda: a.read_json("status")["lost_revisions"])
+    if not has_coordinator:
+        monkeypatch.setattr(service, "establish_read", AsyncMock(side_effect=UndecidedError("no leader")))
+    with pytest.raises(ConflictError, match="lacks revision"):
+        a.call_client(lambda client: client.revert_document())

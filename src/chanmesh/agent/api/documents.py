@@ -155,6 +155,18 @@ async def decide_consent(request: web.Request, operator: str, service: Backend) 
     return await _write_document(request, operator, service, _parse_decision)
 
 
+async def _get_revert_target(service: Backend) -> tuple[int, Document]:
+    try:
+        return await service.get_document_in_force()
+    except UndecidedError:
+        if not service.has_lost_revisions:
+            raise
+        raise ConflictError(
+            "the store lacks revisions, so there is none to return to: "
+            "restore a newer backup, or replace the whole document"
+        ) from None
+
+
 async def revert_document(request: web.Request, operator: str, service: Backend) -> web.Response:
     check_query(request, ("force", "revision"))
     is_forced = parse_flag(request, "force")
@@ -173,14 +185,14 @@ async def revert_document(request: web.Request, operator: str, service: Backend)
             raise RevisionMismatchError("another change was saved during the request; repeat it")
         return document
 
-    revision, document = await service.get_document_in_force()
+    revision, document = await _get_revert_target(service)
     while True:
         # A constraint that only the saved revision consents to has not bound in any epoch.
         edit = Edit(restore_document, confirmed=("unbind",), revision_in_force=revision)
         try:
             return await _save_edit(service, write, edit, is_forced)
         except RevisionMismatchError:
-            revision, document = await service.get_document_in_force()
+            revision, document = await _get_revert_target(service)
             if revision == edit.revision_in_force:
                 raise
 
