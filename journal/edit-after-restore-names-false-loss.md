@@ -8,7 +8,12 @@
 
 **Fix.** The decision log records the channels that are removed while the store or a link is unverified. They show no loss.
 
-**Open.** A new rule that forbids that channel still names a false loss, and `apply` ends it. Ignoring contradictions after an edit would hide real losses. Keeping the backup's document would tell them apart, but every
-stored document also feeds the lists of earlier terms, and that was not tried. `test_rule_that_is_added_after_a_restore_shows_no_lost_revision` shows it.
+**A new rule** that forbade that channel named a false loss too, through the contradiction that it caused. Ignoring contradictions after an edit would hide real losses.
+The first edit of a restored store now keeps the backup's cells, rules and channels in a row of their own. If the copy's channels satisfy those, the contradiction shows no loss,
+and the link is suspended until either operator resolves it.
 
-**Test.** `test_channel_that_is_removed_after_the_loss_shows_no_lost_revision`.
+**Cost.** One more copy of the cells and rules in a restored store that is edited.
+
+**Limit.** The check tries only the backup's own channels for the other cells. If the later channel needed a private cell to move too, a rule that forbids it still asks for the document.
+
+**Test.** `test_channel_that_is_removed_after_the_loss_shows_no_lost_revision`, `test_rule_that_is_added_after_a_restore_shows_no_lost_revision` and `test_edit_after_a_restore_hides_no_lost_removal_of_a_rule`.

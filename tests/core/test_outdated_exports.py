@@ -13,7 +13,6 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
-from tests.core.test_lost_histories import mark_open_bug
 
 
 def replace_store(cooperative, store, registry, *documents, keeps_consent=False):
@@ -102,15 +101,41 @@ def test_latest_file_is_not_stopped_by_a_deferred_member():
     assert cooperative.read_latest("a").status == "solved"
 
 
-@mark_open_bug("the backup's revision, which allows the later channel, is pruned")
-def test_rule_that_is_added_after_a_restore_shows_no_lost_revision():
+RULE = {"rules": {"apart": create_separation("x", "private")}}
+
+
+def edit_restored_store(backup_patch, lost_patch, patches):
+    """The copy of the offline b has a/x on channel 3, and the backup has it on 1, which b now uses."""
     cooperative = create_pair()
     commit_patch(cooperative, "a", {"cells": {"x": {"channels": [1, 3]}, "private": {"channels": [3]}}})
+    if backup_patch:
+        commit_patch(cooperative, "a", backup_patch)
     backups = create_backups(cooperative)
+    if lost_patch:
+        commit_patch(cooperative, "a", lost_patch)
     commit_patch(cooperative, "b", {"cells": {"x": {"channels": [1]}}})
     cooperative.stop_agent("b")
     restore_backups(cooperative, *backups)
-    save_patch(cooperative, {"rules": {"apart": create_separation("x", "private")}}, is_replacement=False)
+    for patch in patches:
+        save_patch(cooperative, patch, is_replacement=False)
+        cooperative.stop_agent("a")
+        cooperative.start_agent("a")
     cooperative.start_agent("b")
     cooperative.run_for(30)
+    return cooperative
+
+
+@pytest.mark.parametrize("patches", [[RULE], [RULE, {"cells": {"other": {"channels": [9]}}}]])
+def test_rule_that_is_added_after_a_restore_shows_no_lost_revision(patches):
+    cooperative = edit_restored_store(None, None, patches)
     assert get_status(cooperative).lost_revisions is None
+    assert "b" in cooperative.read_latest("a").unverified
+    save_patch(cooperative, {"rules": None}, is_replacement=False)
+    cooperative.run_for(30)
+    assert cooperative.read_statuses() == {"solved"}
+    assert cooperative.read_latest("a").channels["x"] == 3
+
+
+def test_edit_after_a_restore_hides_no_lost_removal_of_a_rule():
+    patch = {"rules": {"apart": None, "wider": create_separation("x", "private", 2)}}
+    assert get_status(edit_restored_store(RULE, {"rules": None}, [patch])).lost_revisions

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.agent.link.superseded import build_entry
 from chanmesh.core.agent.outdated_copies import OutdatedCopies
@@ -34,6 +35,7 @@ from chanmesh.wire.peer import AttemptKind, CopyReply, Frame
 MAX_EARLIER_END_COUNT = 4
 """For each peer. The first ones are those of the backup or replacement."""
 _LACKS_ANCESTRY_KEY = "lacks_ancestry"
+_RESTORED_STATE_KEY = "restored_state"
 
 
 def _list_unconsented_cells(copy: CopyReply, end: Declaration, peer: str) -> set[str]:
@@ -135,6 +137,13 @@ class _UncopiedLink(Struct, frozen=True, array_like=True, gc=False):
     """The neighbour has sent a copy or a declaration."""
 
 
+class _RestoredState(Struct, frozen=True, array_like=True):
+    """The cells and rules in force before the first edit of a restored store, with their channels."""
+
+    document: Document
+    values: dict[str, int]
+
+
 class LostEntries:
     def __init__(self, context: AgentContext) -> None:
         self._context = context
@@ -185,6 +194,7 @@ class LostEntries:
         self.decisions.discard_until(epoch)
         if header.copy_check is not CopyCheck.RESTORED:
             self._earlier_ends.remove(*self._earlier_ends)
+        self._context.transaction.delete(_RESTORED_STATE_KEY)
         header.copy_check, header.restored_epoch = CopyCheck.RESTORED, header.restored_epoch or max(epoch, 1)
         header.restored_links = tuple(peer for peer, link in links.items() if link.peer != UNKNOWN_END)
         self._record_ends(self._committed.index, self._committed.get_index(self._context.revisions.saved))
@@ -239,6 +249,7 @@ class LostEntries:
         elif header.copy_check in (CopyCheck.RESTORED, CopyCheck.UNCONFIRMED):
             index = self._committed.get_index(self._context.revisions.saved)
             self._record_ends(index, index.derive_index(document))
+            self._record_restored_state()
         if is_replacement:
             self._compared = {}
             if header.lost_revision:
@@ -253,6 +264,15 @@ class LostEntries:
             header.removed_cells = tuple(
                 sorted((saved.cells.keys() - document.cells).union(header.removed_cells))
             )
+
+    def _record_restored_state(self) -> None:
+        document, transaction = self._committed.index.document, self._context.transaction
+        if (
+            self._header.copy_check is CopyCheck.RESTORED
+            and transaction.store.get(_RESTORED_STATE_KEY) is None
+        ):
+            private = Document(document.operator, document.cells, document.rules)
+            transaction.put(_RESTORED_STATE_KEY, _RestoredState(private, self._header.values))
 
     def on_loss_replaced(self) -> None:
         """The last replacement is known to follow lost revisions."""
@@ -460,7 +480,12 @@ class LostEntries:
             or header.in_force.whole != self._context.revisions.saved
         ):
             return
-        if not self._find_later_values(copy).items() <= header.values.items():
+        later = self._find_later_values(copy)
+        if later.items() <= header.values.items():
+            return
+        # If the backup allowed those channels, an edit since the restore has caused the contradiction.
+        restored = self._context.transaction.load(_RESTORED_STATE_KEY, _RestoredState)
+        if restored is None or not satisfies_document(restored.document, restored.values | later):
             self._record_loss(f"whose link {peer} holds")
 
     def on_unconfirmed_conversion(self, peer: str) -> None:
