@@ -47,8 +47,12 @@ def _collect_link_entries(document: JsonObject, neighbour: str) -> set[tuple[str
 def has_outdated_end(
     in_force: JsonObject, saved: JsonObject, lost: Iterable[JsonObject], neighbour: str
 ) -> bool:
-    """Return whether, towards `neighbour`, `in_force` lacks an entry of `lost` and differs from `saved`."""
-    entries = _collect_link_entries(in_force, neighbour)
-    return entries != _collect_link_entries(saved, neighbour) and any(
-        not _collect_link_entries(each, neighbour) <= entries for each in lost
+    """Return whether, towards `neighbour`, `in_force` differs from `saved` and predates a revision in `lost`.
+
+    It then lacks an entry of that revision, or gives consent that both that revision and `saved` lack.
+    """
+    entries, saved_entries = (_collect_link_entries(each, neighbour) for each in (in_force, saved))
+    withdrawn = {entry for entry in entries - saved_entries if entry[0] != "constraints"}
+    return entries != saved_entries and any(
+        not withdrawn <= each <= entries for each in (_collect_link_entries(row, neighbour) for row in lost)
     )
