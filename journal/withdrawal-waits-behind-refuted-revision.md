@@ -12,9 +12,8 @@ But a change that could also be solved by moving a third, consenting operator st
 **Not tried.** A lock on the cell would also refute the changes of neighbours that still have consent, by an entry that no revision has (P3).
 An extra revision before the refuted one would make one save take two numbers (A1).
 
-**After a loss.** If a store and the registry go back to before a withdrawal, and the replacement is refuted, the repair of the link binds the old revision's acceptance again.
-Suspending that link was rejected: it would unbind its other constraints too, so that the neighbour could move onto the member's channel.
-`tests/core/test_outdated_ends.py::test_withdrawn_consent_does_not_move_a_cell_behind_a_refuted_replacement` is the expected failure.
+[The variant after a loss](repair-binds-withdrawn-consent.md) is fixed, by voiding the consent in the revision in force. That relies on a link that both ends list as `unverified`.
+Without a loss, the same would commit an epoch that violates a constraint of its own revisions (P1).
 
 **Open.** It needs a variant of the revision in force without the withdrawn consent, like one with deferred members. The leader, the recovery and the checkers would all have to know it.
 

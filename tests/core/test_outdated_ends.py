@@ -4,7 +4,6 @@ import pytest
 
 from chanmesh.checkers.problem import merge_patch
 from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
-from tests.core.test_documented_limits import parametrize_trigger
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, lose_disk_and_registry, save_document
 from tests.core.test_lost_entries import (
     LOST_PATCHES,
@@ -96,13 +95,92 @@ def test_link_stays_listed_while_its_returned_acceptance_is_refuted():
     assert cooperative.read_statuses() == {"solved"}
 
 
-@parametrize_trigger("is_refuted", "the repair binds the consent of the old revision in force")
-def test_withdrawn_consent_does_not_move_a_cell_behind_a_refuted_replacement(is_refuted):
-    cooperative = create_cooperative(accepted=ACCEPTED)
-    backups = create_backups(cooperative)
-    commit_patch(cooperative, "a", {"accepted": None})
+SHARED_CELL = {"channels": [9], "shared_with": ["b"]}
+CONSENT = {"accepted": {"accepted": ACCEPTED}, "standing": LOST_PATCHES["standing"]}
+WITHDRAWALS = {"accepted": {"accepted": None}, "standing": {"cells": {"x": {"shared_with": []}}}}
+
+
+def restore_before_withdrawal(kind, patch, is_marked=True, is_offline=False):
+    """a/x = 2 = b/x. a's store and the registry predate the withdrawal, and the replacement has `patch`."""
+    cooperative = create_cooperative()
+    commit_patch(cooperative, "a", merge_patch(CONSENT[kind], {"cells": {"v": SHARED_CELL}}))
+    store, registry = create_backups(cooperative)
+    store = store if is_marked else dict(cooperative.agents["a"].store.rows)
+    commit_patch(cooperative, "a", WITHDRAWALS[kind])
     commit_patch(cooperative, "b", {"cells": {"x": {"channels": [2]}}})
-    restore_backups(cooperative, *backups)
-    cooperative.patch_document("a", CONTRADICTION if is_refuted else {})
+    if is_offline:
+        cooperative.stop_agent("b")
+    restore_backups(cooperative, store, registry)
+    document = cooperative.documents["a"]
+    cooperative.patch_document("a", patch)
+    if is_offline:
+        cooperative.run_for(20)
+        cooperative.start_agent("b")
     cooperative.run_for(90)
+    return cooperative, document
+
+
+@pytest.mark.parametrize("kind", CONSENT)
+@pytest.mark.parametrize("is_marked", [False, True], ids=["old disk", "restore"])
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_withdrawn_consent_does_not_move_a_cell_behind_a_refuted_replacement(kind, is_marked, is_offline):
+    cooperative, document = restore_before_withdrawal(kind, CONTRADICTION, is_marked, is_offline)
+    cooperative.replace_leader()
+    for name in "ab":
+        cooperative.stop_agent(name)
+        cooperative.start_agent(name)
+    cooperative.run_for(20)
     assert cooperative.read_latest("a").channels["x"] == 2
+    assert cooperative.read_latest("b").unbound == ("a",)
+    assert list_unverified(cooperative) == [{"b"}, {"a"}]
+    cooperative.clients.save_document(document)
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").assignment["x"] == 2
+    assert list_unverified(cooperative) == [set(), set()]
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("kind", CONSENT)
+def test_voided_consent_returns_only_with_the_vote_of_its_neighbour(kind):
+    cooperative, document = restore_before_withdrawal(kind, CONTRADICTION)
+    cooperative.stop_agent("b")
+    cooperative.run_for(20)
+    document = merge_patch(
+        merge_patch(document, CONSENT[kind]), {"cells": {"v": None, "x": {"channels": [2]}}}
+    )
+    cooperative.clients.save_document(document)
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").status == "pending"
+    cooperative.start_agent("b")
+    cooperative.run_for(30)
+    assert cooperative.list_refuted() == "a"
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("kind", CONSENT)
+@pytest.mark.parametrize("patch", [{}, {"cells": {"v": None}}], ids=["alone", "beside a removal"])
+def test_voided_consent_does_not_return_on_an_unverified_link(kind, patch):
+    cooperative, document = restore_before_withdrawal(kind, CONTRADICTION)
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [1]}}})
+    cooperative.stop_agent("b")
+    cooperative.replace_registry(create_backups(cooperative)[1])
+    cooperative.run_for(20)
+    cooperative.clients.save_document(merge_patch(merge_patch(document, CONSENT[kind]), patch))
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").status == "pending"
+    cooperative.start_agent("b")
+    cooperative.run_for(90)
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize(("old", "new"), [("accepted", "standing"), ("standing", "accepted")])
+def test_consent_that_a_lost_revision_gave_in_another_form_still_binds(old, new):
+    cooperative = create_cooperative()
+    commit_patch(cooperative, "a", CONSENT[old])
+    backups = create_backups(cooperative)
+    commit_patch(cooperative, "a", WITHDRAWALS[old] | CONSENT[new])
+    restore_backups(cooperative, *backups)
+    cooperative.patch_document("a", CONTRADICTION)
+    cooperative.run_for(90)
+    assert cooperative.read_latest("b").unbound == ()

@@ -3,11 +3,15 @@
 The repair of a link uses the revision in force, which may be an old disk's, or a replacement from before a
 neighbour returned its acceptances. Both ends of a link with a marked end list each other as unverified. The
 saved revision has no mark, so the epoch that commits it ends the listing at both ends.
+
+A marked end also voids the consent that a lost revision withdrew, so that the repair does not bind it again.
 """
 
-from collections.abc import Hashable
+from collections.abc import Container, Hashable, Sequence
 
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.superseded import Entries, build_withdrawal_mark
 from chanmesh.model.terms import get_terms
 from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import CopyReply
@@ -22,18 +26,48 @@ def _collect_entries(end: Declaration) -> set[Hashable]:
     }
 
 
+def _list_withdrawal_marks(
+    old: Declaration, other: Declaration | None, later: Sequence[Declaration], cells: Container[str]
+) -> Entries:
+    """Return a mark for each consent of `old` on `cells` that binds a constraint of `other`.
+
+    Consent that an end in `later` may continue in another form gets none. `other` ignores marks before 0.6.0.
+    """
+    if other is None or other.superseded is None:
+        return ()
+    shared = {cell for end in later for cell in end.cells}
+    accepted = {name for end in later for name, _ in end.accepted}
+    consenting = {terms.cells[0] for end in later for _, terms in end.constraints}
+    consenting.update(*(set(end.cells).difference(end.restricted) for end in later))
+    old_accepted, marks = dict(old.accepted), []
+    for bound in bind_constraints(old, other):
+        cell, name = bound.own_cell, bound.name
+        if bound.is_own or cell not in cells or cell in consenting or name in accepted:
+            continue
+        if cell not in old.restricted and cell not in shared:
+            marks.append(build_withdrawal_mark("standing", cell))
+        if name in old_accepted:
+            marks.append(build_withdrawal_mark("accepted", name))
+    return tuple(marks)
+
+
 def mark_outdated_ends(context: AgentContext, copies: dict[str, CopyReply]) -> None:
     """Empty `copies`. Mark each end that lacks an entry of its copy, and that the saved revision changes."""
     committed, revisions = context.committed, context.revisions
     for peer in sorted(copies):
-        end = copies.pop(peer).declaration
+        copy = copies.pop(peer)
+        end = copy.declaration
         assert end is not None
         lost = _collect_entries(end)
-        saved = _collect_entries(committed.get_index(revisions.saved).get_declaration(peer))
-        numbers = []
+        saved_end = committed.get_index(revisions.saved).get_declaration(peer)
+        saved, marks = _collect_entries(saved_end), {}
         for revision in revisions.list_stored():
-            entries = _collect_entries(committed.get_index(revision).get_declaration(peer))
-            if entries != saved and (end.is_outdated or not lost <= entries):
-                numbers.append(revision.number)
-        if committed.superseded.mark_outdated(peer, numbers):
+            old_end = committed.get_index(revision).get_declaration(peer)
+            entries = _collect_entries(old_end)
+            withdrawn = _list_withdrawal_marks(
+                old_end, copy.sender_declaration, (end, saved_end), revisions.saved_document.cells
+            )
+            if entries != saved and (withdrawn or end.is_outdated or not lost <= entries):
+                marks[revision.number] = withdrawn
+        if committed.superseded.mark_outdated(peer, marks):
             committed.set_state(committed.header.in_force, committed.header.values)

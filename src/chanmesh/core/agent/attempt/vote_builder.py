@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
+from chanmesh.core.agent.link.binding import renews_void_consent
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNSEALED_UPDATE, seal_link_update, seal_recovery_key
 from chanmesh.core.agent.link.state import (
@@ -42,6 +43,7 @@ def _removes_only_constraints(old: LinkEnd, new: LinkEnd) -> bool:
         and map_values(new).items() <= map_values(old).items()
         and (old_standing - new_standing).isdisjoint(terms.cells[0] for _, terms in after.accepted)
         and not after.is_suspended
+        and not renews_void_consent(before, after)
     )
 
 
@@ -148,7 +150,8 @@ class VoteBuilder:
             return LinkChange(own)
         # Neither the nonce, which a new disk replaces, nor a refusal affects what binds.
         kept = replace(base.own.declaration, nonce=own.declaration.nonce, declined=own.declaration.declined)
-        if base.own == UNKNOWN_END or own != LinkEnd(kept, base.own.values):
+        is_renewal = renews_void_consent(base.own.declaration, own.declaration)
+        if base.own == UNKNOWN_END or own != LinkEnd(kept, base.own.values) or is_renewal:
             self._skipped[peer] = SkipReason.UNVERIFIED
         return None if own == base.own else LinkChange(own)
 

@@ -4,12 +4,13 @@ The result depends only on the two declarations, and both directions use one fun
 A declared constraint binds if the other end gives standing consent on its cell, accepts the same terms
 under its name, or declares the same terms itself. Otherwise it is unbound. Other terms that are accepted
 under its name then bind in its place, if the declarer lists them as superseded and shares their cell.
-Releases before 0.6.0 have no such list, so it counts only once both ends have one.
+Releases before 0.6.0 have no such list, so it counts only once both ends have one. Neither does
+a mark in that list, by which an outdated end voids consent that a lost revision withdrew.
 """
 
 from collections.abc import Hashable, Iterator
 
-from chanmesh.core.agent.link.superseded import build_entry
+from chanmesh.core.agent.link.superseded import build_entry, build_withdrawal_mark
 from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.model.document import split_reference
 from chanmesh.model.rules import Constraint
@@ -46,6 +47,22 @@ def validate_declaration(declaration: Declaration, receiver: str) -> None:
     _validate_constraints(declaration.declined, None, receiver)
 
 
+def _find_void_consent(end: Declaration, marked: Declaration) -> tuple[set[str], set[str]]:
+    """Return the cells with standing consent and the accepted names of `end` that `marked` has voided."""
+    if not marked.is_outdated:
+        return set(), set()
+    marks, standing = set(marked.superseded or ()), set(end.cells).difference(end.restricted)
+    return (
+        {cell for cell in standing if build_withdrawal_mark("standing", cell) in marks},
+        {name for name, _ in end.accepted if build_withdrawal_mark("accepted", name) in marks},
+    )
+
+
+def renews_void_consent(old: Declaration, new: Declaration) -> bool:
+    """Return whether `new` gives consent that a mark of `old` has voided."""
+    return any(map(set.difference, _find_void_consent(new, old), _find_void_consent(new, new)))
+
+
 def _resolve_terms(
     declarer: Declaration, other: Declaration
 ) -> Iterator[tuple[str, Constraint, Constraint | None]]:
@@ -56,9 +73,12 @@ def _resolve_terms(
     accepted: dict[str, Constraint] | None = None
     mirrored: set[Hashable] = set()
     superseded: set[str] | None = None
+    void_cells, void_names = _find_void_consent(other, other)
+    if (void_cells or void_names) and declarer.superseded is None:
+        void_cells, void_names = set(), set()
     for name, declared in declarer.constraints:
         operator, cell = split_reference(declared.cells[1])
-        if cell in other.cells and cell not in other.restricted:
+        if cell in other.cells and cell not in other.restricted and cell not in void_cells:
             yield name, declared, declared
             continue
         if accepted is None:
@@ -66,7 +86,7 @@ def _resolve_terms(
             mirrored = {get_terms(mirror_constraint(entry, operator)) for _, entry in other.constraints}
             if (entries := declarer.superseded) is not None and other.superseded is not None:
                 superseded = set(entries)
-        terms = accepted.get(name)
+        terms = None if name in void_names else accepted.get(name)
         if have_same_terms(terms, declared) or get_terms(declared) in mirrored:
             yield name, declared, declared
         elif terms is None or terms.cells[0] not in declarer.cells:

@@ -11,6 +11,7 @@ constraint in force while a revision is refuted.
 
 from collections.abc import Iterable, Mapping
 from hashlib import blake2b
+from typing import Literal
 
 from msgspec.msgpack import encode
 from msgspec.structs import replace
@@ -31,6 +32,14 @@ def build_entry(name: str, terms: Constraint) -> str:
     if isinstance(terms, Allowed | Forbidden):
         terms = replace(terms, tuples=tuple(sorted(set(terms.tuples))))
     return blake2b(encode(terms), digest_size=DIGEST_BYTES).hexdigest() + name
+
+
+def build_withdrawal_mark(kind: Literal["standing", "accepted"], name: str) -> str:
+    """Return the entry that voids standing consent on the cell `name`, or the acceptance of `name`.
+
+    Only an outdated end has it (`outdated_ends.py`). It is shorter than a digest, so it names no constraint.
+    """
+    return "!" + blake2b(encode((kind, name)), digest_size=DIGEST_BYTES - 1).hexdigest()
 
 
 def get_entry_name(entry: str) -> str:

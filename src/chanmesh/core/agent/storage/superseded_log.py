@@ -1,6 +1,6 @@
 """Stores for each revision which earlier terms its constraints have had (`link/superseded.py`)."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from math import inf
 
 from chanmesh.core.agent.link.binding import find_earlier_terms
@@ -152,12 +152,14 @@ class SupersededLog:
             return False
         return self.adopt_entries(peer, list_end_entries(own, link.peer.declaration), first_number)
 
-    def mark_outdated(self, peer: str, numbers: Iterable[int]) -> bool:
-        """Add `OUTDATED` to the revisions `numbers`, which precede the saved one. Return if any lacked it."""
-        known = ((number, self._get_peer_entries(peer, number)) for number in numbers)
-        changes = {number: (OUTDATED, *entries) for number, entries in known if OUTDATED not in entries}
-        for number in changes:
-            self._cache.pop(number, None)
+    def mark_outdated(self, peer: str, marks: Mapping[int, Entries]) -> bool:
+        """Add `OUTDATED` and `marks` to revisions before the saved one. Return whether any lacked one."""
+        changes = {}
+        for number, added in marks.items():
+            entries = self._get_peer_entries(peer, number)
+            if missing := sorted({OUTDATED, *added}.difference(entries)):
+                changes[number] = (*missing, *entries)
+                self._cache.pop(number, None)
         if changes:
             self._store_row(peer, changes)
         return bool(changes)

@@ -1,0 +1,20 @@
+# A restore bound a withdrawn consent again while the replacement was refuted
+
+**Found** by a model that reviewed [the listing of outdated ends](link-verified-before-replacement.md), in process. It broke P11.
+
+**Symptom.** A store and the registry went back to before a withdrawal that had been in force, and the replacement was refuted or undecided.
+The repair of the link bound the neighbour's constraint again, which retuned the member's cell.
+
+**Cause.** A repair uses the revision in force, which was the backup's.
+
+**Fix.** The mark of an outdated end also names each acceptance or standing consent that binds a constraint, and that both the neighbour's copy and the saved revision lack
+(`core/agent/outdated_ends.py`). Both ends then leave that constraint unbound, as before the loss, and list the link until an unmarked revision commits.
+A revision that gives the consent again cannot commit on an unverified link without the neighbour. Suspending the link was rejected: it would unbind its other constraints too.
+
+**Left as it was.** Consent that the copy or the saved revision may continue in another form, mirrored consent, a cell that the saved revision removes, and a neighbour on 0.5.0
+or without a state. The cell stays shared, and `status` still lists the withdrawal as not in force.
+
+**Cost.** Both checkers of P6 allow the listing in this case too. The neighbour is `incomplete` anyway, because its constraint is unbound.
+
+**Test.** `tests/core/test_outdated_ends.py`, from `test_withdrawn_consent_does_not_move_a_cell_behind_a_refuted_replacement` on.
+`scripts/reproductions/history/repair-binds-withdrawn-consent.py` shows it on real processes.
