@@ -10,6 +10,7 @@ from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound,
 from tests.core.test_lost_entries import (
     LOST_PATCHES,
     commit_patch,
+    create_backups,
     create_cooperative,
     get_status,
     restore_backups,
@@ -325,3 +326,38 @@ def test_intact_disk_is_not_old_beside_a_regained_state_that_lacks_their_link():
     cooperative.run_for(30)
     assert not cooperative.sum_counters()["old_disk_count"]
     assert cooperative.read_statuses() == {"solved"}
+
+
+def lose_neighbours_disk_while_offline():
+    """Only a names b. Return once b has replaced its lost disk, and lacks the end of the offline a."""
+    cooperative = Cooperative(create_document("a", [1], "b"), create_document("b", [2]))
+    cooperative.stop_agent("a")
+    cooperative.stop_agent("b", {})
+    cooperative.start_agent("b")
+    cooperative.run_for(10)
+    cooperative.clients.save_document(cooperative.documents["b"])
+    assert cooperative.wait_for_commit("b", 30)
+    return cooperative
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["intact", "restored"])
+def test_link_that_a_neighbour_lost_with_its_disk_shows_no_lost_revision(is_restored):
+    cooperative = lose_neighbours_disk_while_offline()
+    store = create_backups(cooperative)[0] if is_restored else None
+    cooperative.stop_agent("b")
+    cooperative.start_agent("b")
+    restore_backups(cooperative, store, RESTORED)
+    cooperative.run_for(20)
+    assert get_status(cooperative).lost_revisions is None
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+def test_removal_of_a_link_that_the_neighbour_has_regained_shows_an_old_disk():
+    cooperative = lose_neighbours_disk_while_offline()
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    commit_patch(cooperative, "a", {"cells": {"x": {"shared_with": []}}})
+    restore_backups(cooperative, old_disk, RESTORED)
+    assert get_status(cooperative).lost_revisions == (2, 2)

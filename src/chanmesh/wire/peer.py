@@ -162,7 +162,10 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     sender_declaration: Declaration | None = None
     """The other end, for the receiver's listings until the link is verified."""
     admitted_epoch: Counter = 0
-    """The epoch that last brought the sender into force, or 0 if unknown. It may lack any earlier link."""
+    """The epoch that last brought the sender into force, or regained its state without the receiver's end.
+
+    0 if unknown. The sender may lack an earlier link.
+    """
     written_epoch: Counter = 0
     """The last epoch that committed a vote of the receiver for this end, or 0 if unknown."""
     verified_epoch: Counter = 0

@@ -231,7 +231,10 @@ class StoreRecovery:
         if not header.state_epoch or (
             header.standing is _LOST and header.state_epoch <= header.recovery_epoch
         ):
-            header.admitted_epoch = epoch
+            header.admitted_epoch, header.lost_link_epochs = epoch, {}
+        elif header.standing is _LOST:
+            peers = (peer for peer, link in self._committed.links.items() if link.is_assumed)
+            header.lost_link_epochs = header.lost_link_epochs | dict.fromkeys(peers, epoch)
         header.state_epoch, header.unrecorded_states, header.is_removed = epoch, (), not epoch
         self._apply_event(Event.NEW_STATE)
 
@@ -242,6 +245,13 @@ class StoreRecovery:
             self._committed.fingerprint = update.fingerprint
             if (header.standing, header.state_epoch) != (update.standing, update.state_epoch):
                 self.on_foreign_entry(first_epoch)
+        if header.lost_link_epochs:
+            links = self._committed.links
+            header.lost_link_epochs = {
+                peer: epoch
+                for peer, epoch in header.lost_link_epochs.items()
+                if peer not in links or links[peer].peer == UNKNOWN_END
+            }
         self._check_revisions(update, first_epoch)
 
     def build_summary(self) -> StateSummary | None:

@@ -18,9 +18,8 @@ MAX_MISSED_GENERATION_COUNT = 4
 
 def build_copy(context: AgentContext, peer: str) -> CopyReply:
     link, header = context.committed.links.get(peer), context.committed.header
-    reply = CopyReply(
-        header.applied_epoch, held_epoch=header.held_epoch, admitted_epoch=header.admitted_epoch
-    )
+    admitted_epoch = max(header.admitted_epoch, header.lost_link_epochs.get(peer, 0))
+    reply = CopyReply(header.applied_epoch, held_epoch=header.held_epoch, admitted_epoch=admitted_epoch)
     if link is None or link.peer == UNKNOWN_END:
         return replace(reply, is_unlinked=context.committed.is_in_force and (link is None or link.is_assumed))
     held = context.committed.held_ends.get(peer)
