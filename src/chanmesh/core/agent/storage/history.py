@@ -155,6 +155,19 @@ class History:
 
     def find_next_result(self, after_epoch: int) -> Result | None:
         """Return the first result above `after_epoch` that differs from the one before it."""
+        stored, previous = self._find_next_stored_result(after_epoch), self.find_result(after_epoch)
+        for epoch in sorted(each for each in self._kept if each > after_epoch):
+            if stored is not None and epoch >= stored.epoch:
+                break
+            kept = self._kept[epoch]
+            is_changed = previous is None or kept != replace(
+                previous, epoch=epoch, refuted_count=kept.refuted_count
+            )
+            if is_changed and self._build_result(epoch) is None:
+                return kept
+        return stored
+
+    def _find_next_stored_result(self, after_epoch: int) -> Result | None:
         index = bisect_right(self._entries, after_epoch, key=lambda entry: entry.epoch)
         for entry, following in zip_longest(self._entries[index:], self._entries[index + 1 :]):
             if (result := self.find_result(entry.epoch)) is not None:
