@@ -23,6 +23,6 @@ The expected failure had built its later revision on the lost one, so that it la
 
 **Limits.** [A link that 0.5.0 left unverified](recovered-states-conflict.md) has no epoch. A store keeps those hashes for its last 32 starts and changes of leader.
 An intact store beside a neighbour's old disk can also have a later state and no verdict for the copy's epoch, after a gap or once that has expired.
-An intact store can be asked for its document again, if a neighbour's old disk predates their link and has applied an epoch that the store lacks a verdict for.
+A missing link counts only [if the neighbour can date its absence](lost-link-shows-false-loss.md).
 
 **Test.** `tests/core/test_unmarked_disks.py`, and `tests/core/test_lost_entries.py::test_unmarked_old_disk_drops_no_consent_beside_a_restored_registry`.

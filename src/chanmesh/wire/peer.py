@@ -162,16 +162,19 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     sender_declaration: Declaration | None = None
     """The other end, for the receiver's listings until the link is verified."""
     admitted_epoch: Counter = 0
-    """The epoch that last brought the sender into force, or regained its state without the receiver's end.
-
-    0 if unknown. The sender may lack an earlier link.
-    """
+    """The epoch that last brought the sender into force, or 0 if unknown. It may lack any earlier link."""
     written_epoch: Counter = 0
     """The last epoch that committed a vote of the receiver for this end, or 0 if unknown."""
     verified_epoch: Counter = 0
     """If `written_epoch` is unknown: an epoch in which the sender held this end as verified, or 0."""
     gap_epoch: Counter = 0
     """If the sender has missed epochs and not verified the link since: the last one before them."""
+    unlinked_epoch: Counter | None = None
+    """With `is_unlinked`: the last epoch that is known to have had no link, or 0. None before 0.6.0."""
+
+    def is_unlinked_after(self, epoch: int) -> bool:
+        """Return whether the link is known to have been absent later than `epoch`."""
+        return self.is_unlinked and (self.unlinked_epoch is None or self.unlinked_epoch > epoch)
 
 
 CopyMessage = CopyRequest | CopyReply

@@ -454,7 +454,8 @@ class LostEntries:
     def _shows_removed_link(self, peer: str, copy: CopyReply) -> bool:
         """Return whether `peer` holds no own cell on a link that the restored store has."""
         header, end = self._header, copy.declaration
-        is_empty = bool(copy.held_epoch) and (copy.is_unlinked if end is None else not end.cells)
+        is_unlinked = copy.is_unlinked_after(header.restored_epoch)
+        is_empty = bool(copy.held_epoch) and (is_unlinked if end is None else not end.cells)
         return is_empty and copy.admitted_epoch <= header.restored_epoch and peer in header.restored_links
 
     def _find_later_values(self, copy: CopyReply | None) -> dict[str, int]:

@@ -150,7 +150,8 @@ class StoreRecovery:
         is_shared = all(index.get_declaration(peer).cells for index in (committed.index, saved))
         if not is_shared or link is None or link.peer == UNKNOWN_END:
             return False
-        return held.is_removed_in(copy, has_verdict) or (is_skipped and link.peer_epoch < copy.held_epoch)
+        is_skipped &= link.peer_epoch < copy.held_epoch and copy.is_unlinked_after(link.peer_epoch)
+        return is_skipped or held.is_removed_in(copy, has_verdict)
 
     def _detect_old_disk(self) -> None:
         """Report again as a restored store, if a neighbour's copy is from a later disk."""
@@ -177,6 +178,8 @@ class StoreRecovery:
         self._apply_event(Event.STATE_MATCHES if answer.standing is _CURRENT else Event.STATE_DIFFERS)
         header.state_epoch = answer.state_epoch
         self.lost_entries.resharing.set_neighbours(answer.neighbours)
+        if answer.state_epoch > header.recovery_epoch:  # A recovering registry may lack a neighbour.
+            committed.unlinked_epochs.on_neighbours_listed(epoch)
         if header.restored_epoch or not committed.is_in_force:
             self._drop_held_ends()
         header.awaits_consent &= answer.standing is _CURRENT or bool(header.restored_epoch)
@@ -208,6 +211,7 @@ class StoreRecovery:
         """Add an unverified link to each of `peers` that has none. With False, the own end has no cell."""
         committed = self._committed
         for peer, may_share in peers.items():
+            committed.unlinked_epochs.on_possible_link(peer)
             if (link := committed.links.get(peer)) is None or link.is_assumed:
                 empty = LinkEnd(committed.get_index(NO_REVISION).get_declaration(peer), ())
                 own = UNKNOWN_END if may_share else empty
@@ -231,10 +235,7 @@ class StoreRecovery:
         if not header.state_epoch or (
             header.standing is _LOST and header.state_epoch <= header.recovery_epoch
         ):
-            header.admitted_epoch, header.lost_link_epochs = epoch, {}
-        elif header.standing is _LOST:
-            peers = (peer for peer, link in self._committed.links.items() if link.is_assumed)
-            header.lost_link_epochs = header.lost_link_epochs | dict.fromkeys(peers, epoch)
+            header.admitted_epoch = epoch
         header.state_epoch, header.unrecorded_states, header.is_removed = epoch, (), not epoch
         self._apply_event(Event.NEW_STATE)
 
@@ -245,13 +246,6 @@ class StoreRecovery:
             self._committed.fingerprint = update.fingerprint
             if (header.standing, header.state_epoch) != (update.standing, update.state_epoch):
                 self.on_foreign_entry(first_epoch)
-        if header.lost_link_epochs:
-            links = self._committed.links
-            header.lost_link_epochs = {
-                peer: epoch
-                for peer, epoch in header.lost_link_epochs.items()
-                if peer not in links or links[peer].peer == UNKNOWN_END
-            }
         self._check_revisions(update, first_epoch)
 
     def build_summary(self) -> StateSummary | None:

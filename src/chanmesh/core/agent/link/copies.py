@@ -18,10 +18,14 @@ MAX_MISSED_GENERATION_COUNT = 4
 
 def build_copy(context: AgentContext, peer: str) -> CopyReply:
     link, header = context.committed.links.get(peer), context.committed.header
-    admitted_epoch = max(header.admitted_epoch, header.lost_link_epochs.get(peer, 0))
-    reply = CopyReply(header.applied_epoch, held_epoch=header.held_epoch, admitted_epoch=admitted_epoch)
+    reply = CopyReply(
+        header.applied_epoch, held_epoch=header.held_epoch, admitted_epoch=header.admitted_epoch
+    )
     if link is None or link.peer == UNKNOWN_END:
-        return replace(reply, is_unlinked=context.committed.is_in_force and (link is None or link.is_assumed))
+        if not (context.committed.is_in_force and (link is None or link.is_assumed)):
+            return reply
+        unlinked_epoch = context.committed.unlinked_epochs.get_epoch(peer)
+        return replace(reply, is_unlinked=True, unlinked_epoch=unlinked_epoch)
     held = context.committed.held_ends.get(peer)
     restored_epoch = header.restored_epoch if link.state and peer in header.restored_links else 0
     return replace(

@@ -20,6 +20,7 @@ from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, LINK_PREFIX, Candidate, Header
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
+from chanmesh.core.agent.storage.unlinked_epochs import UnlinkedEpochs
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.restrictions import Restrictions
@@ -55,6 +56,7 @@ class CommittedState:
         self.candidates = Table(transaction, "vote/", bytes.fromhex, Candidate)
         self.held_ends = Table(transaction, "held_end/", str, HeldEnds)
         """For the links that a gap has left unverified."""
+        self.unlinked_epochs = UnlinkedEpochs(transaction, self.header.applied_epoch)
         self.exclusions = Table(transaction, "exclusion/", str, Exclusion)
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""
         self._recovery_key: tuple[DeclarationIndex | None, bytes] = (None, b"")
@@ -274,6 +276,7 @@ class CommittedState:
 
     def save_changed_header(self) -> None:
         """Call it when a step ends. The header's fields are replaced, and never changed in place."""
+        self.unlinked_epochs.save_rows(self.header.applied_epoch)
         if self.header != self._stored_header:
             self._stored_header = copy(self.header)
             self._transaction.put(HEADER_KEY, self._stored_header)
@@ -316,11 +319,17 @@ class CommittedState:
         """Keep only the values and `links`, after epochs that this store cannot replay."""
         self.set_state(revision, self.header.values)
         for peer in list(self.links):
-            self.set_link(peer, links.get(peer))
+            self._replace_link(peer, links.get(peer))
         self.exclusions.remove(*self.exclusions)
 
     def set_link(self, peer: str, link: Link | None) -> None:
         """The own end of an unverified link is taken from the state in force, if this store holds it."""
+        previous = self.links.get(peer)
+        self._replace_link(peer, link)
+        if previous is not None and peer not in self.links:
+            self.unlinked_epochs.on_link_dropped(peer, previous)
+
+    def _replace_link(self, peer: str, link: Link | None) -> None:
         if link is not None and link.state and self.is_in_force and not link.is_assumed:
             link = replace(link, own=build_end(self.index.get_declaration(peer), self.header.values))
         if (previous := self.links.get(peer)) is not None:

@@ -48,4 +48,4 @@ class HeldEnds(Struct, frozen=True, array_like=True, gc=False):
         """Return whether the neighbour had no link in a later, lost epoch, without this store's vote."""
         # If `held_epoch` has a verdict, the neighbour may be an old disk that followed a silent rollback.
         is_later = copy.admitted_epoch <= self.epoch < copy.held_epoch and not has_verdict(copy.held_epoch)
-        return copy.is_unlinked and is_later and not self.contains_end(UNKNOWN_END)
+        return copy.is_unlinked_after(self.epoch) and is_later and not self.contains_end(UNKNOWN_END)

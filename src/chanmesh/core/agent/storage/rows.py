@@ -94,8 +94,6 @@ class Header(Struct, gc=False, omit_defaults=True):
     """The replacement's consent is not yet compared with the last state in force (`resharing.py`)."""
     has_missed_epochs: bool = False
     """The unverified links predate a part of the log that the registry had truncated."""
-    lost_link_epochs: dict[str, int] = {}
-    """By peer: the epoch that regained a lost state without that peer's end, until the end is known."""
 
     @property
     def covered_number(self) -> int:
