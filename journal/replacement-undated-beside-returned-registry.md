@@ -1,13 +1,16 @@
-# A returned registry asks for a replacement again (open)
+# A returned registry asked for a replacement again
 
 **Found by** a model that replayed the faults of loss seed 645402407. It was not repeated on real processes.
 
-**Symptom.** An agent starts on an old disk beside an empty registry, and its operator saves a whole document before the first update arrives. That revision does not come into force.
-The registry then returns to a snapshot of the lost one, which names another revision with that number. The agent reports that revision as lost, and answers nothing until the next `apply` (P6).
-That revision was lost, so no answer is wrong.
+**Symptom.** An agent started on an old disk beside an empty registry, and its operator saved a whole document before the first update arrived. That revision did not come into force.
+The registry then returned to a snapshot of the lost one, which named another revision with that number. The agent reported that revision as lost, and answered nothing until the next `apply` (P6).
+That revision was lost, so no answer was wrong.
 
-**Cause.** The replacement has the old disk's epoch, which is before the lost revision's. A save after the first update has that update's epoch.
+**Cause.** The replacement had the old disk's epoch, which is before the lost revision's. A save after the first update has that update's epoch.
 
-**Fix.** None was tried. Dating it by a later run's update would hide a later disk's revisions. Dating it within its own run looks safe, but must also date that save's consent decisions.
+**Fix.** The first update of the run that saved it dates the replacement too. That date only orders it against the revisions that a registry names. The save's consent decisions keep the earlier one,
+so that they are not discarded with the old disk's.
 
-**Test.** `test_replacement_outlasts_a_returned_registry[0]`, an expected failure.
+**Limit.** If the agent restarts before that update, it still asks again. A later run's update would hide the revisions of a disk that ran in between.
+
+**Test.** `test_replacement_outlasts_a_returned_registry[0]` and `test_replacement_of_an_earlier_run_hides_no_revision_of_a_later_disk`.

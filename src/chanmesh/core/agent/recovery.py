@@ -65,6 +65,8 @@ class StoreRecovery:
         self._header = context.committed.header
         self._is_checked = False
         """Since this start, the saved revisions have been compared with those that the registry names."""
+        self._has_undated_replacement = False
+        """Since this start, a whole document was saved, and no update has had an epoch."""
         self._was_unreported = False
         """By the last update. The registry may since have copied the delayed report of an earlier disk."""
         self._is_restored = context.store.get(RESTORED_KEY) is not None
@@ -286,7 +288,8 @@ class StoreRecovery:
         if later := 0 if is_outdated else self._find_later_revision(update, first_epoch):
             lost, is_new_loss = max(lost, later, header.lost_revision), True
             header.has_unchecked_replacement, header.loss_cause = False, ""
-            header.replacement = header.replacement_epoch = 0
+            header.replacement = header.replacement_epoch = header.replacement_answer_epoch = 0
+            self._has_undated_replacement = False
         origin = self._disclosure_origin
         if (is_new_loss or has_repeats or self._is_restored) and not (origin and origin.is_latest(update)):
             self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
@@ -298,7 +301,8 @@ class StoreRecovery:
             is_recovering = update.standing is _UNREPORTED or self._was_unreported
             is_old = is_recovering and header.replacement and not header.state_epoch
             epochs = {update.saved.number: update.saved_epoch, update.in_force.number: update.state_epoch}
-            is_replaced = 0 < (epochs.get(lost) or 0) <= header.replacement_epoch
+            replaced_epoch = max(header.replacement_epoch, header.replacement_answer_epoch)
+            is_replaced = 0 < (epochs.get(lost) or 0) <= replaced_epoch
             if (header.has_unchecked_replacement or is_old or is_replaced) and not self._is_restored:
                 if lost >= revisions.saved.number:
                     revisions.save(revisions.saved_document, lost + 1, None)
@@ -310,6 +314,9 @@ class StoreRecovery:
         # A registry without an epoch may stand in for one that knows the earlier disks.
         header.has_unchecked_replacement &= not (self._is_restored or (is_recorded and update.epoch))
         header.is_replacement_dated |= header.has_unchecked_replacement and bool(update.epoch)
+        # A later run must not date it, because another disk may have saved revisions between the runs.
+        if self._has_undated_replacement and update.epoch:
+            header.replacement_answer_epoch, self._has_undated_replacement = update.epoch, False
         if self._is_restored:
             self._context.transaction.delete(RESTORED_KEY)
             self._disclosure_origin = None
@@ -358,6 +365,8 @@ class StoreRecovery:
             self._context.transaction.put(_REPLACEMENT_KEY, row)
             header.replacement_epoch = header.applied_epoch
             header.is_replacement_dated = self._is_checked and bool(header.applied_epoch)
+            header.replacement_answer_epoch = 0
+            self._has_undated_replacement = not header.is_replacement_dated
         if is_replacement and is_recovery:
             header.has_unchecked_replacement = True
             header.lost_revision, header.loss_cause, header.replacement = 0, "", number

@@ -78,6 +78,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """That of the recovery key, for the next state that keeps all neighbours."""
     replacement_epoch: int = 0
     """The applied epoch when the operator last saved a whole document."""
+    replacement_answer_epoch: int = 0
+    """If no leader had answered the run that saved it: the epoch of that run's first answer."""
     is_replacement_dated: bool = False
     """A leader has answered the run that saved it, or a later one, so any later epoch is after that run."""
     shared_generation: int = 0
