@@ -68,4 +68,10 @@ class OutdatedCopies:
             header.state_epoch > header.recovery_epoch  # A recovered registry may lack a later state.
             and named <= committed.links.keys()
             and all(peer in replies and replies[peer].declaration is not None for peer in committed.links)
+            and any(self._has_key(peer, replies[peer]) for peer in committed.links)
         )
+
+    def _has_key(self, peer: str, copy: CopyReply) -> bool:
+        """Return whether `copy` has a key, or its nonce shows that the own secret derives the lost one."""
+        end, own = copy.declaration, self._committed.index.get_declaration(peer)
+        return end is not None and (bool(end.cells and copy.recovery_key) or end.nonce == own.nonce)

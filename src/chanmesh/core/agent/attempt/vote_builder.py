@@ -177,13 +177,15 @@ class VoteBuilder:
             sealed = UNSEALED_UPDATE
         return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))
 
-    def _seal_recovery_keys(self, key: bytes) -> dict[str, bytes]:
-        """Seal `key` for the neighbours that get it from no full handshake."""
-        context, overlay = self._context, self._overlay
+    def _seal_recovery_keys(self, key: bytes, is_replaced: bool) -> dict[str, bytes]:
+        """Seal `key` for the neighbours that lack it, and get it from no full handshake."""
+        context, overlay, links = self._context, self._overlay, self._context.committed.links
         return {
             peer: seal_recovery_key(link, context.operator, key)
-            for peer, link in context.committed.links.items()
-            if peer in overlay.index.declarations
+            for peer in (links if is_replaced else self._changes)
+            if (link := links.get(peer)) is not None
+            and (is_replaced or (self._changes[peer].peer is not None and not link.own.values))
+            and peer in overlay.index.declarations
             and UNKNOWN_END not in (link.own, link.peer)
             and not (self.needs_peer(peer) and overlay.links[peer].is_full)
         }
@@ -213,8 +215,9 @@ class VoteBuilder:
         vote = Vote(0, 0, self._attempt, number, vote_id, revision, links, digest, summary, waiting_for)
         if vote.can_commit:
             generation = context.committed.get_key_generation(self._overlay.index)
-            if is_locking and generation != header.shared_generation:
-                vote = replace(vote, recovery_keys=self._seal_recovery_keys(key))
+            is_replaced = generation != header.shared_generation
+            if is_locking and (recovery_keys := self._seal_recovery_keys(key, is_replaced)):
+                vote = replace(vote, recovery_keys=recovery_keys)
             new_values = dict(values) if is_locking else None
             candidate = Candidate(revision, new_values, dict(self._changes), generation)
             context.committed.add_candidate(vote_id, candidate)

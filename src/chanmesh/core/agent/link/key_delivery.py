@@ -1,6 +1,6 @@
-"""Sends a replaced recovery key to each neighbour until it confirms it.
+"""Sends the recovery key to each neighbour that may lack it, until it confirms it.
 
-The log delivers that key too, but a leader or a neighbour that runs 0.5.0 ignores it there.
+The log delivers a replaced key too, but a leader or a neighbour that runs 0.5.0 ignores it there.
 """
 
 from collections.abc import Iterable
@@ -12,12 +12,16 @@ from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.transaction import Table
 from chanmesh.wire.peer import CopyReply, CopyRequest
 
+_UPGRADE_KEY = "upgrade_key_delivery"
+
 
 class KeyDelivery:
     def __init__(self, context: AgentContext) -> None:
         self._context = context
         self._committed = context.committed
         self.unconfirmed = Table(context.transaction, "unconfirmed_key/", str, bool)
+        self._unsent: dict[str, None] = {}
+        self._is_upgrade_checked = context.store.get(_UPGRADE_KEY) is not None
 
     def _get_key(self) -> bytes:
         return derive_recovery_key(self._committed.header.secret, self._committed.header.shared_generation)
@@ -26,6 +30,24 @@ class KeyDelivery:
         self.unconfirmed.remove(*self.unconfirmed)
         for peer in filter(self._committed.links.__contains__, self._committed.index.declarations):
             self.unconfirmed.put(peer, True)
+
+    def schedule_delivery(self, peer: str) -> None:
+        """The link to `peer` was written or verified without a message that carries the key."""
+        self.unconfirmed.put(peer, True)
+        self._unsent[peer] = None
+
+    def on_update_applied(self) -> None:
+        committed, header = self._committed, self._committed.header
+        if not committed.is_in_force or header.has_implied_consent:
+            return
+        if not (header.shared_generation or self._is_upgrade_checked):
+            # The links of an earlier release may lack the key, which only the next state would replace.
+            self._is_upgrade_checked = True
+            self._context.transaction.put(_UPGRADE_KEY, True)
+            for peer in filter(committed.links.__contains__, committed.index.declarations):
+                self.schedule_delivery(peer)
+        peers, self._unsent = self._unsent, {}
+        self.send_key(peer for peer in peers if peer in committed.links and not committed.links[peer].state)
 
     def send_key(self, peers: Iterable[str]) -> None:
         """Send it to those of `peers` that are reachable, are given a cell and have not confirmed it."""

@@ -62,6 +62,7 @@ class LogReplayer:
             # Otherwise a crash and a lost registry would take back a result that the operator acts on.
             self._context.transaction.require_sync()
         self._recovery.on_update_applied(update, applied + 1)
+        self._key_delivery.on_update_applied()
         return is_removed or header.standing is Standing.UNREPORTED or bool(header.lost_revision)
 
     def _apply_entries(self, update: Update, applied: int) -> bool:
@@ -113,6 +114,8 @@ class LogReplayer:
                 if peer in committed.link_digests and digest in (b"", committed.link_digests[peer]):
                     link = replace(committed.links[peer], state=LinkState.VERIFIED)
                     committed.set_link(peer, link if digest else None)
+                    if digest and link.own.values:  # The digest omits the key, which an old disk may lack.
+                        self._key_delivery.schedule_delivery(peer)
             recovery.add_links(entry.possible_links)
             for peer in entry.differing_links:
                 self._unverify_link(peer)
@@ -192,6 +195,9 @@ class LogReplayer:
             if has_new_key:
                 self._key_delivery.on_key_replaced()
         for peer, link in links.items():
+            base = committed.links.get(peer)
+            if link and link.own.values and base and not (base.state or base.own.values):
+                self._key_delivery.schedule_delivery(peer)  # A joint commit of a first cell has no key.
             committed.set_link(peer, link)
         if values is None:
             return []
