@@ -35,7 +35,8 @@ MAX_IDLE_COUNT = 2
 EXEMPT_FRACTION = 1 / 6
 """This fraction of `max_search_count` is how many of the lowest numbers are exempt from that limit."""
 EXTRA_ENGINE_DELAY_S = 2.0
-_PLACEHOLDER_CELL = "(unknown)"
+_PLACEHOLDER_CELL = " (unknown)"
+"""No valid cell name starts with a space."""
 
 _Rank = tuple[int, int]
 
