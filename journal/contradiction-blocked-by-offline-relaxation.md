@@ -4,6 +4,6 @@
 
 **Cause.** The owner of a waiting proof started no attempt, also for a newer revision.
 
-**Fix.** While each of its proofs waits for an unreachable member, it runs a relaxed attempt, once for each revision and nightly run.
+**Fix.** While each of its proofs waits for an unreachable member, it runs a relaxed attempt. See also relaxed-solution-outlives-neighbour-change.md.
 
 **Test.** `tests/core/test_change_verdicts.py`.

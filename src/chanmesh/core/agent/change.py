@@ -50,8 +50,8 @@ class _Change:
     block_count: int = 0
     retry_count: int = 0
     relaxed_yield_count: int = 0
-    relaxed_for: frozenset[int] = frozenset()
-    """The proofs beside which a relaxed search has found a solution."""
+    relaxed_block_count: int = 0
+    """The relaxed attempts beside a proof that have ended blocked."""
 
 
 def _get_pause_end(attempt: AttemptState, now: float) -> float:
@@ -135,8 +135,10 @@ class ChangeScheduler:
             self._context.transaction.put(_CANCELLED_KEY, change.revision)
             self._context.transaction.require_sync(delays_report=True)
         elif attempt.id.kind is AttemptKind.RELAXED:
-            if closure.waiting_for:
-                change.relaxed_for = frozenset(notice.attempt for notice in self._owned)
+            if closure.waiting_for and self._verdict:
+                change.relaxed_block_count += 1
+                due_at = now + _BLOCKED_BACKOFF.get_delay_s(change.relaxed_block_count)
+                change.relax_at = max(change.relax_at, due_at)
             change.relaxed_yield_count = count_yields(attempt.id, closure)
             change.relax_at = max(change.relax_at, _get_pause_end(attempt, now))
         elif outcome is Outcome.YIELDED:
@@ -176,7 +178,7 @@ class ChangeScheduler:
         if self._cancelled is not None:
             self._context.transaction.delete(_CANCELLED_KEY)
             self._context.transaction.require_sync()
-        self._cancelled, self._change.relaxed_for = None, frozenset()
+        self._cancelled = None
         self._advance_retry(retry_at)
 
     def _advance_retry(self, retry_at: float) -> None:
@@ -253,7 +255,7 @@ class ChangeScheduler:
         """While every proof waits for an offline member, look for one without it. Return when to retry."""
         change, peers = self._change, self._context.peers
         peers.watch_peers(change.waiting_for)
-        is_searched = all(notice.attempt in change.relaxed_for for notice in self._owned)
+        is_searched = self._attempts.select_saved() in self.relaxed_revisions
         is_offline = all(any(map(peers.unreachable.__contains__, each.waiting_for)) for each in self._owned)
         if is_searched or self._cancelled == change.revision or not is_offline:
             return inf
