@@ -8,8 +8,9 @@ update, and a joint vote on a verified link has neither. Without the key no gues
 
 **Same kind.** A link of store format 1 has no key until its owner changes it. A restored neighbour kept its backup's key if equal digests verified the link.
 
-**Fix.** A joint vote seals the key for a neighbour that gets its first cell. The key is also sent directly, until it is confirmed: after such a commit, when digests
-verify a link, and once after an upgrade from 0.5.0 or earlier. It goes only to an operator that the state in force gives a cell.
+**Fix.** A joint vote seals the key for a neighbour that gets its first cell. The key is also sent directly, until it is confirmed: after such a commit, once after an
+upgrade from 0.5.0 or earlier, and at the next reconnection or nightly run after digests have verified a link. Intact members recover a registry without peer messages.
+It goes only to an operator that the state in force gives a cell.
 The fingerprint refutes the copies only if one has a key, or the store has the lost state's secret.
 
 **Cost.** 35 bytes in the log for such a vote. One request and reply for each such link, so for every link after an upgrade or a recovery of the registry.

@@ -111,4 +111,6 @@ def test_restored_neighbour_gets_the_key_that_its_backup_lacks():
     cooperative.replace_registry({RESTORED_KEY: b""})
     cooperative.start_agent("b")
     cooperative.run_for(10)
+    cooperative.cluster.leader.request_solve(is_cold=False)
+    cooperative.run_for(10)
     assert confirms_channel(cooperative, get_key(cooperative, "b"), 1)

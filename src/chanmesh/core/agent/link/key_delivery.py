@@ -32,7 +32,7 @@ class KeyDelivery:
             self.unconfirmed.put(peer, True)
 
     def schedule_delivery(self, peer: str) -> None:
-        """The link to `peer` was written or verified without a message that carries the key."""
+        """The link to `peer` was written without a message that carries the key."""
         self.unconfirmed.put(peer, True)
         self._unsent[peer] = None
 

@@ -115,7 +115,7 @@ class LogReplayer:
                     link = replace(committed.links[peer], state=LinkState.VERIFIED)
                     committed.set_link(peer, link if digest else None)
                     if digest and link.own.values:  # The digest omits the key, which an old disk may lack.
-                        self._key_delivery.schedule_delivery(peer)
+                        self._key_delivery.unconfirmed.put(peer, True)
             recovery.add_links(entry.possible_links)
             for peer in entry.differing_links:
                 self._unverify_link(peer)
