@@ -4,6 +4,7 @@ import pytest
 
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.testing.simulator.seeds import run_seed
 from tests.core.cooperative import wrap_method
 from tests.core.test_lost_links import replace_disks
 from tests.core.test_superseded_terms import create_cooperative, declare_distance
@@ -69,3 +70,7 @@ def test_checker_reports_terms_that_are_forgotten_with_both_disks(monkeypatch):
     replace_disks(cooperative, "ab")
     with pytest.raises(AssertionError, match="forgets the terms of 'k' that bound b"):
         cooperative.check_promises()
+
+
+def test_checker_accepts_unremoved_terms_that_a_late_copy_returns():
+    assert run_seed(12773000009, has_faults=True, has_losses=True).violations == []

@@ -85,6 +85,19 @@ def _iterate_undone_terms(
                     yield from (each for each in terms if each[0] in names)
 
 
+def _collect_unremoved_terms(
+    history: History, operator: str, neighbour: str, until: float
+) -> set[tuple[str, Hashable]]:
+    """Return the saved terms of each constraint that every later save up to `until` still declares."""
+    terms: set[tuple[str, Hashable]] = set()
+    for time, saved in history.saves[operator]:
+        if time <= until:
+            declared = _collect_terms(saved.document, neighbour, has_history=False)
+            names = {name for name, _ in declared}
+            terms = declared.union(each for each in terms if each[0] in names)
+    return terms
+
+
 def _check_successor(
     history: History, operator: str, neighbour: str, previous: Epoch, epoch: Epoch
 ) -> Iterator[str]:
@@ -113,6 +126,8 @@ def _check_successor(
     claimed = _collect_terms(new.document, neighbour, has_history=True)
     prefix = f"revision {new.number} of {operator} in epoch {epoch.number}"
     added = claimed.difference(_collect_terms(old.document, neighbour, has_history=True), *saved)
+    if added and not verified_times:  # The neighbour's copy may return after `old` came into force.
+        added -= _collect_unremoved_terms(history, operator, neighbour, until)
     if revived := added and added.difference(_iterate_undone_terms(history, old, neighbour)):
         yield f"{prefix} revives removed terms of {sorted({name for name, _ in revived})}"
     if any(history.was_revoked(name, previous.time, epoch.time) for name in (operator, neighbour)):
