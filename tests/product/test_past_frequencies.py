@@ -19,3 +19,4 @@ def test_past_epoch_has_no_frequencies_of_a_later_origin(live):
     poll_until(lambda: alder.read_json("get band-plan").get("origin_hz"))
     assert not [line for line in lines if "450.025" in alder.run_command(line)]
     assert "450.05" in alder.run_command("export")
+    assert "450.05" not in alder.run_command(f"export --epoch {alder.read_json('get')['epoch']}")

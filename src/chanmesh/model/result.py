@@ -115,7 +115,7 @@ class ReplayBounds(Struct, frozen=True):
     first_plan_epoch: int = 0
     """Earlier channels had no band plan."""
     replaced_plan_epoch: int = 0
-    """Like `renumbering_epoch`, but only where the agent has recorded the other unit or origin."""
+    """Up to and including this one, another unit or origin was recorded."""
 
 
 class AgentStatus(Struct, frozen=True):

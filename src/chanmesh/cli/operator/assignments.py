@@ -179,7 +179,7 @@ async def _print_last_retuning(client: AgentClient, is_json: bool) -> None:
         output.print_json({**epochs, "changes": changes, "causes": causes, "retunings": retunings})
         return
     output.print_line(f"Epoch {epoch} retuned:" if changes else "The agent's history has no retuning.")
-    output.print_channel_changes(changes, await read_epoch_plan(client, epoch and epoch - 1))
+    output.print_channel_changes(changes, await read_epoch_plan(client, epoch))
     for item in retunings:
         output.print_line(f"{item.cell} moved because of {output.describe_cause(item)}.")
     if first_epoch is not None and epoch in (None, first_epoch):

@@ -143,9 +143,11 @@ async def read_epoch_plan(client: AgentClient, epoch: int | None, is_json: bool 
     plan = await read_display_plan(client, is_json)
     if plan is None or epoch is None:
         return plan
-    if epoch >= (await client.get_status()).replay_bounds.replaced_plan_epoch:
+    if epoch > (await client.get_status()).replay_bounds.replaced_plan_epoch:
         return plan
-    print_line(f"Epoch {epoch} had another band plan, so its frequencies are left out.", is_error=True)
+    print_line(
+        f"Epoch {epoch} may have had another band plan, so its frequencies are left out.", is_error=True
+    )
     return None
 
 

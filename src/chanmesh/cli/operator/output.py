@@ -230,7 +230,7 @@ def describe_cause(retuning: Retuning) -> str:
 
 
 def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None, plan_epoch: int = 0) -> None:
-    """`plan` gives the frequencies from `plan_epoch` on."""
+    """`plan` gives the frequencies after `plan_epoch`."""
     print_table(
         ("epoch", "time", "cell", "from", "to", "caused by"),
         (
@@ -239,7 +239,7 @@ def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None, plan_e
                 format_time(item.time),
                 item.cell,
                 format_channel(item.previous_channel, plan if item.epoch > plan_epoch else None),
-                format_channel(item.channel, plan if item.epoch >= plan_epoch else None),
+                format_channel(item.channel, plan if item.epoch > plan_epoch else None),
                 describe_cause(item),
             )
             for item in retunings

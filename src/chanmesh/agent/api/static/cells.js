@@ -70,7 +70,7 @@ export function renderRetunings(state) {
       buildRow: (retuning) => [
         retuning.cell,
         createChannel(retuning.previous_channel, retuning.epoch > planEpoch ? state.plan : null),
-        createChannel(retuning.channel, retuning.epoch >= planEpoch ? state.plan : null),
+        createChannel(retuning.channel, retuning.epoch > planEpoch ? state.plan : null),
         createText(retuning.epoch, "value"),
         createText(formatTime(retuning.time), "phrase"),
         `${RETUNING_CAUSES[retuning.cause]} ${formatNames([...retuning.causes, ...retuning.rules])}`,
