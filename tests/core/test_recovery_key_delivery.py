@@ -11,7 +11,7 @@ from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.storage import committed
 from chanmesh.core.agent.storage.rows import HEADER_KEY, LINK_PREFIX, RESTORED_KEY, Header
 from chanmesh.wire.peer import CopyRequest
-from tests.core.cooperative import Cooperative, create_document, create_separation
+from tests.core.cooperative import Cooperative, create_document, create_pair, create_separation
 from tests.core.test_lost_consent import save_document
 from tests.core.test_lost_entries import get_status
 from tests.core.test_recovery_key import confirms_channel, get_key
@@ -36,6 +36,14 @@ def delete_key(cooperative, peer):
     cooperative.stop_agent(peer)
     rows, name = cooperative.agents[peer].store.rows, LINK_PREFIX + "a"
     rows[name] = msgpack.encode(replace(msgpack.decode(rows[name], type=Link), recovery_key=b""))
+
+
+def upgrade_store(cooperative):
+    """Stop a, whose state has the key of generation 0, and return its rows."""
+    cooperative.stop_agent("a")
+    rows = cooperative.agents["a"].store.rows
+    rows[HEADER_KEY] = msgpack.encode(msgpack.decode(rows[HEADER_KEY]) | {"key_generation": 1})
+    return rows
 
 
 def replace_lost_disk(cooperative):
@@ -89,10 +97,7 @@ def test_upgrade_delivers_the_key_on_existing_links(monkeypatch, is_offline):
         cooperative = create_declarers("bc")
         accept_constraint(cooperative, "b")
     delete_key(cooperative, "b")
-    cooperative.stop_agent("a")
-    rows = cooperative.agents["a"].store.rows
-    rows[HEADER_KEY] = msgpack.encode(msgpack.decode(rows[HEADER_KEY]) | {"key_generation": 1})
-    rows.pop("upgrade_key_delivery", None)
+    upgrade_store(cooperative).pop("upgrade_key_delivery", None)
     for operator in "ab" if is_offline else "ba":
         cooperative.start_agent(operator)
     assert confirms_channel(cooperative, get_key(cooperative, "b"), 1)
@@ -113,4 +118,29 @@ def test_restored_neighbour_gets_the_key_that_its_backup_lacks():
     cooperative.run_for(10)
     cooperative.cluster.leader.request_solve(is_cold=False)
     cooperative.run_for(10)
+    assert confirms_channel(cooperative, get_key(cooperative, "b"), 1)
+
+
+@pytest.mark.parametrize("write", ["sealed update", "full handshake"])
+def test_link_write_without_a_new_state_keeps_the_key_of_the_upgraded_state(monkeypatch, write):
+    with monkeypatch.context() as patch:
+        patch.setattr(committed, "Header", partial(Header, key_generation=0))
+        cooperative = create_pair()
+    cooperative.run_for(60)
+    rows = upgrade_store(cooperative)
+    if write == "sealed update":  # An end of 0.5.0 lacks `superseded`.
+        cooperative.stop_agent("b")
+        for store, peer, end in ((rows, "b", "own"), (cooperative.agents["b"].store.rows, "a", "peer")):
+            link = msgpack.decode(store[LINK_PREFIX + peer], type=Link)
+            old = getattr(link, end)
+            old = replace(old, declaration=replace(old.declaration, declined=()))
+            store[LINK_PREFIX + peer] = msgpack.encode(replace(link, **{end: old}))
+        cooperative.hold_messages(message_type=CopyRequest)
+    else:
+        cooperative.stop_agent("b", {})
+    for operator in "ba":
+        cooperative.start_agent(operator)
+    cooperative.clients.supply_lost_document("b")
+    cooperative.run_for(30)
+    assert cooperative.agents["b"].agent.links["a"].peer_epoch > 1
     assert confirms_channel(cooperative, get_key(cooperative, "b"), 1)

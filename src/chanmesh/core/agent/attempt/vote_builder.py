@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
 from chanmesh.core.agent.link.binding import renews_void_consent
+from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNSEALED_UPDATE, seal_link_update, seal_recovery_key
 from chanmesh.core.agent.link.state import (
@@ -56,6 +57,8 @@ class VoteBuilder:
         self._changes: dict[str, LinkChange] = {}
         self._link_votes: dict[str, LinkVote] = {}
         """Those that were built for the present `_changes`."""
+        self._key = b""
+        """The recovery key that `_link_votes` have sealed."""
         self._skipped: dict[str, SkipReason] = {}
         self._checked_values: Mapping[str, int] | None = None
         self.is_revised = True
@@ -166,7 +169,7 @@ class VoteBuilder:
         if change.peer is not None:
             digest = compute_link_digest(operator, peer, change.own, change.peer, self._attempt.tag)
         if not change.needs_peer and link.is_verified and link.base is not None:
-            sealed, key = b"", self._overlay.get_recovery_key(link)
+            sealed, key = b"", self._overlay.get_recovery_key(link) and self._key
             if self._attempt.kind is not AttemptKind.WHAT_IF:
                 sealed = seal_link_update(link.base, change.own, operator, key, self._attempt.tag)
         elif (
@@ -195,6 +198,13 @@ class VoteBuilder:
         assert self._checked_values is not None
         context, header, values = self._context, self._context.committed.header, self._checked_values
         self.is_revised = False
+        is_in_force = context.committed.is_in_force
+        is_locking = not is_in_force or revision != header.in_force or values != header.values
+        key = context.committed.get_recovery_key(self._overlay.index)
+        if not is_locking:  # The registry keeps its fingerprint, so the neighbours must keep that key.
+            key = derive_recovery_key(header.secret, header.shared_generation)
+        if key != self._key:
+            self._key, self._link_votes = key, {}
         links, digest_sum = {}, 0
         for peer, change in self._changes.items():
             link_vote = self._link_votes.get(peer)
@@ -204,9 +214,6 @@ class VoteBuilder:
                 digest_sum += int.from_bytes(link_vote.digest) * (1 if context.operator < peer else -1)
             else:
                 links[peer] = link_vote
-        is_in_force = context.committed.is_in_force
-        is_locking = not is_in_force or revision != header.in_force or values != header.values
-        key = context.committed.get_recovery_key(self._overlay.index)
         arguments = (revision, self._overlay.index, values, key, not is_in_force)
         summary = context.committed.build_summary(*arguments) if is_locking else None
         number = context.counters["vote_count"] = context.vote_count = context.vote_count + 1

@@ -51,10 +51,13 @@ class KeyDelivery:
 
     def send_key(self, peers: Iterable[str]) -> None:
         """Send it to those of `peers` that are reachable, are given a cell and have not confirmed it."""
-        context, committed = self._context, self._committed
+        context, committed, header = self._context, self._committed, self._committed.header
+        # Until the next state, a later epoch's handshake may have given the neighbour that state's key.
+        is_replaced = header.shared_generation != header.key_generation
+        epoch = header.applied_epoch if is_replaced else header.state_epoch
         for peer in filter(self.unconfirmed.__contains__, peers) if committed.is_in_force else ():
             if peer not in context.peers.unreachable and committed.index.get_declaration(peer).cells:
-                request = CopyRequest(committed.header.state_epoch, self._get_key())
+                request = CopyRequest(epoch, self._get_key())
                 context.output.peer_messages.append((peer, request))
 
     def receive_key(self, peer: str, request: CopyRequest) -> None:

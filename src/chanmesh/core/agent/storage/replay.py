@@ -198,6 +198,8 @@ class LogReplayer:
             base = committed.links.get(peer)
             if link and link.own.values and base and not (base.state or base.own.values):
                 self._key_delivery.schedule_delivery(peer)  # A joint commit of a first cell has no key.
+            elif link and link.peer_epoch == epoch and header.shared_generation != header.key_generation:
+                self._key_delivery.schedule_delivery(peer)  # Its handshake had the next state's key.
             committed.set_link(peer, link)
         if values is None:
             return []
