@@ -16,6 +16,7 @@ from chanmesh.model import restrictions
 from chanmesh.testing.simulator.seeds import run_seed
 from chanmesh.testing.simulator.snapshots import build_snapshot
 from chanmesh.wire.control import ChangeState, Presence, Vote
+from chanmesh.wire.peer import CopyReply
 from tests.core import test_blocked_changes, test_verdicts
 from tests.core.cooperative import (
     CONTRADICTION,
@@ -214,3 +215,10 @@ def test_revocation_ends_the_protection_of_a_commit_whose_transaction_had_begun(
     cooperative.start_agent("a")
     removal = next(epoch for epoch in history.epochs if "a" not in epoch.in_force)
     assert history.was_revoked("a", committed_at, removal.time)
+
+
+def test_checker_catches_a_lost_revision_that_an_intact_disk_reports(monkeypatch):
+    assert not run_seed(12770000228, has_faults=True, has_losses=True).violations
+    monkeypatch.setattr(CopyReply, "is_unlinked_after", lambda self, epoch: self.is_unlinked)
+    violations = run_seed(12770000228, has_faults=True, has_losses=True).violations
+    assert any("its disk was never replaced" in each for each in violations)

@@ -232,6 +232,8 @@ class History:
     """Attempts that the leader retried for silence, although nothing was lost and nobody left."""
     unexplained_recovery_count: int = 0
     """Agents and registries that found their state behind, although no disk was replaced."""
+    loss_reporters: list[str] = field(default_factory=list)
+    """The operators whose agents have taken their disk for an old one, or found a revision missing."""
     lost_disks: dict[str, list[float]] = field(default_factory=dict)
     """The times at which each operator's disk was replaced by an old or empty one."""
     locks: list[Lock] = field(default_factory=list)

@@ -10,6 +10,9 @@ def check_durability(history: History) -> Iterator[str]:
     if history.unexplained_recovery_count:
         # Recovery restores a valid solution, so it would hide a vote that was sent before it was durable.
         yield f"{history.unexplained_recovery_count} stores were found to be behind without a lost disk"
+    for operator in history.loss_reporters:
+        if operator not in history.lost_disks:
+            yield f"{operator} reported a lost revision, although its disk was never replaced"
     for operator, written in history.saves.items():
         for _, revision in written:
             if remove_history(revision.document) not in history.submitted[operator]:
