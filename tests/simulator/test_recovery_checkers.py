@@ -17,7 +17,7 @@ from chanmesh.testing.simulator.seeds import run_seed
 from chanmesh.testing.simulator.snapshots import build_snapshot
 from chanmesh.wire.control import ChangeState, Presence, Vote
 from chanmesh.wire.peer import CopyReply
-from tests.core import test_blocked_changes, test_verdicts
+from tests.core import test_blocked_changes, test_unlinked_copies, test_verdicts
 from tests.core.cooperative import (
     CONTRADICTION,
     DELAY_S,
@@ -217,8 +217,15 @@ def test_revocation_ends_the_protection_of_a_commit_whose_transaction_had_begun(
     assert history.was_revoked("a", committed_at, removal.time)
 
 
-def test_checker_catches_a_lost_revision_that_an_intact_disk_reports(monkeypatch):
-    assert not run_seed(12770000228, has_faults=True, has_losses=True).violations
-    monkeypatch.setattr(CopyReply, "is_unlinked_after", lambda self, epoch: self.is_unlinked)
-    violations = run_seed(12770000228, has_faults=True, has_losses=True).violations
-    assert any("its disk was never replaced" in each for each in violations)
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_checker_catches_a_lost_revision_that_an_intact_disk_reports(has_bug, monkeypatch):
+    if has_bug:
+        monkeypatch.setattr(CopyReply, "is_unlinked_after", lambda self, epoch: self.is_unlinked)
+    cooperative, _, _ = test_unlinked_copies.create_link()
+    cooperative.stop_agent("a")
+    test_unlinked_copies.recover_neighbour(cooperative, {})
+    test_unlinked_copies.return_after_registry_losses(cooperative, 1)
+    for driver in cooperative.agents.values():
+        cooperative.recorder.record_loss_reports(driver)
+    violation = "P4: a reported a lost revision, although its disk was never replaced"
+    assert cooperative.list_violations() == ([violation] if has_bug else [])

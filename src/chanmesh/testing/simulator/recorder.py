@@ -210,6 +210,10 @@ class Recorder(Observer):
         stored = data and self._revisions.get(Revision(revision.number, msgpack.decode(data)))
         return driver.operator in self.history.lost_disks and stored is not (revision.whole or revision)
 
+    def record_loss_reports(self, driver: AgentDriver) -> None:
+        if any(driver.get_counters()[name] for name in ("old_disk_count", "lost_revision_count")):
+            self.history.loss_reporters.append(driver.operator)
+
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
         """The registry went back to `rows`."""
         self.history.registry_losses.append(self._scheduler.now)

@@ -119,8 +119,7 @@ class SeedRun:
                 self._probe_what_if(snapshot, may_time_out=self._is_network_lossy())
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
-            if any(driver.get_counters()[name] for name in ("old_disk_count", "lost_revision_count")):
-                self.history.loss_reporters.append(driver.operator)
+            self.recorder.record_loss_reports(driver)
         counters = collect_counters(self.cluster, self.history)
         if not (self.history.has_lost_disk or counters["fault.lose_registry_count"]):
             rejoin_count = 0 if counters["fault.revoke_and_enrol_count"] else counters["agent.rejoin_count"]
