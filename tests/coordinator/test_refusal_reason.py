@@ -2,11 +2,13 @@
 
 import pytest
 
+from chanmesh.agent.host import Host, HostSettings
 from chanmesh.coordinator.enrolment import join_cooperative
 from chanmesh.coordinator.router import Router
 from chanmesh.model.connectivity import REPLACED_KEY_REASON
+from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
-from tests.coordinator.helpers import create_token, wait_until
+from tests.coordinator.helpers import create_token, wait_for_solution, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative
 from tests.net.helpers import run_async
 
@@ -31,3 +33,41 @@ async def test_reason_does_not_depend_on_the_directory(tmp_path, monkeypatch, is
         client = cooperative.start_host(credentials).client
         await wait_until(lambda: client.get_state("alder")[0] == "revoked")
         assert (client.get_state("alder")[1] == REPLACED_KEY_REASON) is is_replaced
+
+
+@pytest.mark.parametrize("has_channels", [False, True])
+@run_async
+async def test_key_from_before_a_readmission_is_told_of_its_revocation(tmp_path, has_channels):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await cooperative.join_operator("alder")
+        credentials = pki.Credentials.load(tmp_path / "alder")
+        await cooperative.client.revoke_member("alder", is_forced=True)
+        await join_cooperative(
+            await create_token(cooperative, "alder", is_replacement=True), tmp_path / "new"
+        )
+        if has_channels:
+            host = await cooperative.enter_async_context(Host(HostSettings(tmp_path / "new")))
+            document = parse_document({"operator": "alder", "cells": {"north": {"channels": [1]}}})
+            await host.services["alder"].replace_document(document)
+            await wait_for_solution(host.services.values())
+        client = cooperative.start_host(credentials).client
+        await wait_until(lambda: client.get_state("alder")[0] == "revoked")
+        assert client.get_state("alder")[1] != REPLACED_KEY_REASON
+
+
+@run_async
+async def test_key_from_after_a_readmission_is_told_of_its_replacement(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await join_cooperative(await create_token(cooperative, "alder"), tmp_path / "first")
+        await cooperative.client.revoke_member("alder", is_forced=True)
+        await cooperative.join_operator("alder", is_replacement=True)
+        alder = await cooperative.restart_agent("alder")
+        await alder.replace_document(
+            parse_document({"operator": "alder", "cells": {"north": {"channels": [1]}}})
+        )
+        await wait_for_solution([alder])
+        await join_cooperative(
+            await create_token(cooperative, "alder", is_replacement=True), tmp_path / "new"
+        )
+        await wait_until(lambda: alder.get_status().connectivity.coordinator == "revoked")
+        assert alder.get_status().connectivity.reason == REPLACED_KEY_REASON

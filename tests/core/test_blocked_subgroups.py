@@ -6,7 +6,7 @@ from itertools import combinations
 import pytest
 
 from chanmesh.core.leader.joint import find_cycles
-from chanmesh.core.leader.subgroups import iterate_subgroups
+from chanmesh.core.leader.subgroups import SubgroupScheduler, iterate_subgroups
 from tests.core.cooperative import Cooperative, create_document
 
 HUB_CHANNEL = 100
@@ -44,3 +44,15 @@ def test_each_connected_subgroup_is_listed_once(seed):
     subsets = (group for size in range(3, len(names)) for group in combinations(names, size))
     expected = [group for group in subsets if find_cycles(build_edges(group)) == [group]]
     assert sorted(iterate_subgroups(names, build_edges(names))) == sorted(expected)
+
+
+@pytest.mark.parametrize("interval_s", [1, 10])
+def test_every_subgroup_gets_its_turn_while_a_member_comes_and_goes(interval_s):
+    scheduler, tried = SubgroupScheduler(), set()
+    for now in range(60):
+        component = tuple("abcdefg" if now // interval_s % 2 else "abcdefgh")
+        edges = dict.fromkeys(component, component)
+        for group in scheduler.list_due([component], edges, lambda _: True, now):
+            scheduler.remove_group(group, now)
+            tried.add(group)
+    assert tried >= set(combinations("abcdefg", 3))

@@ -50,6 +50,9 @@ _SAVE_RETRY_INTERVAL_S = 2.0
 class ControlListener(Protocol):
     """A subclass ignores the events whose methods it does not override."""
 
+    def get_applied_epoch(self, operator: str) -> int:
+        return 0
+
     def on_session_opened(self, operator: str) -> None:
         """The leader has accepted `operator`."""
         return
@@ -395,6 +398,8 @@ class ControlClient:
 
     def _handle_rejection(self, rejection: wire.Rejected) -> None:
         operator = rejection.operator
+        if rejection.removal_epoch and rejection.removal_epoch > self._listener.get_applied_epoch(operator):
+            rejection = reject_revoked(operator)
         level = logging.ERROR if rejection.is_permanent else logging.WARNING
         fields = {"operator": operator, "reason": rejection.reason}
         logger.log(level, "the coordinator refused an operator", extra=fields)

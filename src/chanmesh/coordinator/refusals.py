@@ -16,8 +16,8 @@ def reject_revoked(operator: str) -> Rejected:
     )
 
 
-def reject_replaced(operator: str) -> Rejected:
-    return Rejected(operator, "revoked", REPLACED_KEY_REASON)
+def reject_replaced(operator: str, removal_epoch: int) -> Rejected:
+    return Rejected(operator, "revoked", REPLACED_KEY_REASON, removal_epoch)
 
 
 def reject_duplicate(operator: str) -> Rejected:

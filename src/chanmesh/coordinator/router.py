@@ -238,7 +238,8 @@ class Router:
     def refuse_claim(self, host: Host, rejection: wire.Rejected) -> None:
         self._counters["refused_claims"] += 1
         if rejection.kind == "revoked" and self.revocations.has_valid_key(rejection.operator):
-            rejection = reject_replaced(rejection.operator)
+            removal_epoch = self.revocations.get_removal(rejection.operator).epoch
+            rejection = reject_replaced(rejection.operator, removal_epoch)
         host.send(rejection)
 
     def relay_messages(self, host: Host, messages: list[tuple[str, AgentMessage]]) -> None:

@@ -154,6 +154,8 @@ class Rejected(Struct, array_like=True, tag=3):
     operator: str
     kind: RefusalKind
     reason: str
+    removal_epoch: int = 0
+    """For a replaced key: a state from before this epoch was removed before the name was readmitted."""
 
     @property
     def is_permanent(self) -> bool:

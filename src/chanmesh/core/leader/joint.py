@@ -163,7 +163,7 @@ class JointScheduler:
             has_room = max(map(counts.__getitem__, group)) < MAX_BLOCKED_JOINT_COUNT
             if has_room and self._open_unless_running(kind, group, now):
                 counts.update(group)
-                if kind is AttemptKind.CHANGE and self._subgroups.remove_group(group):
+                if kind is AttemptKind.CHANGE and self._subgroups.remove_group(group, now):
                     self._open_subgroups.add(group)
 
     def _may_help(self, kind: AttemptKind, group: tuple[str, ...]) -> bool:

@@ -6,13 +6,15 @@ turns, the smallest first.
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import filterfalse, islice, takewhile
 
 Group = tuple[str, ...]
 
 MAX_GROUP_SIZE = 8
 BATCH_SIZE = 8
 BATCH_INTERVAL_S = 4.0
+MAX_SKIP_AGE_S = 600.0
+"""A component that has changed skips the subgroups whose turn was this recent."""
 
 
 def _iterate_connected(
@@ -47,6 +49,8 @@ class _Turns:
 class SubgroupScheduler:
     def __init__(self) -> None:
         self._turns: dict[Group, _Turns] = {}
+        self._tried_at: dict[Group, float] = {}
+        """In order of time."""
 
     @property
     def has_components(self) -> bool:
@@ -60,23 +64,37 @@ class SubgroupScheduler:
         now: float,
     ) -> list[Group]:
         """Return the subgroups whose turn it is. Each is returned until it is removed, or cannot help."""
-        self._turns = {
-            each: self._turns.get(each) or _Turns(iter(()), now + BATCH_INTERVAL_S)
-            for each in components
-            if len(each) > 3
-        }
-        for component, turns in self._turns.items():
+        previous, self._turns = self._turns, {}
+        for group in list(
+            takewhile(lambda each: self._tried_at[each] < now - MAX_SKIP_AGE_S, self._tried_at)
+        ):
+            del self._tried_at[group]
+        for component in (each for each in components if len(each) > 3):
+            if (turns := previous.get(component)) is None:
+                names = set(component)
+                due_times = (each.due_at for key, each in previous.items() if not names.isdisjoint(key))
+                untried = filterfalse(self._tried_at.__contains__, iterate_subgroups(component, edges))
+                turns = _Turns(untried, min(due_times, default=now + BATCH_INTERVAL_S))
+            self._turns[component] = turns
             if not turns.batch and now >= turns.due_at:
                 if not (batch := list(islice(turns.remaining, BATCH_SIZE))):
-                    turns.remaining = iterate_subgroups(component, edges)
+                    turns.remaining = self._restart_turns(component, edges)
                     batch = list(islice(turns.remaining, BATCH_SIZE))
                 turns.batch, turns.due_at = batch, now + BATCH_INTERVAL_S
-            turns.batch = list(filter(may_help, turns.batch))
+            for group in [each for each in turns.batch if not may_help(each)]:
+                self.remove_group(group, now)
         return [group for turns in self._turns.values() for group in turns.batch]
 
-    def remove_group(self, group: Group) -> bool:
+    def _restart_turns(self, component: Group, edges: Mapping[str, Collection[str]]) -> Iterator[Group]:
+        for group in list(filter(set(component).issuperset, self._tried_at)):
+            del self._tried_at[group]
+        return iterate_subgroups(component, edges)
+
+    def remove_group(self, group: Group, now: float) -> bool:
         """End the turn of `group`, and return whether it had one."""
         batch = next((turns.batch for turns in self._turns.values() if group in turns.batch), None)
         if batch is not None:
             batch.remove(group)
+            self._tried_at.pop(group, None)
+            self._tried_at[group] = now
         return batch is not None
