@@ -83,3 +83,11 @@ def test_step_below_the_width_of_a_band_is_refused():
     plan = BandPlan(unit_hz=5_000_000, origin_hz=5_000_000_000, bands=(Band(1, 64),))
     with pytest.raises(InputError, match="row 1: the title"):
         merge_tables(SAVED, [parse_table(f"Distance unit: 40 MHz\n{RULES}", "plan.csv")], NumberFormat(plan))
+
+
+@pytest.mark.parametrize(
+    "title", ["以Hz为单位", "Frequencies (MC)", "Gigahertz Frequencies", "Distances in C/S"]
+)
+def test_unit_that_resembles_a_name_is_refused(title):
+    with pytest.raises(InputError, match="row of units"):
+        merge_texts(f"{title}\n{RULES}")

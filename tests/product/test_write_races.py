@@ -106,3 +106,14 @@ def test_revert_command_saves_no_document_that_left_force_before_its_write(opera
     run_before_first_call(monkeypatch, AgentClient, "write_document", commit_revision)
     assert "the revision in force is 2, not 1" in alder.run_command("revert", exit_code=1)
     assert alder.read_json("status")["saved_revision"] == 2
+
+
+def test_repeated_revert_waits_for_a_lock_as_the_first_did(operators, monkeypatch):
+    alder, _ = operators
+    alder.run_command("lock x --wait")
+    alder.call_client(lambda client: client.revert_document(idempotency_key="first"))
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(Agent, "has_unconfirmed_lock", True)
+    monkeypatch.setattr(alder.host.runners["alder"], "receive_control", lambda _: None)
+    with pytest.raises(UndecidedError, match="may have moved"):
+        alder.call_client(lambda client: client.revert_document(idempotency_key="first"))

@@ -172,9 +172,9 @@ async def revert_document(request: web.Request, operator: str, service: Backend)
     is_forced = parse_flag(request, "force")
     expected = parse_counter("revision", request.query.get("revision"))
     write = await read_write_request(request)
-    if write.idempotency and service.is_repeat(write.idempotency):  # It needs no coordinator.
-        return await _save_edit(service, write, Edit(lambda saved: saved), is_forced)
     _, observed = await service.get_document()
+    if write.idempotency and service.is_repeat(write.idempotency):  # It needs no coordinator.
+        return await _save_edit(service, write, Edit(lambda _: observed), is_forced)
 
     def restore_document(saved: Document) -> Document:
         if not revision:

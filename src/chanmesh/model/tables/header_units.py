@@ -27,7 +27,8 @@ _UNCONVERTED_UNIT = re.compile(
 """Japanese, Russian, cycles per second, and a prefix alone."""
 _ANY_UNIT = re.compile(f"hz|{_UNCONVERTED_UNIT.pattern}")
 _WHOLE_UNIT = re.compile(
-    r"(?<![a-z0-9])(?<![0-9][ _-])(?:[kmg]hz|(?<=[(\[])hz|(?<=in )hz|(?<=: )hz|hz(?![ _-]*\w))(?![a-z])"
+    r"(?<![a-z0-9])(?<![0-9][ _-])(?:[kmg]hz|(?<=[(\[])hz|(?<=in )hz|(?<=: )hz"
+    r"|hz(?![ _-]*\w)|hz(?= ?[为作计]))(?![a-z])"
 )
 _STEP = re.compile(r"(?:steps|units|multiples) of [0-9.,]+ ?[kmg]?hz|in [0-9.,]+ ?[kmg]?hz (?:steps|units)")
 _MAX_TITLE_LENGTH = 4096
@@ -44,8 +45,11 @@ _TITLE_SPELLINGS = {
 _CYRILLIC_UNIT = re.compile(
     r"(?:(?P<k>\u043a|кило)|(?P<m>\u043c|мега)|(?P<g>\u0433|гига))?\u0433(?:\u0435\u0440)?\u0446(?:\u0430\u0445|ы)?"
 )
-_NAME_WITH_UNIT = re.compile(r"(?i:sub-? ?ghz)|Gigahertz(?= [A-Z])|\([KMG]C\)|\bC/S\b")
-"""A band, a company, or an abbreviation in capitals."""
+_NAME_WITH_UNIT = re.compile(
+    r"(?i:sub-? ?ghz)|Gigahertz(?=[\w ]* (?:Ltd|Inc|Co|LLC|GmbH)\b)"
+    r"|\bK\w+ C\w+ \(KC\)|\bM\w+ C\w+ \(MC\)|by C/S\b"
+)
+"""A band, a company, the initials of a name, or a call sign."""
 
 
 def _normalize_header(header: str, max_length: int = limits.MAX_NAME_LENGTH) -> str:
