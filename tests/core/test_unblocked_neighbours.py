@@ -23,3 +23,20 @@ def test_blocked_change_is_known_between_its_retries(has_restart):
     core = cooperative.agents["a"].agent
     document = apply_patch(core.document, {"cells": {"x": {"channels": [1, 9]}}})
     assert core.what_ifs.list_unblocked_neighbours(document) == {"b"}
+
+
+def test_restart_does_not_renew_a_blocked_change_that_has_ended():
+    cooperative = Cooperative(
+        create_document("a", [1], "b"), create_document("c", [2], "b"), create_document("b", [3], (), "ac")
+    )
+    cooperative.stop_agent("c")
+    cooperative.set_channels("b", [1, 2])
+    cooperative.run_for(100)
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(400)
+    cooperative.read_latest("a")
+    cooperative.stop_agent("a")
+    cooperative.start_agent("a")
+    core = cooperative.agents["a"].agent
+    document = apply_patch(core.document, {"cells": {"x": {"channels": [1, 9]}}})
+    assert core.what_ifs.list_unblocked_neighbours(document) == set()

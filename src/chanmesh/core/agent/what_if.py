@@ -63,6 +63,7 @@ class WhatIfTable:
         """By the owner of a blocked change: the neighbours in its last attempt."""
         self._blocked_at = dict.fromkeys(self._blocked, context.wall_clock() or 0.0)
         """The wall time of that attempt or of this start, because no retry reaches a stopped agent."""
+        self._expiry_check_at = 0.0
 
     def add_what_if(self, document: Document) -> WhatIf:
         if len(self._what_ifs) >= MAX_OPEN_COUNT:
@@ -87,6 +88,7 @@ class WhatIfTable:
         return DeclarationIndex(document, committed.header.secret, saved, superseded=entries)
 
     def start_attempts(self, now: float) -> None:
+        self._remove_expired_changes()
         committed = self._context.committed
         for what_if in self._what_ifs:
             if (
@@ -159,11 +161,16 @@ class WhatIfTable:
         entries = UnsatCore(index.document.cells, index.document.rules, used, ends)
         return set() if entries.is_contained_in(index.derive_index(document)) else peers
 
+    def _remove_expired_changes(self) -> None:
+        """A restart would renew them. The scan is rare, because every step calls this."""
+        if self._blocked and (time := self._context.wall_clock() or 0.0) >= self._expiry_check_at:
+            self._expiry_check_at = time + BLOCKED_TTL_S / 10
+            self._blocked.remove(*filter(self._is_expired, self._blocked))
+
     def _is_expired(self, owner: str) -> bool:
         return self._blocked_at[owner] + BLOCKED_TTL_S <= (self._context.wall_clock() or 0.0)
 
     def _track_blocked_change(self, attempt: AttemptState, closure: Closure) -> None:
-        self._blocked.remove(*filter(self._is_expired, self._blocked))
         for owner in sorted(set(attempt.id.initiators) - {self._context.operator}):
             if closure.outcome is Outcome.ABORTED and closure.waiting_for:
                 self._blocked_at[owner] = self._context.wall_clock() or 0.0

@@ -1,0 +1,11 @@
+# A restart renewed a neighbour's blocked change that had ended
+
+A lead of the `core7` and `search7` testers (models), reproduced in process.
+
+**Symptom.** For five minutes after each restart, a preview named a neighbour under `released_neighbours` whose change had long been withdrawn.
+
+**Cause.** Expired rows were deleted only when another change's attempt closed, and a start renews every row.
+
+**Fix.** Any step deletes them, such as that of a read or a nightly run.
+
+**Test.** `tests/core/test_unblocked_neighbours.py::test_restart_does_not_renew_a_blocked_change_that_has_ended`
