@@ -6,6 +6,6 @@ A lead of the `core7` and `search7` testers (models), reproduced in process.
 
 **Cause.** Expired rows were deleted only when another change's attempt closed, and a start renews every row.
 
-**Fix.** Any step deletes them, such as that of a read or a nightly run.
+**Fix.** Every step that may start an attempt deletes them. An agent that has been idle since the change ended still renews the row once.
 
 **Test.** `tests/core/test_unblocked_neighbours.py::test_restart_does_not_renew_a_blocked_change_that_has_ended`

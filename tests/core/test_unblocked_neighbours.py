@@ -33,8 +33,10 @@ def test_restart_does_not_renew_a_blocked_change_that_has_ended():
     cooperative.set_channels("b", [1, 2])
     cooperative.run_for(100)
     cooperative.set_channels("b", [3])
-    cooperative.run_for(400)
-    cooperative.read_latest("a")
+    cooperative.run_for(5)
+    cooperative.agents["a"].agent._context.wall_clock = lambda: 400.0
+    cooperative.patch_document("a", {"cells": {"private": {"channels": [7]}}})
+    cooperative.run_for(5)
     cooperative.stop_agent("a")
     cooperative.start_agent("a")
     core = cooperative.agents["a"].agent

@@ -162,7 +162,7 @@ class WhatIfTable:
         return set() if entries.is_contained_in(index.derive_index(document)) else peers
 
     def _remove_expired_changes(self) -> None:
-        """A restart would renew them. The scan is rare, because every step calls this."""
+        """A restart would renew them. The scan is rare, because each event calls this."""
         if self._blocked and (time := self._context.wall_clock() or 0.0) >= self._expiry_check_at:
             self._expiry_check_at = time + BLOCKED_TTL_S / 10
             self._blocked.remove(*filter(self._is_expired, self._blocked))
