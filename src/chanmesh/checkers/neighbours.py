@@ -50,7 +50,11 @@ def has_outdated_end(
     """Return whether, towards `neighbour`, `in_force` differs from `saved` and predates a revision in `lost`.
 
     It then lacks an entry of that revision, or gives consent that both that revision and `saved` lack.
+    `lost` is in the order of the saves.
     """
+    lost = list(lost)
+    if in_force in lost:  # The revisions before a restored one show nothing that it lacks.
+        lost = lost[lost.index(in_force) :]
     entries, saved_entries = (_collect_link_entries(each, neighbour) for each in (in_force, saved))
     withdrawn = {entry for entry in entries - saved_entries if entry[0] != "constraints"}
     return entries != saved_entries and any(
