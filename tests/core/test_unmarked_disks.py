@@ -204,6 +204,25 @@ def test_old_disk_that_followed_a_silent_rollback_drops_no_consent(is_link_new, 
     assert_bound(cooperative, True)
 
 
+@pytest.mark.parametrize("is_link_new", [False, True])
+def test_latest_document_on_an_old_disk_binds_again_after_a_silent_rollback(is_link_new):
+    cooperative = Cooperative(OTHER_DOCUMENT, create_document("b", [1]))
+    constraint = {"constraints": {"a": create_separation("x", "a/x")}}
+    if not is_link_new:
+        commit_patch(cooperative, "b", constraint)
+    old_disk, snapshot = dict(cooperative.agents["a"].store.rows), dict(cooperative.cluster.registry)
+    if is_link_new:
+        commit_patch(cooperative, "b", constraint)
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, old_disk, snapshot)
+    cooperative.patch_document("a", {"cells": {"private": {"channels": [9]}}})
+    cooperative.run_for(10)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert_bound(cooperative, True)
+
+
 @pytest.mark.parametrize("has_committed", [False, True])
 def test_old_disk_that_followed_a_silent_rollback_keeps_no_removed_link(has_committed):
     cooperative = Cooperative(create_document("a", [1, 2], "b"), create_document("b", [1]))
