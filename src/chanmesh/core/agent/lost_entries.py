@@ -183,7 +183,7 @@ class LostEntries:
             if (row.is_compared and not row.names) or not self._is_link_lost(peer):
                 self._uncopied.remove(peer)
         if self._committed.is_in_force and not any(map(self._compares_copy, links)):
-            header.awaits_consent, header.restored_epoch = False, 0
+            header.awaits_consent, header.restored_epoch, header.has_lost_document = False, 0, False
             if not header.has_unchecked_replacement:  # Otherwise this gap may be the loss that it replaces.
                 header.copy_check = CopyCheck.NONE
             self._earlier_ends.remove(*self._earlier_ends)
@@ -319,8 +319,12 @@ class LostEntries:
 
     @property
     def _regains_consent(self) -> bool:
-        is_lost = self._header.restored_consent is not None and not self._committed.index.document.cells
-        return is_lost or self._header.awaits_consent
+        committed, header = self._committed, self._header
+        # A restored registry may since have named a revision that the old store has.
+        is_lost = not committed.index.document.cells or (
+            header.has_lost_document and not committed.is_in_force
+        )
+        return (is_lost and header.restored_consent is not None) or header.awaits_consent
 
     def _is_end_unknown(self, peer: str) -> bool:
         """Return whether `peer` may hold another own end than this store."""
@@ -542,7 +546,7 @@ class LostEntries:
             )
             for peer, entries in held.items()
         }
-        is_old = header.restored_epoch or not self._context.revisions.contains(header.in_force)
+        is_old = header.restored_epoch or header.has_lost_document
         inherited = (
             self.decisions.select_undecided("accepted", header.inherited_accepted if is_old else ()),
             self.decisions.select_undecided("declined", header.inherited_declined if is_old else ()),

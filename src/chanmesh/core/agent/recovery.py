@@ -179,6 +179,7 @@ class StoreRecovery:
             return
         self._apply_event(Event.STATE_MATCHES if answer.standing is _CURRENT else Event.STATE_DIFFERS)
         header.state_epoch = answer.state_epoch
+        header.has_lost_document |= not self._context.revisions.contains(answer.in_force)
         self.lost_entries.resharing.set_neighbours(answer.neighbours)
         if answer.state_epoch > header.recovery_epoch:  # A recovering registry may lack a neighbour.
             committed.unlinked_epochs.on_neighbours_listed(epoch)

@@ -96,6 +96,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """The replacement's consent is not yet compared with the last state in force (`resharing.py`)."""
     has_missed_epochs: bool = False
     """The unverified links predate a part of the log that the registry had truncated."""
+    has_lost_document: bool = False
+    """An answer to a report had a revision in force that this store lacks, and a copy may be outstanding."""
 
     @property
     def covered_number(self) -> int:
