@@ -283,6 +283,8 @@ class StoreRecovery:
         is_later = header.state_epoch != update.state_epoch < max(header.state_epoch, header.held_epoch)
         is_outdated = update.standing is _UNREPORTED and is_later  # The report will replace that record.
         named = [] if is_outdated else [update.in_force, update.refuted, update.saved]
+        if is_outdated and (update.saved_epoch or 0) > max(header.state_epoch, header.held_epoch):
+            named.append(update.saved)  # A restore keeps it from the replaced registry.
         has_repeats = not header.lost_revision and revisions.restore_repeats(named)
         lost = max([each.number for each in named if revisions.is_missing(each)], default=0)
         is_new_loss = lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number)

@@ -53,7 +53,9 @@ class ChangeTable:
         rows = {}
         for operator in sorted({*replaced._registry.records, *replaced.pending, *replaced._dropped}):
             (revision, epoch), (known, _) = replaced._find_highest(operator), self._find_highest(operator)
-            if revision.number > known.number and (epoch or 0) > self._registry.header.epoch:
+            # A reported state keeps its `state_epoch`, which may be long before the report.
+            received_epoch = max(epoch or 0, replaced._registry.get_record(operator).report_epoch)
+            if revision.number > known.number and received_epoch > self._registry.header.epoch:
                 rows[_CHANGE_PREFIX + operator] = encode(PendingChange(revision, 0.0, epoch))
         return rows
 
@@ -65,6 +67,16 @@ class ChangeTable:
             self.remove_change(operator)
             if newest.number > (record.in_force.number if state_epoch else 0):
                 self._dropped.put(operator, row)
+
+    def replace_change(self, operator: str, saved: Revision, state_epoch: int, held_epoch: int) -> None:
+        """Call it before the record takes the reported `state_epoch` of a store from `held_epoch`.
+
+        A revision from a later epoch keeps its name, because that store may be an old one.
+        """
+        newest, epoch = self.get_newest(operator)
+        self.remove_change(operator)
+        if newest != saved and (epoch or 0) > max(state_epoch, held_epoch):
+            self._dropped.put(operator, (state_epoch, newest, epoch))
 
     def add_revision(self, operator: str, revision: Revision) -> None:
         change = self.pending.get(operator)

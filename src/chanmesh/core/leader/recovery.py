@@ -288,11 +288,12 @@ class RegistryRecovery:
         is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
         is_newer = was_unreported and is_later and not is_equal and bool(state_epoch or record.state_epoch)
         is_held = state_epoch > 0 and (is_newer or is_equal)
+        if is_newer:
+            self._changes.replace_change(operator, sync.saved, state_epoch, summary.held_epoch)
         if is_held or is_newer:
             self._is_copying |= was_unreported
             registry.set_in_force(operator, state_epoch, summary)
         if is_newer:
-            self._changes.remove_change(operator)
             self._changes.add_revision(operator, sync.saved)
         # If neither side knows a state, both may have lost it, and its channels may still be on the air.
         is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
