@@ -429,6 +429,8 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """`saved` existed before any epoch from this one on was decided. None if that is unknown."""
     relaxed_revisions: tuple[Revision, ...] = ()
     """The member's revisions whose relaxed attempts have found a solution that still holds."""
+    acknowledged_epoch: int = 0
+    """A disk of the member has held this epoch, so a store without it is an old one."""
 
 
 AgentMessage = Sync | Vote | Progress | Abort | Rechecked

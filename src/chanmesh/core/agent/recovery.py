@@ -95,6 +95,22 @@ class StoreRecovery:
         self._term = update.version[0]
         if may_skip and self._committed.is_in_force:
             self._skipped.record_votes(self._header.applied_epoch, self._collect_voted_ends())
+        if self._shows_later_disk(update):
+            self._record_disclosure_loss(update)
+
+    def _shows_later_disk(self, update: Update) -> bool:
+        """Return whether this member has stored an epoch or a vote that this store lacks."""
+        header, candidates = self._header, self._committed.candidates
+        if update.cluster_id != header.cluster_id or update.is_diverged:
+            return False
+        if update.acknowledged_epoch > header.applied_epoch:
+            return True
+        entries = (each for each in update.entries if each.epoch > header.applied_epoch)
+        return header.standing is _CURRENT and any(each.votes.keys() - candidates.keys() for each in entries)
+
+    def _record_disclosure_loss(self, update: Update) -> None:
+        if not (self._disclosure_origin and self._disclosure_origin.is_latest(update)):
+            self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
 
     def on_gap(self, epoch: int, is_state_lost: bool = False) -> None:
         """The store cannot answer for `epoch` and later ones."""
@@ -293,9 +309,8 @@ class StoreRecovery:
             header.has_unchecked_replacement, header.loss_cause = False, ""
             header.replacement = header.replacement_epoch = header.replacement_answer_epoch = 0
             self._has_undated_replacement = False
-        origin = self._disclosure_origin
-        if (is_new_loss or has_repeats or self._is_restored) and not (origin and origin.is_latest(update)):
-            self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
+        if is_new_loss or has_repeats or self._is_restored:
+            self._record_disclosure_loss(update)
         if is_new_loss:
             self._context.counters["lost_revision_count"] += 1
             header.lost_revision = lost

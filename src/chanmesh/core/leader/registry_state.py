@@ -376,6 +376,12 @@ class RegistryState:
         if not epoch or self.find_term_start(epoch):
             self.update_record(operator, volatile_epoch=self.header.epoch, durable_epoch=durable_epoch)
 
+    def acknowledge_epoch(self, operator: str, durable_epoch: int) -> None:
+        """The member has stored `durable_epoch`. Only a truncation writes that to its record."""
+        if (log := self._logs.get(operator)) and log[0].epoch <= durable_epoch:
+            self.update_record(operator, acknowledged_epoch=min(durable_epoch, log[-1].epoch))
+        self.truncate_log(operator, durable_epoch)
+
     def truncate_log(self, operator: str, durable_epoch: int) -> None:
         """Delete the entries up to `durable_epoch`, and more until the rest fit in `max_log_bytes`."""
         log, count = self._logs.get(operator, []), 0

@@ -60,6 +60,8 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     """That of its disk in `volatile_epoch`. A store with an earlier one has replaced that disk."""
     linked_epoch: int = 0
     """The last lost epoch in which a neighbour held a link to it. A state or an intact store resets it."""
+    acknowledged_epoch: int = 0
+    """An epoch that the member has stored. Unlike `truncated_epoch`, no overflow of its log raises it."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

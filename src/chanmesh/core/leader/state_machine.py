@@ -319,7 +319,7 @@ class Leader:
             self._start_recovery(sync.applied_epoch)
         self._recovery.on_sync(operator, sync, is_new_session)
         if sync.cluster_id == registry.header.cluster_id:
-            registry.truncate_log(operator, sync.durable_epoch)
+            registry.acknowledge_epoch(operator, sync.durable_epoch)
             self._link_comparison.add_report(operator, sync.link_report)
         if sessions.sessions[operator].is_confirmed:
             self._changes.add_revision(operator, sync.saved)

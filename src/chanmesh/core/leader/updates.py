@@ -55,6 +55,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             is_diverged=not registry.has_decided(previous),
             state_vote=record.vote_id if has_gap or record.truncated_epoch > previous else b"",
             saved_epoch=saved_epoch,
+            acknowledged_epoch=record.acknowledged_epoch,
             relaxed_revisions=attempts.relaxed_solutions.list_solved_revisions(operator),
             naming_peers=tuple(registry.list_members_naming(operator))
             if session.sync.requests_naming_peers
