@@ -103,6 +103,40 @@ One more model, which wrote none of them, read these, and ran each expected fail
 | 991d6e8 | It missed a revived withdrawal. | An acceptance whose withdrawal was in force at the loss may no longer bind again. Seeds 1 to 599 pass that check. Seed 35 fails it if an old disk's `accepted` is kept. |
 | a7888b9 | Too wide | Two losses at any earlier time sufficed. Both must now follow the last epoch in which both ends claimed the link. It still reads the results' `unverified`, which is the statement that P12 is about. |
 
+## Changes after 0d77ed6
+
+One more model, which wrote none of them, read these, up to 7e42543. It ran each new expected failure without its mark, and each failed at its last assertion.
+Its own corrections (3753c90, 7e822f5, bca53ef, 4717b15 and 07a026b) had no further reader.
+
+| Commit | Was the old check wrong? | The new check |
+| --- | --- | --- |
+| 0aaccef | Too wide | Stricter. Seed 35 and the check of withdrawn acceptances are new. |
+| f7de663 | Yes. An epoch without any answer claims no link. | Wider only for such epochs, and those around them are still compared. Seed 914000111 must pass all checks. It now passes the old check too, so no test needs the change. |
+| 89715a3 | Yes. P12 requires that listing. | It excuses only a listing, never a wrong answer. Was too wide: a revision from before the restored one excused it too, which 4717b15 ends. The check of real histories still counts revisions that were never in force. |
+| 1b337b2 | Yes, as above | Was too wide: any revision from before the consent excused it. 4717b15 ends that too. In 1,500 new loss seeds, half with files without consent, the narrower check excused the same nine. |
+| f264514 | Yes. Terms that no save removed are not revived. | Wider only while the link was never verified at the old revision. The four tests of seeded bugs still find them. |
+| cc1ec64, 6c2bf84 | New | Only stricter. It reads the agent's counters, which both assignments of a lost revision increment, and the simulator's own record of disks. An operator with any lost disk is exempt for the whole run. Its seeded bug is found. |
+| 4975574 | Yes. The rollback test saved the latest document, so no consent was missing. The suspension tests need links that show no old disk. | The same assertions. e12f539 tests the verified links of 0.5.0. The replaced case is a test again, and its consent binds. |
+| 481dda2 | No | Was weaker: it replaced two cases, and one lost its restart. Both pass, and are restored beside the new ones. |
+| aa96a2e | No | Two cases became expected failures, a cost in availability that the README lists. |
+| fc2b16d | Yes. Since 91e93ec, the first read sets that bit without a what-if. | The same assertion, on every message of the what-if. It fails on an empty record. |
+| 4e6feef | Yes. The replica's copy now returns the level. | The same assertion. `test_lost_policy.py` covers the copy. |
+| 9f46abb | Yes. It raced with the guard of V11. | The same assertions on revision numbers. |
+| 8dc8eea | Yes. It tested a refusal that is undone. | One case is deleted. No promise needs it, and both files of the authority are still covered. |
+| c988699 | Yes. Its agent had no wall clock. | It fails without the fix. |
+| b5c86e1 | No check changed. | The driver stores a count at once, so the test that lost its mark said nothing of the runner. `test_delayed_frames.py` now does. The simulator does not fail that write on a full disk. |
+| f782f49, 9ec8245, b8fbf5a | No | The driver follows the runner and the replica. Each former expected failure passes with its old steps, and its harder variant is an expected failure. |
+| a26edaf, 486a7e6, 5dc0c20, 29ed6f1, 2aa2482, c90deac, b0323d1, deffcfe, e12f539, faf658a, 4746fb6, adf66c8, c6375a2 | No | Stricter: marks are removed, and assertions or cases added. e12f539 also narrows the reason of one mark. |
+| 0d004c0, 3bd6a8c, 67c05b1, 0a29c72, 7e42543 | New | Expected failures, for the stated reasons. |
+| 2ea92a8, d7c4f58 | No check changed. | Only helper functions changed. |
+
+Three reports of these runs are open:
+
+- `history_checker.py` reported "V11 unconfirmed resharing after a loss" once. An unforced file without `accepted` kept a backup's acceptance, and the agent removed it
+  in its next revision. No epoch had it in force. The check judges the saved document, and is unchanged.
+- With files without consent, 11 of 750 seeds ended with "does not answer". Six of them still did at 07a026b, each on a replacement that stops once, which that test's client does not repeat.
+- In seed 12400006497 of those, an old disk returned an acceptance that was withdrawn while its link was deferred. That is the known issue of a deferred neighbour, for an acceptance.
+
 ## Checks that had been loosened before 0.5.0
 
 | Commits | Now | Result |
