@@ -154,8 +154,8 @@ class WireAudit:
 
     @staticmethod
     def _wrap_function(function, observe):
-        def call_and_observe(*arguments):
-            result = function(*arguments)
+        def call_and_observe(*arguments, **keywords):
+            result = function(*arguments, **keywords)
             observe(result, *arguments)
             return result
 
@@ -176,7 +176,8 @@ class WireAudit:
         self.reset()
         self._history = recorder.history
 
-    def _observe_sealing(self, sealed, _, sender, content):
+    def _observe_sealing(self, sealed, _, context, content):
+        sender = context if isinstance(context, str) else context[-1]
         self._sealed[sealed] = (sender, SealedEnd(content))
 
     def _get_audiences(self, document):
