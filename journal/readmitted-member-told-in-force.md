@@ -8,6 +8,6 @@ Found by the `tools7` tester (a model).
 
 **Fix.** The refusal of a replaced key carries the epoch of the name's last removal. An agent whose store is from before that epoch takes it as a revocation.
 
-**Cost.** A trailing field, which 0.5.0 ignores. An agent whose store is not loaded assumes the revocation.
+**Cost.** A trailing field, which 0.5.0 ignores. An agent whose store is lost or has never loaded cannot tell the two apart, and assumes the revocation, which keeps its radios off a neighbour's channel.
 
 **Test.** `tests/coordinator/test_refusal_reason.py::test_key_from_before_a_readmission_is_told_of_its_revocation`

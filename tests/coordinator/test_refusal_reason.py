@@ -55,8 +55,19 @@ async def test_key_from_before_a_readmission_is_told_of_its_revocation(tmp_path,
         assert client.get_state("alder")[1] != REPLACED_KEY_REASON
 
 
+def get_epoch_without_core(host, operator, get_applied_epoch=Host.get_applied_epoch):
+    """Answer as during the restarts that a failing store causes."""
+    runner = host.runners[operator]
+    core, runner.core = runner.core, None
+    try:
+        return get_applied_epoch(host, operator)
+    finally:
+        runner.core = core
+
+
+@pytest.mark.parametrize("has_core", [True, False])
 @run_async
-async def test_key_from_after_a_readmission_is_told_of_its_replacement(tmp_path):
+async def test_key_from_after_a_readmission_is_told_of_its_replacement(tmp_path, monkeypatch, has_core):
     async with RestorableCooperative(tmp_path) as cooperative:
         await join_cooperative(await create_token(cooperative, "alder"), tmp_path / "first")
         await cooperative.client.revoke_member("alder", is_forced=True)
@@ -66,6 +77,8 @@ async def test_key_from_after_a_readmission_is_told_of_its_replacement(tmp_path)
             parse_document({"operator": "alder", "cells": {"north": {"channels": [1]}}})
         )
         await wait_for_solution([alder])
+        if not has_core:
+            monkeypatch.setattr(Host, "get_applied_epoch", get_epoch_without_core)
         await join_cooperative(
             await create_token(cooperative, "alder", is_replacement=True), tmp_path / "new"
         )

@@ -20,6 +20,7 @@ RULES = "rule,type,cells,distance\nr,separation,a;b,4"
         "距离单位 25kHz",
         "Raster 6,25 kHz",
         "Шаг 25 кГц",
+        "Distance unit: 1,250 MHz",
         "1 MHz each",
     ],
 )
@@ -33,7 +34,6 @@ def test_step_in_a_title_is_refused_in_any_wording(title):
     [
         f"Channel spacing {PLAN.unit_hz / 1000} kHz",
         "Separations at 900 MHz",
-        "Rules for the 3,500 MHz band",
         "杭州HZ基站表",
         "HZ-01 sites",
         "Sub-GHz sites",
@@ -86,8 +86,15 @@ def test_step_below_the_width_of_a_band_is_refused():
 
 
 @pytest.mark.parametrize(
-    "title", ["以Hz为单位", "Frequencies (MC)", "Gigahertz Frequencies", "Distances in C/S"]
+    "title", ["以Hz为单位", "间隔以Hz表示", "Frequencies (MC)", "Gigahertz Frequencies", "Distances in C/S"]
 )
 def test_unit_that_resembles_a_name_is_refused(title):
     with pytest.raises(InputError, match="row of units"):
         merge_texts(f"{title}\n{RULES}")
+
+
+@pytest.mark.parametrize("title", ["Rules for the 700 MHz band", "Rules for the 3,500 MHz band"])
+def test_frequency_near_a_band_of_the_plan_is_its_name(title):
+    plan = BandPlan(unit_hz=5_000_000, bands=(Band(141, 158), Band(660, 840)))
+    table = parse_table(f"{title}\n{RULES}", "plan.csv")
+    assert merge_tables(SAVED, [table], NumberFormat(plan)).rules["r"].distance == 4

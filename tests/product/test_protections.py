@@ -164,3 +164,12 @@ def test_replacement_after_a_restore_names_the_removal_of_a_live_shared_cell(
         assert message in alder.run_command("apply --replace cells.csv --force --wait")
     else:
         assert "may remove a cell that is shared with birch" in alder.run_command("apply --replace cells.csv")
+
+
+def test_refuted_replacement_that_removes_a_shared_cell_says_so_each_time(operators):
+    alder, _ = operators
+    alder.run_command("revert --force --wait")
+    rules = {"never": {"type": "forbidden", "cells": ["p"], "tuples": [[7]]}}
+    for _ in range(2):
+        output = alder.apply_document("--force", 4, cells={"p": {"channels": [7]}}, rules=rules, accepted={})
+        assert "still holds" in output

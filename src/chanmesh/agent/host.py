@@ -144,8 +144,7 @@ class Host:
     # client.ControlListener
 
     def get_applied_epoch(self, operator: str) -> int:
-        core = self.runners[operator].core
-        return 0 if core is None else core.applied_epoch
+        return self.runners[operator].last_applied_epoch
 
     def on_session_opened(self, operator: str) -> None:
         self.runners[operator].on_control_connected()

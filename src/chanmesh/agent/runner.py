@@ -213,6 +213,11 @@ class AgentRunner:
             return core.applied_epoch, core.in_force
         return self._durable_epoch, self._durable_state
 
+    @property
+    def last_applied_epoch(self) -> int:
+        """Also known while a failing store has stopped the core."""
+        return self._durable_epoch if self.core is None else self.core.applied_epoch
+
     def _record_durable_state(self, core: Agent) -> None:
         self._durable_epoch, self._durable_state = core.applied_epoch, core.in_force
 
