@@ -44,7 +44,9 @@ def create_patch(old: Document, new: Document) -> Patch:
 def require_entry(document: Document, section: str, name: str) -> None:
     entries = get_section(document, section)
     if name not in entries:
-        raise InputError(f"unknown {section[:-1]} {format_value(name)}{suggest_name(name, entries)}")
+        raise InputError(
+            f"unknown {section.removesuffix('s')} {format_value(name)}{suggest_name(name, entries)}"
+        )
 
 
 def add_entry(
@@ -52,7 +54,7 @@ def add_entry(
 ) -> Document:
     old = get_section(document, section).get(name)
     if old is not None and not is_replacing:
-        raise InputError(f"{section[:-1]} {name!r} exists; pass --replace to overwrite it")
+        raise InputError(f"{section.removesuffix('s')} {name!r} exists; pass --replace to overwrite it")
     return apply_patch(document, {section: {name: _replace_fields(old, fields)}})
 
 
