@@ -79,3 +79,42 @@ def test_neighbour_that_knows_of_the_removal_reveals_an_old_disk(marker, disk, l
     assert get_status(cooperative).lost_revisions == (3, 3)
     link = cooperative.agents["b"].agent.links.get("a")
     assert link is None or not link.peer.declaration.cells
+
+
+def edit_neighbour(cooperative, is_deferred):
+    """b commits a revision while a is offline. With `is_deferred` it names a, which the commit defers."""
+    cell = {"shared_with": ["a"]} if is_deferred else {"channels": [4]}
+    commit_patch(cooperative, "b", {"cells": {"x": cell}})
+    assert cooperative.history.epochs[-1].in_force["b"].deferred == (("a",) if is_deferred else ())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a recovered registry lists no unreported neighbour"
+)
+@pytest.mark.parametrize("disk", ["empty", "backup"])
+@pytest.mark.parametrize("is_deferred", [False, True])
+def test_intact_member_lacks_no_revision_after_two_disks_and_two_registries(disk, is_deferred):
+    """Loss seed 14000000287 has a backup and a deferred neighbour."""
+    cooperative, old_disk, _ = create_link()
+    cooperative.stop_agent("a")
+    recover_neighbour(cooperative, {}, RESTORED)
+    edit_neighbour(cooperative, is_deferred)
+    recover_neighbour(cooperative, old_disk | RESTORED if disk == "backup" else {})
+    return_after_registry_losses(cooperative, 1)
+    if lost := get_status(cooperative).lost_revisions:
+        pytest.fail(f"the intact store of a reports lost_revisions={lost}")
+    assert cooperative.read_statuses() == {"solved"}
+
+
+@pytest.mark.parametrize("is_deferred", [False, True])
+def test_recovered_registry_that_knows_of_the_removal_reveals_an_old_disk(is_deferred):
+    cooperative, _, _ = create_link()
+    cooperative.replace_registry(RESTORED)
+    cooperative.run_for(30)
+    linked_disk = dict(cooperative.agents["a"].store.rows)
+    commit_patch(cooperative, "a", {"cells": {"x": {"shared_with": None}}})
+    cooperative.stop_agent("a", linked_disk)
+    edit_neighbour(cooperative, is_deferred)
+    recover_neighbour(cooperative, {})
+    return_after_registry_losses(cooperative, 1)
+    assert get_status(cooperative).lost_revisions == (3, 3)

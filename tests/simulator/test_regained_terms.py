@@ -5,7 +5,8 @@ import pytest
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.testing.simulator.seeds import run_seed
-from tests.core.cooperative import wrap_method
+from tests.core.cooperative import Cooperative, create_document, create_separation, wrap_method
+from tests.core.test_lost_entries import commit_patch, create_backups
 from tests.core.test_lost_links import replace_disks
 from tests.core.test_superseded_terms import create_cooperative, declare_distance
 
@@ -74,3 +75,31 @@ def test_checker_reports_terms_that_are_forgotten_with_both_disks(monkeypatch):
 
 def test_checker_accepts_unremoved_terms_that_a_late_copy_returns():
     assert run_seed(12773000009, has_faults=True, has_losses=True).violations == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the recorder applies regained terms to past epochs"
+)
+def test_checker_accepts_later_terms_that_a_restored_revision_regains():
+    """As in loss seed 14000001929. The backup has revision 2 in force and revision 3 saved."""
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [9], "a"))
+    commit_patch(cooperative, "a", {"constraints": {"k": create_separation("x", "b/x", 1)}})
+    hold = cooperative.hold_messages("a")
+    cooperative.patch_document("a", {"constraints": {"k": {"distance": 2}}})
+    cooperative.run_for(0.5)
+    store, registry = create_backups(cooperative)
+    assert cooperative.agents["a"].agent.links["b"].own.declaration.superseded == ()
+    hold.release()
+    assert cooperative.wait_for_commit("a", 10)
+    cooperative.check_promises()
+
+    cooperative.stop_agent("a", store)
+    cooperative.replace_registry(registry)
+    cooperative.run_for(20)
+    cooperative.start_agent("a")
+    cooperative.run_for(30)
+    result = cooperative.read_latest("a")
+    assert (result.status, result.revision) == ("solved", 3)
+    if violations := cooperative.list_violations():
+        assert violations == ["P11: revision 2 of a in epoch 2 revives removed terms of ['k']"]
+        pytest.fail(violations[0])
