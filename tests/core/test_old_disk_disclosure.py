@@ -2,6 +2,9 @@
 
 import pytest
 
+from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE, collect_disclosure_rows
+from chanmesh.core.agent.storage.rows import RESTORED_KEY
+from chanmesh.core.transaction import MemoryRows
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from tests.core.cooperative import Cooperative, create_document
 from tests.core.test_lost_entries import commit_patch
@@ -74,3 +77,17 @@ def test_old_disk_that_lacks_only_what_ifs_keeps_the_budget():
     cooperative.stop_agent("a", snapshot)
     cooperative.start_agent("a")
     assert count_confirmed(5, 6) == 0
+
+
+@pytest.mark.parametrize("is_old_disk", [False, True])
+def test_restore_over_a_disk_that_lacks_a_vote_gives_a_lower_bound(is_old_disk):
+    cooperative = create_cooperative()
+    backup = dict(cooperative.agents["a"].store.rows)
+    cooperative.set_channels("b", [2])
+    assert cooperative.wait_for_commit("b", 10)
+    disk = backup if is_old_disk else dict(cooperative.agents["a"].store.rows)
+    kept = collect_disclosure_rows(MemoryRows(disk), MemoryRows(backup))
+    cooperative.stop_agent("a", backup | kept | {RESTORED_KEY: RESTORED_WITH_DISCLOSURE})
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    assert is_lower_bound(cooperative) is is_old_disk

@@ -30,3 +30,17 @@ def test_returned_acceptance_replaces_that_of_a_backup_after_a_registry_loss(
     cooperative.run_for(20)
     assert cooperative.agents["a"].agent.document_in_force.accepted["b/a"].distance == 2
     assert_bound(cooperative, True)
+
+
+def test_returned_acceptance_replaces_that_of_a_backup_that_0_5_0_restored():
+    cooperative = create_cooperative(accepted=ACCEPTED)
+    cooperative.read_statuses()
+    store, _ = create_backups(cooperative)
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [5]}}})
+    commit_patch(cooperative, "b", {"constraints": {"a": {"distance": 2}}})
+    commit_patch(cooperative, "a", {"accepted": {"b/a": create_separation("x", "b/x", 2)}})
+    restore_backups(cooperative, store)
+    cooperative.agents["a"].agent._committed.header.has_lost_document = False
+    save_document(cooperative, OTHER_DOCUMENT | {"accepted": ACCEPTED}, keeps_consent=True)
+    cooperative.run_for(20)
+    assert cooperative.agents["a"].agent.document_in_force.accepted["b/a"].distance == 2

@@ -547,6 +547,7 @@ class LostEntries:
             for peer, entries in held.items()
         }
         is_old = header.restored_epoch or header.has_lost_document
+        is_old = is_old or not self._context.revisions.contains(header.in_force)  # 0.5.0 sets no flag.
         inherited = (
             self.decisions.select_undecided("accepted", header.inherited_accepted if is_old else ()),
             self.decisions.select_undecided("declined", header.inherited_declined if is_old else ()),

@@ -18,7 +18,14 @@ from chanmesh.core.agent.link.state import UNKNOWN_END, Link, build_end, compute
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.revisions import RevisionLog
-from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, LINK_PREFIX, Candidate, Header
+from chanmesh.core.agent.storage.rows import (
+    FORMAT_VERSION,
+    HEADER_KEY,
+    LINK_PREFIX,
+    VOTE_PREFIX,
+    Candidate,
+    Header,
+)
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.agent.storage.unlinked_epochs import UnlinkedEpochs
 from chanmesh.core.transaction import Table, Transaction
@@ -53,7 +60,7 @@ class CommittedState:
         self.header = header or Header(FORMAT_VERSION, random_bytes(32))
         self._stored_header = copy(header)
         self.links = Table(transaction, LINK_PREFIX, str, Link)
-        self.candidates = Table(transaction, "vote/", bytes.fromhex, Candidate)
+        self.candidates = Table(transaction, VOTE_PREFIX, bytes.fromhex, Candidate)
         self.held_ends = Table(transaction, "held_end/", str, HeldEnds)
         """For the links that a gap has left unverified."""
         self.unlinked_epochs = UnlinkedEpochs(transaction, self.header.applied_epoch)

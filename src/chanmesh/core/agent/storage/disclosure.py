@@ -7,7 +7,14 @@ from msgspec.msgpack import encode
 
 from chanmesh.core.agent.link.state import Link, map_values
 from chanmesh.core.agent.storage.revisions import IDENTIFIER_PREFIX
-from chanmesh.core.agent.storage.rows import HEADER_KEY, LINK_PREFIX, RESTORED_KEY, Header
+from chanmesh.core.agent.storage.rows import (
+    HEADER_KEY,
+    LINK_PREFIX,
+    RESTORED_KEY,
+    VOTE_PREFIX,
+    Candidate,
+    Header,
+)
 from chanmesh.core.io import StoreReader
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.what_if import BUDGET_WINDOW_S, WhatIfBudget
@@ -32,12 +39,16 @@ class DisclosureOrigin(Struct, frozen=True, array_like=True, gc=False):
 
     epoch: int
     saved_number: int
+    vote_ids: frozenset[bytes] = frozenset()
 
     def is_latest(self, update: Update) -> bool:
         """Return whether an intact registry knows of no later disk."""
         numbers = (update.in_force.number, update.refuted.number, update.saved.number)
         is_intact = bool(update.epoch) and update.standing is not Standing.UNREPORTED
-        return is_intact and max(numbers) <= self.saved_number and update.truncated_epoch <= self.epoch
+        entries = (each for each in update.entries if each.epoch > self.epoch)
+        has_votes = all(each.votes.keys() <= self.vote_ids for each in entries)
+        has_epochs = update.truncated_epoch <= self.epoch
+        return is_intact and max(numbers) <= self.saved_number and has_epochs and has_votes
 
 
 def find_origin(transaction: Transaction) -> DisclosureOrigin | None:
@@ -56,7 +67,9 @@ def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str
             log.on_link_replaced(peer, link, None)
         Table(transaction, _BUDGET_PREFIX, str, WhatIfBudget)
         saved_number = max(Table(transaction, IDENTIFIER_PREFIX, int, bytes), default=0)
-        origin = find_origin(transaction) or DisclosureOrigin(new.applied_epoch if new else 0, saved_number)
+        vote_ids = frozenset(Table(transaction, VOTE_PREFIX, bytes.fromhex, Candidate))
+        epoch = new.applied_epoch if new else 0
+        origin = find_origin(transaction) or DisclosureOrigin(epoch, saved_number, vote_ids)
     except (DecodeError, ValueError):
         return None
     is_successor = new and old and new.secret == old.secret and new.applied_epoch >= old.applied_epoch

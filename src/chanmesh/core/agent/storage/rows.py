@@ -9,6 +9,7 @@ from chanmesh.wire.control import NO_REVISION, Revision, Standing
 
 FORMAT_VERSION = 3
 LINK_PREFIX = "link/"
+VOTE_PREFIX = "vote/"
 HEADER_KEY = "header"
 RESTORED_KEY = "restored"
 """Written into a store that is restored from a backup. Its agent saves nothing until it has caught up."""
