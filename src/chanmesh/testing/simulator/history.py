@@ -150,7 +150,7 @@ class Snapshot(NamedTuple):
     has_leader_changed: bool = False
     """A name without channels may then have had some in an epoch that a silent rollback lost."""
     lost_revisions: tuple[tuple[str, JsonObject], ...] = ()
-    """The documents that each operator had in force before its last disk loss."""
+    """The documents that each operator had in force before its last disk loss, or lost with a registry."""
 
     def has_lost_end(self, *ends: str) -> bool:
         """Return whether one of `ends` may have lost its channels, and so cannot verify a link.

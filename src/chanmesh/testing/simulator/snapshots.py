@@ -8,7 +8,7 @@ from chanmesh.core.agent.link.state import map_values
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.cluster import Cluster
-from chanmesh.testing.simulator.history import History, OperatorState, Snapshot
+from chanmesh.testing.simulator.history import Epoch, History, OperatorState, Snapshot
 from chanmesh.testing.simulator.recorder import Recorder
 
 
@@ -47,11 +47,19 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         bool(history.leader_changes),
         tuple(
             (name, epoch.in_force[name].document)
-            for name, times in history.lost_disks.items()
             for epoch in history.epochs
-            if name in epoch.committed and name in epoch.in_force and epoch.time <= times[-1]
+            for name in epoch.committed
+            if name in epoch.in_force and _is_commit_lost(history, epoch, name, states.get(name))
         ),
     )
+
+
+def _is_commit_lost(history: History, epoch: Epoch, operator: str, state: OperatorState | None) -> bool:
+    """Return whether a disk loss followed `epoch`, or a registry loss brought back an earlier revision."""
+    if history.was_disk_lost(operator, epoch.time, inf):
+        return True
+    is_reverted = state is not None and state.revision.number < epoch.in_force[operator].number
+    return is_reverted and history.was_registry_lost(epoch.time, inf)
 
 
 def _is_last_known_state(history: History, driver: AgentDriver, operator: str, state: OperatorState) -> bool:
