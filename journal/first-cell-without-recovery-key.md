@@ -18,4 +18,8 @@ The fingerprint refutes the copies only if one has a key, or the store has the l
 **Limit.** A neighbour on 0.5.0 may hold a replaced key. An agent with a new disk then sees the same as beside an outdated copy: a key, and a fingerprint that
 does not match. If no other neighbour has the present key, it stops the replacement once.
 
+**Open.** Without the present key no guess is confirmed either, so an offline neighbour blocks that recovery. 0.5.0 takes a key only from a handshake or a sealed update.
+Ignoring the mismatch was rejected: a copy from 0.5.0 has no `gap_epoch`, so the fingerprint alone shows that it is outdated.
+`tests/core/test_recovery_limits.py` has both expected failures (`replaced_key_on_0_5_0`).
+
 **Test.** `tests/core/test_recovery_key_delivery.py`, and `exact-export-stops-after-retuning-accept.py` and `recovery-blocked-without-recovery-key.py` in `scripts/reproductions/history/`.

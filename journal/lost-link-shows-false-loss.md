@@ -16,7 +16,10 @@ An absence from before the receiver's last epoch shows nothing. The matrix then 
 **Cost.** A row for each former neighbour. If both disks are old, the neighbour's predates their link, and the registry is lost twice, a lost removal of the link now stays unnoticed,
 as it does after one loss. Every surviving store then equals that of an execution without the removal.
 
-**Limits.** A neighbour on 0.5.0 sends no date. A registry that was recovered or silently rolled back may list too few neighbours for a state that was committed after that.
+**Open.** That unnoticed removal shares the cell again. `test_lost_link_removal_is_reported_after_two_old_disks_and_registry_losses` in `tests/core/test_recovery_limits.py` is the expected failure.
+
+**Limits.** A neighbour on 0.5.0 reports no missing link, so it shows neither a removal nor a false loss (`test_intact_member_lacks_no_revision_beside_an_unlinked_0_5_0`).
+A registry that was recovered or silently rolled back may list too few neighbours for a state that was committed after that.
 
 **Test.** `tests/core/test_unlinked_copies.py`, `tests/core/test_unmarked_disks.py::test_link_that_a_neighbour_lost_with_its_disk_shows_no_lost_revision` and the one after it.
 `scripts/reproductions/history/intact-member-told-lost-beside-recovered-neighbour.py` shows it on real processes.

@@ -14,6 +14,13 @@ A revision that gives the consent again cannot commit on an unverified link with
 **Left as it was.** Consent that the copy or the saved revision may continue in another form, mirrored consent, a cell that the saved revision removes, and a neighbour on 0.5.0
 or without a state. The cell stays shared, and `status` still lists the withdrawal as not in force.
 
+**Open.** In three of these cases the repair still retunes the cell. Each is an expected failure in `tests/core/test_recovery_limits.py` (`test_lost_withdrawal_`). No fix was tried.
+
+- Mirrored consent is the member's own constraint, which binds by the neighbour's. A mark would have to void it at both ends. The cell moves even if the replacement is satisfiable.
+- If the replacement removes the cell, the copy does not show whether the lost revision withdrew the consent or removed the cell.
+  In the second case, a mark would bring the cell back into force on a channel that the neighbour may have taken since.
+- A neighbour on 0.5.0 ignores the mark, and both ends must bind the same constraints.
+
 **Cost.** Both checkers of P6 allow the listing in this case too. The neighbour is `incomplete` anyway, because its constraint is unbound.
 
 **Test.** `tests/core/test_outdated_ends.py`, from `test_withdrawn_consent_does_not_move_a_cell_behind_a_refuted_replacement` on.
