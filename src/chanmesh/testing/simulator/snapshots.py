@@ -24,6 +24,13 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         if recorder.has_lost_revision(cluster.agents[name], state.revision)
         or (name in erased and not _can_regain_state(recorder, cluster.agents[name], state))
     ]
+    commits = (
+        (name, epoch.in_force[name])
+        for epoch in history.epochs
+        for name in epoch.committed
+        if name in epoch.in_force and _is_commit_lost(history, epoch, name, states.get(name))
+    )
+    # A recovery can commit an earlier revision again, so the epochs' order is not that of the saves.
     return Snapshot(
         results,
         {name: recorder.get_saved_revision(driver) for name, driver in running.items()},
@@ -45,12 +52,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         bool(history.registry_losses),
         frozenset(cluster.removed_operators),
         bool(history.leader_changes),
-        tuple(
-            (name, epoch.in_force[name].document)
-            for epoch in history.epochs
-            for name in epoch.committed
-            if name in epoch.in_force and _is_commit_lost(history, epoch, name, states.get(name))
-        ),
+        tuple((name, revision.document) for name, revision in sorted(commits, key=lambda row: row[1].number)),
     )
 
 
