@@ -105,7 +105,7 @@ One more model, which wrote none of them, read these, and ran each expected fail
 
 ## Changes after 0d77ed6
 
-One more model, which wrote none of them, read these, up to 7e42543. It ran each new expected failure without its mark, and each failed at its last assertion.
+One more model, which wrote none of them, read these, up to 66dae9f. It ran each new expected failure without its mark, and each failed on the behaviour that its reason names.
 Its own corrections (3753c90, 7e822f5, bca53ef, 4717b15 and 07a026b) had no further reader.
 
 | Commit | Was the old check wrong? | The new check |
@@ -113,7 +113,7 @@ Its own corrections (3753c90, 7e822f5, bca53ef, 4717b15 and 07a026b) had no furt
 | 0aaccef | Too wide | Stricter. Seed 35 and the check of withdrawn acceptances are new. |
 | f7de663 | Yes. An epoch without any answer claims no link. | Wider only for such epochs, and those around them are still compared. Seed 914000111 must pass all checks. It now passes the old check too, so no test needs the change. |
 | 89715a3 | Yes. P12 requires that listing. | It excuses only a listing, never a wrong answer. Was too wide: a revision from before the restored one excused it too, which 4717b15 ends. The check of real histories still counts revisions that were never in force. |
-| 1b337b2 | Yes, as above | Was too wide: any revision from before the consent excused it. 4717b15 ends that too. In 1,500 new loss seeds, half with files without consent, the narrower check excused the same nine. |
+| 1b337b2 | Yes, as above | Was too wide: any revision from before the consent excused it. 4717b15 ends that too. In 1,500 new loss seeds, half with files without consent, the narrower check excused the same ten. |
 | f264514 | Yes. Terms that no save removed are not revived. | Wider only while the link was never verified at the old revision. The four tests of seeded bugs still find them. |
 | cc1ec64, 6c2bf84 | New | Only stricter. It reads the agent's counters, which both assignments of a lost revision increment, and the simulator's own record of disks. An operator with any lost disk is exempt for the whole run. Its seeded bug is found. |
 | 4975574 | Yes. The rollback test saved the latest document, so no consent was missing. The suspension tests need links that show no old disk. | The same assertions. e12f539 tests the verified links of 0.5.0. The replaced case is a test again, and its consent binds. |
@@ -127,7 +127,10 @@ Its own corrections (3753c90, 7e822f5, bca53ef, 4717b15 and 07a026b) had no furt
 | b5c86e1 | No check changed. | The driver stores a count at once, so the test that lost its mark said nothing of the runner. `test_delayed_frames.py` now does. The simulator does not fail that write on a full disk. |
 | f782f49, 9ec8245, b8fbf5a | No | The driver follows the runner and the replica. Each former expected failure passes with its old steps, and its harder variant is an expected failure. |
 | a26edaf, 486a7e6, 5dc0c20, 29ed6f1, 2aa2482, c90deac, b0323d1, deffcfe, e12f539, faf658a, 4746fb6, adf66c8, c6375a2 | No | Stricter: marks are removed, and assertions or cases added. e12f539 also narrows the reason of one mark. |
-| 0d004c0, 3bd6a8c, 67c05b1, 0a29c72, 7e42543 | New | Expected failures, for the stated reasons. |
+| bf59562 | Yes. P12 also requires the listing if only the registry lost the commit. | Wider only for a listing, and only if the revision in force is older than that commit, lacks its entries, and waits for a refuted or blocked one. |
+| a4fba20 | Yes. Its wrapper took no keyword arguments. | As strict. It also audits the content of a sealed recovery key. |
+| 7eb8062 | No | `Rules for the 3,500 MHz band` is now tested under a plan with that band. Under the plan of 410 MHz, no test requires any longer that it is read. |
+| 0d004c0, 3bd6a8c, 67c05b1, 0a29c72, 7e42543, d93f2d0, 6ea43a6, 66dae9f | New | Expected failures, for the stated reasons. One of d93f2d0 is a false report of the checker. |
 | 2ea92a8, d7c4f58 | No check changed. | Only helper functions changed. |
 
 Three reports of these runs are open:
@@ -135,7 +138,7 @@ Three reports of these runs are open:
 - `history_checker.py` reported "V11 unconfirmed resharing after a loss" once. An unforced file without `accepted` kept a backup's acceptance, and the agent removed it
   in its next revision. No epoch had it in force. The check judges the saved document, and is unchanged.
 - With files without consent, 11 of 750 seeds ended with "does not answer". Six of them still did at 07a026b, each on a replacement that stops once, which that test's client does not repeat.
-- In seed 12400006497 of those, an old disk returned an acceptance that was withdrawn while its link was deferred. That is the known issue of a deferred neighbour, for an acceptance.
+- In seed 12400006497 of those, an old disk returned an acceptance that was withdrawn while its link was deferred. That is [an open bug](deferred-withdrawal-returns-from-old-disk.md).
 
 ## Checks that had been loosened before 0.5.0
 
