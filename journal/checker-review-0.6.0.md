@@ -105,7 +105,7 @@ One more model, which wrote none of them, read these, and ran each expected fail
 
 ## Changes after 0d77ed6
 
-One more model, which wrote none of them, read these, up to 66dae9f. It ran each new expected failure without its mark, and each failed on the behaviour that its reason names.
+One more model, which wrote none of them, read these, up to 8099c75. It ran each new expected failure without its mark, and each failed on the behaviour that its reason names.
 Its own corrections (3753c90, 7e822f5, bca53ef, 4717b15 and 07a026b) had no further reader.
 
 | Commit | Was the old check wrong? | The new check |
@@ -128,8 +128,9 @@ Its own corrections (3753c90, 7e822f5, bca53ef, 4717b15 and 07a026b) had no furt
 | f782f49, 9ec8245, b8fbf5a | No | The driver follows the runner and the replica. Each former expected failure passes with its old steps, and its harder variant is an expected failure. |
 | a26edaf, 486a7e6, 5dc0c20, 29ed6f1, 2aa2482, c90deac, b0323d1, deffcfe, e12f539, faf658a, 4746fb6, adf66c8, c6375a2 | No | Stricter: marks are removed, and assertions or cases added. e12f539 also narrows the reason of one mark. |
 | bf59562 | Yes. P12 also requires the listing if only the registry lost the commit. | Wider only for a listing, and only if the revision in force is older than that commit, lacks its entries, and waits for a refuted or blocked one. |
+| bbbc45a | Yes. 4717b15 assumed the order of the saves, but got that of the epochs, and failed loss seed 90. | It restores what 4717b15 meant. It sorts by revision number, which differs from the saves' order only where numbers repeat after a lost disk and registry. |
 | a4fba20 | Yes. Its wrapper took no keyword arguments. | As strict. It also audits the content of a sealed recovery key. |
-| 7eb8062 | No | `Rules for the 3,500 MHz band` is now tested under a plan with that band. Under the plan of 410 MHz, no test requires any longer that it is read. |
+| 7eb8062 | No | `Rules for the 3,500 MHz band` is now tested under a plan with that band. Under the plan of 410 MHz it was read, and is now refused. |
 | 0d004c0, 3bd6a8c, 67c05b1, 0a29c72, 7e42543, d93f2d0, 6ea43a6, 66dae9f | New | Expected failures, for the stated reasons. One of d93f2d0 is a false report of the checker. |
 | 2ea92a8, d7c4f58 | No check changed. | Only helper functions changed. |
 
