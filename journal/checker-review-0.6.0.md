@@ -158,3 +158,5 @@ Three reports of these runs are open:
 
 "No failure" is from 300 loss seeds and 200 fault seeds with these checkers. A draft of `regained_terms.py` failed loss seeds 9700001311 and 9700001543
 of another 3,000 seeds, because it confused equal revisions of two disks. Both are among the 300.
+
+The reviewer's own 3753c90, 7e822f5, bca53ef, 4717b15, 07a026b and cfba6b9 were read by another model, which ran no tests and found none weaker.
