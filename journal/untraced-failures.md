@@ -30,3 +30,8 @@ The [two avoidable delays](recovery-by-copying.md#links-that-stay-unverified) ha
 
 That is as slow as the [earlier 47 s](recovery.md), and all four runs ended by themselves. A new leader decided within 9 s, and the rest was the agents' reconnection.
 P4 lets a fault delay solving, and no promise gives a time for that reconnection. So this has no expected failure.
+
+## Overloaded chaos runs at 1f9247d
+
+Two of the four `small-operators` runs missed the recovery timeout, on a busy machine. Seed 14100000009 then ran side by side on two commits, once with one replica and once with three.
+0d77ed6 failed with three and passed with one, and bbbc45a's product code failed both. Four runs do not show whether the later fixes made it worse.
