@@ -217,6 +217,29 @@ def test_revocation_ends_the_protection_of_a_commit_whose_transaction_had_begun(
     assert history.was_revoked("a", committed_at, removal.time)
 
 
+@pytest.mark.parametrize("is_revocation_lost", [False, True])
+def test_revocation_counts_in_its_epoch_although_the_agent_has_started_again(is_revocation_lost):
+    """As in fault seed 14400001999. Once its leader has lost it, it excuses no later epoch."""
+    cooperative = create_pair()
+    cluster, history = cooperative.cluster, cooperative.history
+    cooperative.stop_agent("a")
+    cluster.revoke_member("a")
+    cluster.removed_operators.remove("a")
+    cooperative.agents["a"].start()
+    started_at = cluster.scheduler.now
+    if is_revocation_lost:
+        cooperative.replace_registry({RESTORED_KEY: b""})
+    cooperative.run_for(10)
+    removal = next(epoch for epoch in history.epochs if "a" not in epoch.in_force)
+    assert removal.time > started_at
+    expected = [] if is_revocation_lost else [removal.time]
+    assert [time for time in history.revocations["a"] if time > started_at] == expected
+
+
+def test_checker_accepts_the_seed_whose_revoked_agent_starts_before_the_removal_commits():
+    assert run_seed(14400001999, has_faults=True).violations == []
+
+
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_checker_catches_a_lost_revision_that_an_intact_disk_reports(has_bug, monkeypatch):
     if has_bug:

@@ -101,6 +101,8 @@ class Recorder(Observer):
         self._reported: dict[tuple[str, int], Read] = {}
         self._revoked: set[str] = set()
         """Revoked members that no epoch has taken out of force yet."""
+        self._restarted: set[str] = set()
+        """Those whose agents have since started again. Only the present leader still has their revocation."""
         self._failed_writers: set[str] = set()
         """The operators whose disk has been full at any time."""
         self._last_channels: dict[str, dict[str, int] | None] = {}
@@ -241,7 +243,9 @@ class Recorder(Observer):
         ancestry = self.history.ancestries.get(driver.agent.revisions.saved)
         self._latest[driver.operator] = ancestry or (self.get_saved_revision(driver),)
         self._record_unsynced_results(driver)
-        self._revoked.discard(driver.operator)
+        if driver.operator in self._revoked:
+            self._revoked.remove(driver.operator)
+            self._restarted.add(driver.operator)
         self.on_start(driver)
 
     def _record_unsynced_results(self, driver: AgentDriver) -> None:
@@ -372,6 +376,7 @@ class Recorder(Observer):
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader)
         if self._last_term not in (0, header.term):
             self.history.leader_changes.append(self._scheduler.now)
+            self._restarted.clear()
         self._last_term = header.term
         if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
@@ -407,9 +412,10 @@ class Recorder(Observer):
             for vote_id in msgpack.decode(data, type=LogEntry).votes
             if vote_id in self._vote_channels
         }
-        for operator in self._revoked:
+        for operator in self._revoked | (self._restarted - in_force.keys()):
             self.history.revocations[operator].append(self._scheduler.now)
         self._revoked &= in_force.keys()
+        self._restarted &= in_force.keys()
         self.history.epochs.append(
             Epoch(
                 header.epoch,
