@@ -196,6 +196,38 @@ def test_old_registry_commits_no_cell_onto_the_channel_of_an_offline_member(mark
     assert cooperative.read_latest("n").channels == {"x": 2}
 
 
+def move_newcomer_beside_a_lost_admission(is_admitted):
+    """As in loss seed 14300000898. Return the result of n, which is asked to take the channel of m."""
+    cooperative = Cooperative(create_document("other", [7]))
+    snapshot = dict(cooperative.cluster.registry)
+    if is_admitted:
+        cooperative.add_member(create_document("m", [2], differs_from="n"))
+        assert cooperative.wait_for_commit("m", 10)
+        assert cooperative.read_latest("m").channels == {"x": 2}
+        cooperative.stop_agent("m")
+    cooperative.stop_agent("other")
+    cooperative.replace_registry(snapshot)
+    cooperative.add_member(create_document("n", [1], "m"))
+    assert cooperative.wait_for_commit("n", 10)
+    cooperative.set_channels("n", [2])
+    cooperative.run_for(10)
+    return cooperative.read_latest("n")
+
+
+def test_newcomer_lists_a_name_whose_admission_a_snapshot_may_have_lost():
+    for is_admitted in (False, True):
+        result = move_newcomer_beside_a_lost_admission(is_admitted)
+        assert result.status != "solved" and result.unverified == ("m",)
+
+
+@pytest.mark.parametrize(
+    ("is_admitted", "expected"),
+    [(False, 2), pytest.param(True, 1, marks=mark_open_bug("only the offline disk holds the admission"))],
+)
+def test_old_registry_commits_no_cell_onto_the_channel_of_a_member_that_it_lacks(is_admitted, expected):
+    assert move_newcomer_beside_a_lost_admission(is_admitted).channels == {"x": expected}
+
+
 def test_constraint_of_a_refuted_newcomer_is_named_again_after_a_restore():
     cooperative = Cooperative(create_document("a", [1], "b"))
     cooperative.add_member(create_document("b", [1], differs_from="a"))
