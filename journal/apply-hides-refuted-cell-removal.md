@@ -6,6 +6,6 @@ Found by the `clients9` tester (a model).
 
 **Cause.** The command waited for the verdict only if its own difference removed a cell, behind a revision that was not in force.
 
-**Fix.** It compares with the cells in force too, and waits up to 3 s whenever a removal unbinds a constraint.
+**Fix.** The agent lists consent on a removed cell in every state, and waits up to 3 s for the verdict before it replies.
 
 **Test.** `tests/product/test_protections.py::test_refuted_replacement_that_removes_a_shared_cell_says_so_each_time`

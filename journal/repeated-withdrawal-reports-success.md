@@ -8,9 +8,9 @@
 **Cause.** A command recognised a withdrawal only by its own difference to the saved document. The agent's list skipped removed cells.
 
 **Fix.** The status has `pending_withdrawals`. Every command that can state consent reports them and exits with 4. A repeated `remove` still exits with 2, and now reports them too.
-Consent on a removed cell is listed while the saved revision is refuted.
+Consent on a removed cell is listed too.
 
-**Cost.** Such a command waits up to 3 s for its verdict if an earlier revision is not in force, and a withdrawal is pending or it removes a cell.
+**Cost.** Such a command waits up to 3 s for its verdict if an earlier revision is not in force, and a withdrawal is pending.
 `apply` also exits with 4 if the pending withdrawal is not in its file. Beside an agent of 0.5.0, the commands behave as before.
 
 **Test.** `tests/product/test_protections.py::test_repeated_withdrawal_says_that_the_consent_still_holds` and the two after it.

@@ -2,15 +2,12 @@
 
 from types import SimpleNamespace
 
-import pytest
-
 from chanmesh.model.parsing import apply_patch
 from chanmesh.wire.control import Outcome
 from chanmesh.wire.peer import AttemptKind
 from tests.core.cooperative import Cooperative, create_document
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an empty list replaces the neighbours")
 def test_blocked_change_outlasts_an_attempt_without_active_peers():
     cooperative = Cooperative(
         create_document("a", [1], "b"), create_document("c", [2], "b"), create_document("b", [3], (), "ac")
@@ -25,5 +22,4 @@ def test_blocked_change_outlasts_an_attempt_without_active_peers():
     attempt = SimpleNamespace(id=attempt_id, list_active_peers=list)
     closure = SimpleNamespace(outcome=Outcome.ABORTED, waiting_for=("c",))
     core.what_ifs.on_attempt_closed(attempt, closure, None)
-    if (neighbours := core.what_ifs.list_unblocked_neighbours(document)) != {"b"}:
-        pytest.fail(f"the change of b is still blocked, but neighbours={neighbours}")
+    assert core.what_ifs.list_unblocked_neighbours(document) == {"b"}

@@ -85,16 +85,14 @@ def find_lost_entries(new: Document, core: Agent, keeps_consent: bool) -> Iterat
 def find_pending_withdrawals(core: Agent) -> list[tuple[str, str, str]]:
     """Return (peer, cell, name) of each consent in force that the saved document withdraws.
 
-    A vote that the leader may have committed counts as in force. Consent on a removed cell counts only
-    while the saved revision is refuted, because the cell then stays on the air indefinitely.
+    A vote that the leader may have committed counts as in force. Consent on a removed cell counts too,
+    because the cell stays on the air until its removal is in force.
     """
     saved, documents = core.document, (core.document_in_force, *core.list_voted_documents())
     grants = {
         grant for each in documents for grant in find_withdrawn(core.declarations, each, saved, core.links)
     }
-    pending = sorted(grants.union(core.lost_state_withdrawals))
-    remaining = [each for each in pending if each[1] in saved.cells]
-    return pending if remaining == pending or core.get_status().state == "refuted" else remaining
+    return sorted(grants.union(core.lost_state_withdrawals))
 
 
 def describe_withdrawals(core: Agent) -> Iterator[str]:

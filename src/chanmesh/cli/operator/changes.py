@@ -182,20 +182,10 @@ async def print_pending_protections(client: AgentClient) -> bool:
     return bool(status.pending_protections)
 
 
-async def _has_pending_withdrawal(
-    client: AgentClient, change: _Change, revision: int, is_unbinding: bool
-) -> bool:
+async def _has_pending_withdrawal(client: AgentClient, change: _Change, revision: int) -> bool:
     """Return whether a withdrawal is not in force, after the verdict on `revision` if that can decide it."""
     status = await client.get_status()
-    cells = {*change.old.cells, *(status.last_known.assignment if status.last_known else ())}
-    is_removing, is_behind = (
-        not cells <= change.new.cells.keys(),
-        0 < status.solved_revision < change.revision,
-    )
-    may_be_pending = (is_behind and (status.pending_withdrawals or is_removing)) or (
-        is_removing and is_unbinding
-    )
-    if may_be_pending and change.revision < revision:
+    if status.pending_withdrawals and 0 < status.solved_revision < change.revision < revision:
         with contextlib.suppress(UndecidedError):
             await client.wait_for_assignment(revision=revision, timeout_s=VERDICT_TIMEOUT_S)
         status = await client.get_status()
@@ -413,9 +403,7 @@ async def submit_change(
     is_withdrawal = "unbind" in confirmed or any(item.kind == "unbind" for item in consent_changes)
     is_withdrawal |= bool(_find_removed_sharing(old, new) or old.accepted.keys() - new.accepted.keys())
     if not options.is_waiting:
-        is_withdrawal |= may_withdraw and await _has_pending_withdrawal(
-            client, change, revision, is_withdrawal
-        )
+        is_withdrawal |= may_withdraw and await _has_pending_withdrawal(client, change, revision)
         is_pending = is_withdrawal and await print_pending_protections(client)
         return ExitCode.UNDECIDED if is_pending else ExitCode.DONE
     result = await wait_for_revision(client, revision, options.timeout_s)

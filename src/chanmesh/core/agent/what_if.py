@@ -60,9 +60,9 @@ class WhatIfTable:
         """The digest of the committed links and values on which they hold."""
         self._what_ifs: list[WhatIf] = []
         self._blocked = Table(context.transaction, "blocked_change/", str, tuple[str, ...])
-        """By the owner of a blocked change: the neighbours in its last attempt."""
+        """By the owner of a blocked change: the neighbours in its attempts."""
         self._blocked_at = dict.fromkeys(self._blocked, context.wall_clock() or 0.0)
-        """The wall time of that attempt or of this start, because no retry reaches a stopped agent."""
+        """The wall time of its last attempt or of this start, because no retry reaches a stopped agent."""
         self._expiry_check_at = 0.0
 
     def add_what_if(self, document: Document) -> WhatIf:
@@ -174,7 +174,9 @@ class WhatIfTable:
         for owner in sorted(set(attempt.id.initiators) - {self._context.operator}):
             if closure.outcome is Outcome.ABORTED and closure.waiting_for:
                 self._blocked_at[owner] = self._context.wall_clock() or 0.0
-                if self._blocked.get(owner) != (peers := tuple(attempt.list_active_peers())):
+                # An outage or a restart can end an attempt before every neighbour has sent a frame.
+                peers = tuple(sorted({*self._blocked.get(owner, ()), *attempt.list_active_peers()}))
+                if self._blocked.get(owner) != peers:
                     self._blocked.put(owner, peers)
                     self._context.transaction.require_sync()
             elif closure.outcome is Outcome.SOLVED:
