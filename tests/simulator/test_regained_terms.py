@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.checkers.problem import SUPERSEDED
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.testing.simulator.seeds import run_seed
@@ -77,10 +78,7 @@ def test_checker_accepts_unremoved_terms_that_a_late_copy_returns():
     assert run_seed(12773000009, has_faults=True, has_losses=True).violations == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the recorder applies regained terms to past epochs"
-)
-def test_checker_accepts_later_terms_that_a_restored_revision_regains():
+def restore_earlier_revision(later_patch=None):
     """As in loss seed 14000001929. The backup has revision 2 in force and revision 3 saved."""
     cooperative = Cooperative(create_document("a", [1]), create_document("b", [9], "a"))
     commit_patch(cooperative, "a", {"constraints": {"k": create_separation("x", "b/x", 1)}})
@@ -91,6 +89,8 @@ def test_checker_accepts_later_terms_that_a_restored_revision_regains():
     assert cooperative.agents["a"].agent.links["b"].own.declaration.superseded == ()
     hold.release()
     assert cooperative.wait_for_commit("a", 10)
+    if later_patch:
+        commit_patch(cooperative, "a", later_patch)
     cooperative.check_promises()
 
     cooperative.stop_agent("a", store)
@@ -98,8 +98,24 @@ def test_checker_accepts_later_terms_that_a_restored_revision_regains():
     cooperative.run_for(20)
     cooperative.start_agent("a")
     cooperative.run_for(30)
+    return cooperative
+
+
+def test_checker_accepts_later_terms_that_a_restored_revision_regains():
+    cooperative = restore_earlier_revision()
     result = cooperative.read_latest("a")
     assert (result.status, result.revision) == ("solved", 3)
-    if violations := cooperative.list_violations():
-        assert violations == ["P11: revision 2 of a in epoch 2 revives removed terms of ['k']"]
-        pytest.fail(violations[0])
+    assert cooperative.list_violations() == []
+
+
+@pytest.mark.parametrize(
+    ("later_patch", "distance"),
+    [({"constraints": {"k": None}}, 2), (None, 3)],
+    ids=["removed before the loss", "never in force"],
+)
+def test_checker_reports_other_terms_that_a_restored_revision_regains(later_patch, distance):
+    cooperative = restore_earlier_revision(later_patch)
+    cooperative.check_promises()
+    revision = next(each for _, each in cooperative.recorder.history.saves["a"] if each.number == 2)
+    revision.document[SUPERSEDED]["k"] = [create_separation("x", "b/x", distance)]
+    assert "P11: revision 2 of a in epoch 2 revives removed terms of ['k']" in cooperative.list_violations()

@@ -63,7 +63,7 @@ class Clients:
 
     def forget_saves(self, operator: str) -> None:
         """The operator's disk was replaced, so its acknowledgements no longer bind the agent."""
-        self._recorder.history.lost_disks.setdefault(operator, []).append(self._cluster.scheduler.now)
+        self._recorder.history.record_disk_loss(operator, self._cluster.scheduler.now)
         self._replaced.discard(operator)
         self._acknowledged.pop(operator, None)
         self._unacknowledged.pop(operator, None)

@@ -6,7 +6,7 @@ from math import inf
 from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import remove_neighbours
-from chanmesh.checkers.problem import JsonObject
+from chanmesh.checkers.problem import SUPERSEDED, JsonObject
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
@@ -208,6 +208,8 @@ class History:
     """For each save: the revisions of its disk, from the one that the agent knew to be in force to itself."""
     saves: dict[str, list[tuple[float, SavedRevision]]] = field(default_factory=dict)
     """The revisions that each agent wrote, with the time."""
+    terms_at_losses: list[tuple[float, SavedRevision, JsonObject]] = field(default_factory=list)
+    """The earlier terms that each save had at each loss of its disk. Regained terms replace them later."""
     epochs: list[Epoch] = field(default_factory=list)
     attempts: dict[bytes, Attempt] = field(default_factory=dict)
     """By tag."""
@@ -250,6 +252,11 @@ class History:
     @property
     def has_lost_disk(self) -> bool:
         return bool(self.lost_disks)
+
+    def record_disk_loss(self, operator: str, time: float) -> None:
+        self.lost_disks.setdefault(operator, []).append(time)
+        for _, saved in self.saves.get(operator, ()):
+            self.terms_at_losses.append((time, saved, dict(saved.document[SUPERSEDED])))
 
     def was_disk_lost(self, operator: str, since: float, until: float) -> bool:
         return any(since <= time <= until for time in self.lost_disks.get(operator, ()))

@@ -6,6 +6,7 @@ can be right. This module checks that claim against the saved documents and the 
 
 from collections.abc import Hashable, Iterator
 from itertools import pairwise, product
+from math import inf
 
 from chanmesh.checkers.problem import (
     SUPERSEDED,
@@ -98,6 +99,33 @@ def _collect_unremoved_terms(
     return terms
 
 
+def _collect_terms_at(
+    history: History, revision: SavedRevision, neighbour: str, time: float
+) -> set[tuple[str, Hashable]]:
+    """Return the terms and earlier terms of `revision` on `neighbour`, as of the disk loss at `time`."""
+    whole = revision.whole or revision
+    terms = next(terms for at, each, terms in history.terms_at_losses if each is whole and at == time)
+    return _collect_terms(revision.document | {SUPERSEDED: terms}, neighbour, has_history=True)
+
+
+def _iterate_backdated_terms(
+    history: History, operator: str, neighbour: str, epoch: Epoch
+) -> Iterator[tuple[str, Hashable]]:
+    """Yield the terms in force at a later disk loss that the revision in `epoch` lacked until then.
+
+    If the registry is lost too, that revision can come into force again, and regains them from `neighbour`.
+    """
+    for lost_at in history.lost_disks[operator]:
+        later = [each for each in history.epochs if epoch.time < each.time < lost_at]
+        last = next((each for each in reversed(later) if operator in each.in_force), None)
+        if last and history.was_registry_lost(epoch.time, inf):
+            old, new = (
+                _collect_terms_at(history, each.in_force[operator], neighbour, lost_at)
+                for each in (epoch, last)
+            )
+            yield from new - old
+
+
 def _check_successor(
     history: History, operator: str, neighbour: str, previous: Epoch, epoch: Epoch
 ) -> Iterator[str]:
@@ -128,6 +156,8 @@ def _check_successor(
     added = claimed.difference(_collect_terms(old.document, neighbour, has_history=True), *saved)
     if added and not verified_times:  # The neighbour's copy may return after `old` came into force.
         added -= _collect_unremoved_terms(history, operator, neighbour, until)
+    if added:
+        added.difference_update(_iterate_backdated_terms(history, operator, neighbour, epoch))
     if revived := added and added.difference(_iterate_undone_terms(history, old, neighbour)):
         yield f"{prefix} revives removed terms of {sorted({name for name, _ in revived})}"
     if any(history.was_revoked(name, previous.time, epoch.time) for name in (operator, neighbour)):
