@@ -2,10 +2,13 @@
 
 import asyncio
 import importlib
+from collections import defaultdict
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+
+ACCEPTED = {"b/k": {"type": "separation", "cells": ["x", "b/x"], "distance": 1}}
 
 
 @pytest.fixture(autouse=True)
@@ -23,3 +26,59 @@ def test_scan_before_a_loss_is_repeated_until_it_has_every_epoch():
     recorder = SimpleNamespace(get_time=lambda: 0, list_epochs=lambda: [1, 2, 3], scan_epochs=scan_epochs)
     asyncio.run(importlib.import_module("history_load").Recorder.scan_before_loss(recorder, "a"))
     assert requests == [[1, 2, 3], [1, 2, 3], [3], [1, 2, 3]]
+
+
+def list_guard_violations(body, next_method, next_accepted, revisions_in_force):
+    """Revision 2 withdraws an acceptance. The unforced replacement 3 has it again, after a lost disk."""
+    module = importlib.import_module("history_checker")
+    steps = [("PUT", ACCEPTED), ("PATCH", {}), ("PUT", ACCEPTED), (next_method, next_accepted)]
+    writes = [
+        {
+            "operator": "a",
+            "method": method,
+            "target": "/document",
+            "path": "/document",
+            "body": body,
+            "status": 200,
+            "reply": {},
+            "revision": revision,
+            "invoked_s": revision,
+            "is_recovery": revision == 3,
+            "is_forced": revision != 3,
+            "is_old_release": False,
+            "document": module.normalize_document(
+                {"operator": "a", "cells": {"x": {"channels": [1]}}, "accepted": accepted}
+            ),
+        }
+        for revision, (method, accepted) in enumerate(steps, 1)
+    ]
+    segments = [[each, each, {"revision": each, "assignment": {"x": 1}}] for each in revisions_in_force]
+    read = {"status": 200, "query": {}, "answer": {"epoch": 2}, "invoked_s": 2.1, "completed_s": 2.2}
+    history = {
+        "writes": writes,
+        "reads": [read],
+        "losses": [{"operator": "a", "time_s": 2.5}],
+        "scans": {"a": [{"time_s": 9, "segments": segments}]},
+    }
+    checker = module.HistoryChecker(defaultdict(list, history))
+    checker.build_table()
+    checker.derive_earlier_terms("a")
+    checker.check_guards("a")
+    return list(checker.violations)
+
+
+def test_acceptance_of_a_backup_that_the_agent_removes_in_time_is_no_resharing():
+    assert list_guard_violations({}, "AGENT", {}, [1, 2, 4]) == []
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        pytest.param(({"accepted": ACCEPTED}, "AGENT", {}, [1, 2, 4]), id="stated by the file"),
+        pytest.param(({}, "AGENT", {}, [1, 2, 3, 4]), id="in force before its removal"),
+        pytest.param(({}, "AGENT", ACCEPTED, [1, 2]), id="never removed"),
+        pytest.param(({}, "PATCH", {}, [1, 2, 4]), id="removed by the operator"),
+    ],
+)
+def test_withdrawn_acceptance_in_a_replacement_is_reported(arguments):
+    assert list_guard_violations(*arguments) == ["V11 unconfirmed resharing after a loss"]
