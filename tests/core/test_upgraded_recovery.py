@@ -3,7 +3,10 @@
 import pytest
 from msgspec.msgpack import decode, encode
 
+from chanmesh.core.agent import Agent
+from chanmesh.core.agent.storage.revisions import IDENTIFIER_PREFIX
 from chanmesh.core.agent.storage.rows import HEADER_KEY
+from chanmesh.testing.simulator.store import SimulatedStore
 from tests.core.cooperative import create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import commit_patch, create_backups, create_cooperative, restore_backups
@@ -14,9 +17,7 @@ HEADER_FIELDS_0_5_0 = {
     *("replacement", "has_unchecked_replacement", "restored_consent", "has_implied_consent"),
     "awaits_consent",
 }
-EXPECTED_FAILURE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a header of 0.5.0 marks no acceptance as inherited"
-)
+NEW_ACCEPTANCE = {"z/k": create_separation("x", "z/x")}
 
 
 def restart_agent(cooperative, is_upgrade):
@@ -30,28 +31,89 @@ def restart_agent(cooperative, is_upgrade):
     cooperative.start_agent("a")
 
 
-@pytest.mark.parametrize("is_upgrade", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
-@pytest.mark.parametrize("steps", [("apply", "restart"), ("restart", "apply", "registry_loss")], ids="-".join)
-def test_returned_acceptance_outlasts_an_upgrade_during_the_recovery(steps, is_upgrade):
+def run_recovery(steps, is_upgrade):
+    """The backup of a accepts distance 1, and the copy of b, which returns after `steps`, has distance 2."""
     cooperative = create_cooperative(accepted=ACCEPTED)
     cooperative.read_statuses()
-    store, _ = create_backups(cooperative)
+    store, registry = create_backups(cooperative)
     commit_patch(cooperative, "b", {"cells": {"x": {"channels": [5]}}})
     commit_patch(cooperative, "b", {"constraints": {"a": {"distance": 2}}})
     commit_patch(cooperative, "a", {"accepted": {"b/a": create_separation("x", "b/x", 2)}})
     cooperative.stop_agent("b")
     restore_backups(cooperative, store)
     for step in steps:
-        if step == "apply":
-            save_document(cooperative, OTHER_DOCUMENT | {"accepted": ACCEPTED}, keeps_consent=True)
-        elif step == "restart":
-            restart_agent(cooperative, is_upgrade)
+        if step in ("apply", "apply_with_section"):
+            save_document(cooperative, OTHER_DOCUMENT | {"accepted": ACCEPTED}, keeps_consent=step == "apply")
+        elif step == "accept":
+            document = OTHER_DOCUMENT | {"accepted": ACCEPTED | NEW_ACCEPTANCE}
+            save_document(cooperative, document, is_replacement=False)
+        elif step in ("restart", "plain_restart"):
+            restart_agent(cooperative, is_upgrade and step == "restart")
         else:
-            cooperative.replace_registry({})
+            cooperative.replace_registry({"registry_loss": {}, "registry_restore": registry}[step])
             cooperative.run_for(20)
     cooperative.start_agent("b")
     cooperative.run_for(20)
+    return cooperative
+
+
+def assert_accepted_distance(cooperative, expected):
     distance = cooperative.agents["a"].agent.document_in_force.accepted["b/a"].distance
-    if distance != 2:
-        pytest.fail(f"the acceptance in force has distance={distance}, but the copy of b has 2")
+    if distance != expected:
+        pytest.fail(f"the acceptance in force has distance={distance}, expected {expected}")
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ("apply", "restart"),
+        ("apply", "restart", "plain_restart"),
+        ("restart", "apply", "registry_loss"),
+        ("apply", "restart", "registry_loss"),
+        ("apply", "registry_loss", "restart"),
+        ("restart", "registry_loss", "apply"),
+        ("registry_loss", "restart", "apply"),
+        ("registry_loss", "apply", "restart"),
+        ("restart", "registry_restore", "apply"),
+        ("apply", "restart", "registry_restore"),
+    ],
+    ids="-".join,
+)
+def test_returned_acceptance_outlasts_an_upgrade_during_the_recovery(steps, is_upgrade):
+    cooperative = run_recovery(steps, is_upgrade)
+    assert_accepted_distance(cooperative, 2)
     assert_bound(cooperative, True)
+
+
+@pytest.mark.parametrize("steps", [("apply", "accept", "restart"), ("apply", "restart", "accept")])
+def test_upgrade_keeps_an_acceptance_from_after_the_replacement(steps):
+    cooperative = run_recovery(steps, is_upgrade=True)
+    assert_accepted_distance(cooperative, 2)
+    assert "z/k" in cooperative.agents["a"].agent.document_in_force.accepted
+
+
+def test_upgrade_keeps_the_acceptances_that_the_replacement_states():
+    assert_accepted_distance(run_recovery(("apply_with_section", "restart"), is_upgrade=True), 1)
+
+
+EXPECTED_FAILURE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="0.5.0 has replaced the lost revision in force"
+)
+
+
+@pytest.mark.parametrize("is_upgrade", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
+def test_returned_acceptance_outlasts_a_registry_restored_on_0_5_0(is_upgrade):
+    assert_accepted_distance(run_recovery(("registry_restore", "restart", "apply"), is_upgrade), 2)
+
+
+def test_snapshot_without_an_identifier_is_no_stored_revision():
+    """A restart loads the snapshot of a delta again, and a restored registry may name its number."""
+    cooperative = create_cooperative(cells={f"c{index}": {"channels": [1]} for index in range(8)})
+    commit_patch(cooperative, "a", {"cells": {"c0": {"channels": [2]}}})
+    rows = dict(cooperative.agents["a"].store.rows)
+    # 0.5.0 deletes the first identifier once revision 2 is in force.
+    del rows[min(key for key in rows if key.startswith(IDENTIFIER_PREFIX))]
+    revisions = Agent("a", SimulatedStore(rows)).revisions
+    assert sorted(revisions.rows.documents) == [1, 2]
+    assert revisions.list_stored() == [revisions.saved]

@@ -23,6 +23,7 @@ from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.core.agent.storage.skipped_epochs import SkippedEpochs
+from chanmesh.core.agent.upgraded_recovery import convert_recovery
 from chanmesh.core.timeline import UNKNOWN
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.document import Document
@@ -77,6 +78,8 @@ class StoreRecovery:
         self._term = -1
         """That of the last update's leader."""
         self._skipped = SkippedEpochs(context.transaction, context.history.has_verdict)
+        if self._committed.unlinked_epochs.is_first_start:
+            convert_recovery(self._committed, context.revisions)
         self.lost_entries = LostEntries(context)
         self.copier = LinkCopier(context)
 

@@ -39,13 +39,19 @@ class RevisionLog:
     def saved_document(self) -> Document:
         return self.rows.documents.get(self.saved.number, self._empty)
 
+    @property
+    def has_all_identifiers(self) -> bool:
+        """Whether no revision number has been pruned or skipped."""
+        return len(self._identifiers) == self.saved.number
+
     def contains(self, revision: Revision) -> bool:
         """Whether this store saved `revision`. Its document may have been pruned since."""
         return revision.number == 0 or self._identifiers.get(revision.number) == revision.identifier
 
     def list_stored(self) -> list[Revision]:
-        """Return the revisions whose documents are not pruned."""
-        return [Revision(number, self._identifiers[number]) for number in sorted(self.rows.documents)]
+        """Return the revisions whose documents are not pruned. A delta's snapshot outlasts its identifier."""
+        numbers = sorted(self.rows.documents.keys() & self._identifiers.keys())
+        return [Revision(number, self._identifiers[number]) for number in numbers]
 
     def is_missing(self, revision: Revision) -> bool:
         """Whether this store lacks `revision`, and has neither pruned nor skipped its number."""

@@ -15,6 +15,8 @@ class UnlinkedEpochs:
     def __init__(self, transaction: Transaction, applied_epoch: int) -> None:
         self._rows = Table(transaction, "unlinked/", str, int)
         """By peer, or under `_DEFAULT_KEY` for all others: as `CopyReply.unlinked_epoch`."""
+        self.is_first_start = _DEFAULT_KEY not in self._rows
+        """The store is empty or from before 0.6.0. The first step writes that row with the header."""
         # A store from before 0.6.0 has no record of the links that it dropped until `applied_epoch`.
         self._default_epoch = self._rows.get(_DEFAULT_KEY, applied_epoch)
         self._listed_epoch = 0
