@@ -6,6 +6,15 @@ Found by the `history5` tester (a model).
 
 **Cause.** Blocked neighbours were tried together only in pairs and as a whole component.
 
-**Fix.** Every connected subgroup of up to eight gets a turn, the smallest first, eight every 4 s. That costs up to two attempts a second for each component of four or more blocked neighbours, which can disclose more channels. The `search7` tester (a model) counted 4,535 joint attempts in seven minutes for 60 blocked changes, instead of 590. In a large component, a turn comes late: beside 12 blocked neighbours, one rotation took 257 s, and one with 40 ms of delay was still blocked at 400 s. A rotation of more than eight is still tried only through its proofs.
+**Fix.** Every connected subgroup of up to eight gets a turn, the smallest first, eight every 4 s. That costs up to two attempts a second for each component of four or more blocked neighbours, which can disclose more channels. The `search7` tester (a model) counted 4,535 joint attempts in seven minutes for 60 blocked changes, instead of 590.
 
-**Test.** `tests/core/test_blocked_subgroups.py`
+**Late turns.** That tester also found that a turn comes late in a large component: beside 12 blocked neighbours, one rotation took 257 s, and one with 40 ms of delay was still blocked at 400 s.
+The joint attempts reach everybody, so the component becomes a clique, and all its subsets take turns. The leader now also records whom each owner's own blocked attempts have reached.
+A cycle in that graph gets a joint attempt at once, with and without the trees that hang on it. In the simulator, a rotation of three took 2 s instead of 229 s, and one of four 2 s instead of over 600 s.
+That costs up to two more joint attempts for each cycle, with the usual backoff.
+
+**Open.** The leader sees who takes part in a search, and not whose channels it conflicts with. So a rotation still waits for its turn if over eight blocked searches reach each other
+in cycles with it: 229 s for three beside 12, and over 400 s for four. Participants could report their conflicts, which needs a new message and was not tried.
+A rotation of more than eight is tried only through its proofs.
+
+**Tests.** `tests/core/test_blocked_subgroups.py`. `test_rotation_commits_beside_blocked_searches_that_reach_two_of_its_members` is an expected failure.

@@ -5,9 +5,10 @@ from itertools import combinations
 
 import pytest
 
-from chanmesh.core.leader.joint import find_cycles
+from chanmesh.core.leader.joint import find_cycles, iterate_rotations
 from chanmesh.core.leader.subgroups import SubgroupScheduler, iterate_subgroups
-from tests.core.cooperative import Cooperative, create_document
+from tests.core.cooperative import Cooperative, create_document, create_separation
+from tests.core.test_lost_histories import mark_open_bug
 
 HUB_CHANNEL = 100
 
@@ -31,6 +32,66 @@ def test_rotation_commits_beside_changes_that_need_an_offline_hub(ring, others):
     revisions = {name: cooperative.agents[name].agent.in_force.revision for name in ring + others}
     assert revisions == dict.fromkeys(ring, 2) | dict.fromkeys(others, 1)
     cooperative.check_promises()
+
+
+def rotate_beside_blocked_neighbours(ring, adjacent, channels):
+    """Return whether `ring` rotates in 60 s, after 12 neighbours of `adjacent` have saved `channels`.
+
+    Those also differ from the cell `y` of the ring's first member, which has only channel 70.
+    """
+    ring, others = list(ring), [f"m{index:02}" for index in range(12)]
+    hub = create_document("h", [HUB_CHANNEL, HUB_CHANNEL + 1], ring + others)
+    hub["cells"]["x"]["current"] = HUB_CHANNEL
+    members = [
+        create_document(
+            name, [index + 1], ring[index + 1 :] + others * (name in adjacent), [*ring[:index], "h"]
+        )
+        for index, name in enumerate(ring)
+    ]
+    members[0]["cells"]["y"] = {"channels": [70], "shared_with": others}
+    neighbours = [create_document(name, [50], (), [*adjacent, "h"]) for name in others]
+    for document in neighbours:
+        document["constraints"]["y"] = create_separation("x", f"{ring[0]}/y")
+    cooperative = Cooperative(hub, *members, *neighbours)
+    cooperative.stop_agent("h")
+    for name in others:
+        cooperative.set_channels(name, channels)
+        cooperative.run_for(2)
+    for index, name in enumerate(ring):
+        cooperative.set_channels(name, [(index + 1) % len(ring) + 1, HUB_CHANNEL])
+    is_committed = all(cooperative.wait_for_commit(name, 60) for name in ring)
+    if any(cooperative.agents[name].agent.in_force.revision != 1 for name in others):
+        pytest.fail("a change that needs the offline hub has committed")
+    if is_committed:
+        cooperative.check_promises()
+    return is_committed
+
+
+@pytest.mark.parametrize("ring", ["xyz", "wxyz"])
+@pytest.mark.parametrize(
+    ("adjacent_count", "channels"), [(1, [HUB_CHANNEL]), (2, [HUB_CHANNEL]), (1, [70, HUB_CHANNEL])]
+)
+def test_rotation_waits_for_no_turn_beside_many_blocked_neighbours(ring, adjacent_count, channels):
+    assert rotate_beside_blocked_neighbours(ring, ring[:adjacent_count], channels)
+
+
+@mark_open_bug("the leader cannot tell the members of the rotation from those neighbours")
+def test_rotation_commits_beside_blocked_searches_that_reach_two_of_its_members():
+    assert rotate_beside_blocked_neighbours("xyz", "xy", [70, HUB_CHANNEL])
+
+
+@pytest.mark.parametrize(
+    ("reach", "expected"),
+    [
+        ({"a": "b", "b": "a"}, []),
+        ({"a": "b", "b": "ac", "c": "b"}, ["abc"]),
+        ({"a": "bm", "b": "c", "c": "a", "m": "", "n": "a"}, ["abc"]),
+        ({"a": "bm", "b": "c", "c": "a", "m": "an", "n": "m"}, ["abc", "abcmn"]),
+        ({"a": "bmnopqr", "b": "c", "c": "a"} | dict.fromkeys("mnopqr", "a"), ["abc"]),
+    ],
+)
+def test_rotations_are_the_small_cycles_with_and_without_their_trees(reach, expected):
+    assert sorted({"".join(group) for group in iterate_rotations(reach)}) == expected
 
 
 @pytest.mark.parametrize("seed", range(10))

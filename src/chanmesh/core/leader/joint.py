@@ -7,7 +7,6 @@ depend on its outcome (journal/joint-attempts.md).
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from functools import partial
 from itertools import chain
 from math import inf
 
@@ -54,6 +53,25 @@ def _iterate_postorder(
             stack.append((successor, iter(edges[successor])))
 
 
+def iterate_rotations(reach: Mapping[str, Collection[str]]) -> Iterator[tuple[str, ...]]:
+    """Yield each cycle in `reach` of 3 to `MAX_GROUP_SIZE` operators, with and without its attached trees.
+
+    A search reaches every neighbour of a cell that it moves, so any two neighbours can form a cycle.
+    """
+    for cycle in find_cycles(reach):
+        edges: dict[str, set[str]] = {name: set() for name in cycle}
+        for name in cycle:
+            for peer in edges.keys() & reach[name]:
+                edges[name].add(peer)
+                edges[peer].add(name)
+        leaves = [name for name in cycle if len(edges[name]) == 1]
+        while leaves:
+            for peer in edges.pop(leaf := leaves.pop()):
+                edges[peer].remove(leaf)
+                leaves += [peer] * (len(edges[peer]) == 1)
+        yield from (group for group in (cycle, tuple(edges)) if 3 <= len(group) <= MAX_GROUP_SIZE)
+
+
 def _extend_cycles(
     cycles: list[tuple[str, ...]], dependencies: Mapping[str, Collection[str]]
 ) -> list[tuple[str, ...]]:
@@ -83,6 +101,8 @@ class JointScheduler:
         """For the initiators of each blocked joint attempt: whom it needed."""
         self._reached: dict[str, set[str]] = {}
         """For the owner of a change: the initiators of the blocked attempts that it has taken part in."""
+        self._own_reach: dict[str, set[str]] = {}
+        """For the owner of a change: the other owners that have taken part in its own blocked attempts."""
         self._subgroups = SubgroupScheduler()
         self._open_subgroups: set[tuple[str, ...]] = set()
         """They are too many to be kept in `_blockers`."""
@@ -98,6 +118,8 @@ class JointScheduler:
         if closure.waiting_for and attempt_id.kind is AttemptKind.CHANGE:
             for name in filter(self._changes.pending.__contains__, operators):
                 self._reached.setdefault(name, set()).update(set(attempt_id.initiators) - {name})
+                if len(attempt_id.initiators) == 1 and name not in attempt_id.initiators:
+                    self._own_reach.setdefault(attempt_id.initiators[0], set()).add(name)
 
     def on_attempt_closed(self, attempt: OpenAttempt, closure: Closure, now: float) -> None:
         self._record_participants(attempt.id, closure, attempt.listeners)
@@ -233,10 +255,22 @@ class JointScheduler:
         ]
         components = find_cycles(edges)
         groups += (each for each in components if len(each) <= MAX_GROUP_SIZE)
-        groups += self._subgroups.list_due(
-            components, edges, partial(self._may_help, AttemptKind.CHANGE), now
-        )
+        rotations = self._find_rotations(blocked)
+        groups += rotations
+
+        def needs_turn(group: tuple[str, ...]) -> bool:
+            """A rotation has its own retries, whose backoff would delay the later turns."""
+            return group not in rotations and self._may_help(AttemptKind.CHANGE, group)
+
+        groups += self._subgroups.list_due(components, edges, needs_turn, now)
         return ((AttemptKind.CHANGE, group) for group in groups)
+
+    def _find_rotations(self, blocked: Collection[str]) -> dict[tuple[str, ...], None]:
+        """Return the groups whose own searches reach each other. They wait for no subgroup's turn."""
+        pending = self._changes.pending
+        self._own_reach = {name: each for name, each in self._own_reach.items() if name in pending}
+        reach = {name: sorted(self._own_reach.get(name, ())) for name in blocked}
+        return dict.fromkeys(iterate_rotations(reach))
 
     def _split_cycle(self, cycle: tuple[str, ...], finder: CombinationFinder) -> Iterator[tuple[str, ...]]:
         """Yield `cycle` and, if it is contradictory or blocked, the parts that may commit alone."""
