@@ -17,9 +17,11 @@ An absence from before the receiver's last epoch shows nothing. The matrix then 
 as it does after one loss. Every surviving store then equals that of an execution without the removal.
 
 **Open.** That unnoticed removal shares the cell again. `test_lost_link_removal_is_reported_after_two_old_disks_and_registry_losses` in `tests/core/test_recovery_limits.py` is the expected failure.
+No rule can report it and spare the intact store. `a` shares a cell with `b`, and its disk is copied. In one execution `a` stops. In the other it unshares, stops, and gets the copy.
+`b` then returns to a disk from before the link, and the registry is lost. `a` has the same disk in both, and so has `b`. Only those three ever held the removal.
 
 **Limits.** A neighbour on 0.5.0 reports no missing link, so it shows neither a removal nor a false loss (`test_intact_member_lacks_no_revision_beside_an_unlinked_0_5_0`).
-A registry that was recovered or silently rolled back may list too few neighbours for a state that was committed after that.
+A registry that was silently rolled back may list too few neighbours for a state that was committed after that. [A recovered one](recovered-registry-omits-offline-neighbour.md) says which it may lack.
 
 **Test.** `tests/core/test_unlinked_copies.py`, `tests/core/test_unmarked_disks.py::test_link_that_a_neighbour_lost_with_its_disk_shows_no_lost_revision` and the one after it.
 `scripts/reproductions/history/intact-member-told-lost-beside-recovered-neighbour.py` shows it on real processes.

@@ -1,18 +1,26 @@
-# An intact store reports a lost revision after two lost disks and two lost registries
+# An intact store reported a lost revision after a neighbour's lost disk and two lost registries
 
-**Found** by the simulator: loss seed 14000000287 at d877f01c (P4). **Open.** It is the limit that `lost-link-shows-false-loss.md` names. It has not been run on real processes.
+**Found** by the simulator: loss seeds 14000000287, 14300001702, 14300004817 and 15100002918 (P4).
 
-**Symptom.** A member shares a cell with a neighbour, and is offline through all of this: the registry and the neighbour's disk are lost, the neighbour commits a revision,
-the neighbour's disk is lost again or restored from a backup, and the registry is lost again. The member then reports a revision as lost that never existed, and waits for a whole document.
+**Symptom.** A member shares a cell with a neighbour, and is offline through all of this: the registry is lost, perhaps with the neighbour's disk, the neighbour commits a revision,
+the neighbour's disk is lost or restored from a backup, and the registry is lost again. The member then reported a revision as lost that never existed, and waited for a whole document.
 
 **Cause.** The first recovered registry never hears from the member, so it lists no link with it. The neighbour's new state is later than that recovery,
-so after its second loss `StoreRecovery.on_report_answered` takes the registry's list as complete, and dates the link's absence. The member reads that date as a removal by a later disk of its own.
+so after its loss `StoreRecovery.on_report_answered` took the registry's list as complete, and dated the link's absence. The member read that date as a removal by a later disk of its own.
 
-**Failed attempt.** After a recovery of the registry, a peer that the state defers kept its earlier date. That passed the seed and the two scripted cases with a deferred peer, but not the two in which the neighbour's document does not name the member.
-It also hid a real loss: a member that had removed the link, and returned on a disk from before that, reported no lost revision. A false report stops one member until its operator acts,
-and a missed one undoes a removal unnoticed, so the attempt was undone.
+**Failed attempt.** After a recovery of the registry, a peer that the state defers kept its earlier date. That missed the cases in which the neighbour's document does not name the member,
+and hid a removal that the recovered registry had committed itself.
 
-**Not tried.** The registry could state which members have not reported since its recovery, so that the absence of their links stays undated. That needs a new field in `ReportAnswer`.
+**Fix.** The answer to a lost state names the members that have not reported since the recovery (`ReportAnswer.unreported`). Each gets the last epoch in which the link is known to have been absent:
+that of the neighbour's first report to this registry, or of the member's restored record. It gets none if the neighbour has shown this leader the link. No date is later than before, so the fix adds no report.
 
-**Test.** In `tests/core/test_unlinked_copies.py`, `test_intact_member_lacks_no_revision_after_two_disks_and_two_registries` is expected to fail.
-`test_recovered_registry_that_knows_of_the_removal_reveals_an_old_disk` passes, and its deferred case fails with the attempt.
+**Cost.** The old date also revealed, by chance, a removal of which nothing remained. In one execution `a` shares a cell with `b`, and stops. In the other it unshares, stops, and gets its earlier disk.
+`b` then loses its disk with the registry, and all that remains is equal. Neither is reported now after a second loss of `b`'s disk, [as after the first](lost-link-shows-false-loss.md).
+A member that lost its disk also learns up to 256 names of offline members, and stores a row for each.
+
+**Open.** The false report remains if the neighbour has not shown the link, and the registry lacks the member's name or has over 256 unreported members. It lacks a name if every replica's disk is lost,
+and the backup predates the member. Naming the reported members instead was rejected: every later lost disk would get the list of all members. It also remains if the neighbour
+is intact in one recovery and had lost the link in an earlier one, or if the leader changes between the neighbour's last sync and its loss.
+
+**Tests.** `tests/core/test_unlinked_copies.py`. Its expected failures are `test_intact_member_lacks_no_revision_after_two_disks_and_two_registries` without names, and
+`test_lost_link_removal_is_reported_after_a_second_disk_loss` without a witness. `scripts/reproductions/history/intact-member-told-lost-after-two-registry-losses.py` shows the bug on real processes.

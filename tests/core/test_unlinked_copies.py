@@ -2,9 +2,12 @@
 
 import pytest
 
+from chanmesh.core.leader import Leader
 from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.testing.simulator.seeds import run_seeds
 from tests.core.cooperative import Cooperative, create_document
 from tests.core.test_lost_entries import commit_patch, get_status
+from tests.core.test_lost_histories import mark_open_bug
 
 RESTORED = {RESTORED_KEY: b""}
 
@@ -88,13 +91,32 @@ def edit_neighbour(cooperative, is_deferred):
     assert cooperative.history.epochs[-1].in_force["b"].deferred == (("a",) if is_deferred else ())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a recovered registry lists no unreported neighbour"
+@pytest.fixture
+def member_names(monkeypatch):
+    """Each leader has the members' names, as from a backup or a replica's copy."""
+    names, initialize = set("abc"), Leader.__init__
+
+    def initialize_with_names(leader, *arguments, **options):
+        initialize(leader, *arguments, **options)
+        leader.set_member_names(names)
+
+    monkeypatch.setattr(Leader, "__init__", initialize_with_names)
+    return names
+
+
+LACKS_NAME = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the recovered registry has never heard of a"
 )
+
+
 @pytest.mark.parametrize("disk", ["empty", "backup"])
 @pytest.mark.parametrize("is_deferred", [False, True])
-def test_intact_member_lacks_no_revision_after_two_disks_and_two_registries(disk, is_deferred):
-    """Loss seed 14000000287 has a backup and a deferred neighbour."""
+@pytest.mark.parametrize("has_names", [True, pytest.param(False, marks=LACKS_NAME)])
+def test_intact_member_lacks_no_revision_after_two_disks_and_two_registries(
+    member_names, has_names, disk, is_deferred
+):
+    if not has_names:
+        member_names.clear()
     cooperative, old_disk, _ = create_link()
     cooperative.stop_agent("a")
     recover_neighbour(cooperative, {}, RESTORED)
@@ -118,3 +140,49 @@ def test_recovered_registry_that_knows_of_the_removal_reveals_an_old_disk(is_def
     recover_neighbour(cooperative, {})
     return_after_registry_losses(cooperative, 1)
     assert get_status(cooperative).lost_revisions == (3, 3)
+
+
+@pytest.mark.parametrize("first_disk", ["intact", "old", "backup"])
+@pytest.mark.parametrize("marker", [{}, RESTORED], ids=["intact", "backup"])
+def test_link_to_an_unreported_member_shows_no_loss(member_names, first_disk, marker):
+    """b shares no cell with a, so only the report of a could name their link."""
+    cooperative, old_disk, _ = create_link()
+    cooperative.stop_agent("a", cooperative.agents["a"].store.rows | marker)
+    disks = {"intact": None, "old": old_disk, "backup": old_disk | RESTORED}
+    recover_neighbour(cooperative, disks[first_disk], RESTORED)
+    edit_neighbour(cooperative, is_deferred=False)
+    recover_neighbour(cooperative, {})
+    return_after_registry_losses(cooperative, 1)
+    assert get_status(cooperative).lost_revisions is None
+    assert cooperative.read_statuses() == {"solved"}
+
+
+NO_WITNESS = pytest.param("none", marks=mark_open_bug("no remaining store or registry has the removal"))
+
+
+@pytest.mark.parametrize("witness", ["store", "backup", "record", "report", NO_WITNESS])
+@pytest.mark.parametrize("marker", [{}, RESTORED], ids=["old disk", "backup"])
+@pytest.mark.parametrize("is_deferred", [False, True])
+def test_lost_link_removal_is_reported_after_a_second_disk_loss(member_names, witness, marker, is_deferred):
+    """The recovered registry learns of it from the store or backup of b, or the record or report of a."""
+    cooperative, _, _ = create_link()
+    linked_disk = cooperative.agents["a"].store.rows | marker
+    commit_patch(cooperative, "a", {"cells": {"x": {"shared_with": None}}})
+    cooperative.read_statuses()
+    if witness != "report":
+        cooperative.stop_agent("a", linked_disk)
+    disk = {"store": None, "backup": cooperative.agents["b"].store.rows | RESTORED}.get(witness, {})
+    recover_neighbour(
+        cooperative, disk, (cooperative.cluster.registry if witness == "record" else {}) | RESTORED
+    )
+    if witness == "report":
+        cooperative.stop_agent("a", linked_disk)
+    edit_neighbour(cooperative, is_deferred)
+    recover_neighbour(cooperative, {})
+    return_after_registry_losses(cooperative, 1)
+    assert get_status(cooperative).lost_revisions == (3, 3)
+
+
+@pytest.mark.parametrize("seed", [14000000287, 14300001702, 14300004817, 15100002918])
+def test_seed_reports_no_loss_beside_a_neighbour_that_showed_the_link(seed):
+    assert run_seeds(range(seed, seed + 1), has_losses=True).failures == {}

@@ -311,6 +311,11 @@ class ReportAnswer(Struct, frozen=True, array_like=True, gc=False):
     in_force: Revision
     neighbours: tuple[str, ...] = ()
     """Of a lost state: the operators that it shares a cell with, in force or not. 0.5.0 lists none."""
+    unreported: dict[str, int] = {}
+    """With a lost state: the members whose links a recovered registry lacks.
+
+    Each has the last epoch that is known to have had no link between it and the receiver, or 0.
+    """
 
 
 class LogEntry(Struct, array_like=True, gc=False):

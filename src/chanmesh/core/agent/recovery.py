@@ -201,7 +201,7 @@ class StoreRecovery:
         header.has_lost_document |= not self._context.revisions.contains(answer.in_force)
         self.lost_entries.resharing.set_neighbours(answer.neighbours)
         if answer.state_epoch > header.recovery_epoch:  # A recovering registry may lack a neighbour.
-            committed.unlinked_epochs.on_neighbours_listed(epoch)
+            committed.unlinked_epochs.on_neighbours_listed(epoch, answer.unreported)
         if header.restored_epoch or not committed.is_in_force:
             self._drop_held_ends()
         header.awaits_consent &= answer.standing is _CURRENT or bool(header.restored_epoch)

@@ -15,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Collection
 from enum import Enum, auto
 from functools import cached_property
+from itertools import chain, islice
 from math import inf
 
 from chanmesh.core.leader.registry_state import RegistryState
@@ -30,6 +31,8 @@ BATCH_INTERVAL_S = 0.25
 QUIET_INTERVAL_S = 4.0
 """A member that may have lost its state with the registry is answered once no other has reported for this
 long. Before that, it would come into force without the neighbours that are only reconnecting."""
+MAX_UNREPORTED_COUNT = 256
+"""Bounds `ReportAnswer.unreported`, because one epoch can answer every operator of a lost host."""
 
 
 class Event(Enum):
@@ -64,6 +67,10 @@ class RegistryRecovery:
         self._pending: dict[str, None] = {}
         self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
         """Each member's unmatched link digests, with the state epoch that they belong to."""
+        self._link_holders: defaultdict[str, set[str]] = defaultdict(set)
+        """For each unreported name, the members that have shown this leader a link to it."""
+        self._unreported: list[str] | None = None
+        """The result of `list_unreported_names` for the current batch."""
         self._batch_at = self._quiet_at = -inf
         self._is_copying = False
         self._first_epoch = self._registry.header.epoch + 1
@@ -107,6 +114,7 @@ class RegistryRecovery:
         self._registry.announce_recovery(highest_epoch)
         self._digests, self._is_copying = {}, True
         self._naming = defaultdict(list)
+        self._link_holders.clear()
         self._restored.remove(*self._restored)
         self._unrecorded.remove(*self._unrecorded)
         self._sessions.republish(self._sessions.sessions)
@@ -169,6 +177,7 @@ class RegistryRecovery:
             self._is_copying, self._quiet_at = False, now + QUIET_INTERVAL_S
         if self._pending and now >= self._batch_at:
             pending, self._pending, self._batch_at = self._pending, {}, now + BATCH_INTERVAL_S
+            self._unreported = None
             for operator in pending:
                 self._digests.pop(operator, None)
                 session = self._sessions.sessions.get(operator)
@@ -272,9 +281,27 @@ class RegistryRecovery:
         is_stateless = operator in self._unrecorded and not self._registry.is_in_force(operator)
         return self._registry.get_standing(operator) is not _CURRENT and not is_stateless
 
+    def _date_unreported_links(self, operator: str) -> dict[str, int]:
+        """Return `ReportAnswer.unreported`.
+
+        Only the first report of `operator` and a restored record of the peer show that they had no link.
+        """
+        registry, record = self._registry, self._registry.get_record(operator)
+        if (epoch := record.recovered_epoch) is None or record.state_epoch <= registry.header.base_epoch:
+            return {}
+        if self._unreported is None:
+            self._unreported = self.list_unreported_names()
+        linked = {peer for peer, holders in self._link_holders.items() if operator in holders}
+        return {
+            peer: 0 if peer in linked else max(epoch, registry.get_record(peer).state_epoch)
+            for peer in islice(chain(sorted(linked), self._unreported), MAX_UNREPORTED_COUNT)
+            if registry.get_standing(peer) is _UNREPORTED
+        }
+
     def _answer_report(self, operator: str, sync: Sync, summary: StateSummary) -> None:
         registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
         standing, naming = registry.get_standing(operator), self._naming.pop(operator, ())
+        self._link_holders.pop(operator, None)
         was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
         may_lack_neighbours = self._may_lack_neighbours(operator, sync, summary)
         has_record = operator in registry.records
@@ -302,12 +329,15 @@ class RegistryRecovery:
         self._apply_event(operator, event, report_epoch=entry.epoch, held_epoch=held_epoch)
         if summary.held_epoch:
             registry.update_record(operator, linked_epoch=0)
+        if standing is _UNREPORTED or (was_unreported and is_held):
+            registry.update_record(operator, recovered_epoch=summary.held_epoch)
         registry.resend_exclusions(operator)
         record, named = registry.get_record(operator), registry.find_neighbours(operator)
         reported = (sync.gap_id, state_epoch, summary.in_force)
         lost_names = named if is_lost and named else ()
+        unreported = self._date_unreported_links(operator) if is_lost else {}
         entry.answer = ReportAnswer(
-            reported, record.standing, record.state_epoch, record.in_force, lost_names
+            reported, record.standing, record.state_epoch, record.in_force, lost_names, unreported
         )
         entry.refuted, entry.unconfirmed = record.refuted, record.unconfirmed
         if is_held and not may_lack_neighbours:  # An old disk may predate their links.
@@ -378,6 +408,8 @@ class RegistryRecovery:
                 entry.verified_links[peer], entry.possible_links[peer] = b"", False
             else:
                 unmatched[peer] = digest
+                if digest and registry.get_standing(peer) is _UNREPORTED:
+                    self._link_holders[peer].add(operator)
         if unmatched:
             self._digests[operator] = (sync.state_epoch, unmatched)
             self._sessions.republish(unmatched)  # The directory calls a name without a record absent.

@@ -62,6 +62,8 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     """The last lost epoch in which a neighbour held a link to it. A state or an intact store resets it."""
     acknowledged_epoch: int = 0
     """An epoch that the member has stored. Unlike `truncated_epoch`, no overflow of its log raises it."""
+    recovered_epoch: int | None = None
+    """`held_epoch` of its first report after the last recovery. None before 0.6.0."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

@@ -4,6 +4,8 @@ Applying later epochs does not date it: a store that is old or lost may lack a l
 offline. An absence is known when the store drops the link, or when the registry lists every neighbour.
 """
 
+from collections.abc import Mapping
+
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.transaction import Table, Transaction
 
@@ -21,6 +23,7 @@ class UnlinkedEpochs:
         self._default_epoch = self._rows.get(_DEFAULT_KEY, applied_epoch)
         self._listed_epoch = 0
         self._dropped: set[str] = set()
+        self._unreported: Mapping[str, int] = {}
 
     def get_epoch(self, peer: str) -> int:
         return self._rows.get(peer, self._default_epoch)
@@ -29,9 +32,12 @@ class UnlinkedEpochs:
         if peer in self._rows or not link.is_assumed:
             self._dropped.add(peer)
 
-    def on_neighbours_listed(self, epoch: int) -> None:
-        """`epoch` names every member that may hold a link. Call `on_possible_link` for each in this step."""
-        self._listed_epoch = epoch
+    def on_neighbours_listed(self, epoch: int, unreported: Mapping[str, int]) -> None:
+        """`epoch` names every member that may hold a link, except those in `ReportAnswer.unreported`.
+
+        Call `on_possible_link` for each named one in this step.
+        """
+        self._listed_epoch, self._unreported = epoch, unreported
 
     def on_possible_link(self, peer: str) -> None:
         if self._listed_epoch and peer not in self._rows:
@@ -41,7 +47,10 @@ class UnlinkedEpochs:
         """Call it when a step ends."""
         for peer in sorted(self._dropped):
             self._rows.put(peer, applied_epoch)
+        for peer, epoch in self._unreported.items():
+            if peer not in self._rows:
+                self._rows.put(peer, max(epoch, self._default_epoch))
         self._default_epoch = self._listed_epoch or self._default_epoch
-        self._listed_epoch, self._dropped = 0, set()
+        self._listed_epoch, self._dropped, self._unreported = 0, set(), {}
         if self._rows.get(_DEFAULT_KEY) != self._default_epoch:
             self._rows.put(_DEFAULT_KEY, self._default_epoch)
