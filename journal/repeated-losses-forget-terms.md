@@ -7,6 +7,7 @@
 **Cause.** The check was wrong, as two models found separately. After both disks were lost, it skipped only the epochs whose declarer listed the link as `unverified`.
 In epoch 3276 neither end had any result. The declarer regains the terms in 3279, and no result claims the link before 3281.
 
-**Fix.** It skips an epoch if neither end claims the link, and both have lost their disks since both last did. The epochs around those are still compared.
+**Fix, reverted.** f7de663 also skipped epochs without any result. The seed no longer reaches such an epoch, and nor did 2,000 loss seeds from 15,200,000,000,
+so the narrower exemption is back. If this report returns for an epoch without results, it is the same false report.
 
 **Test.** `test_earlier_terms_outlast_repeated_losses_at_both_ends`. `test_checker_reports_terms_that_are_forgotten_with_both_disks` still finds its seeded bug.

@@ -57,9 +57,10 @@ def _is_link_lost(history: History, epoch: Epoch, operator: str, neighbour: str)
         and _is_link_verified(history, each, neighbour, operator)
     ]
     held_at = max(held_times, default=0.0)
-    return all(
-        history.was_disk_lost(name, held_at, epoch.time) and not _is_link_verified(history, epoch, name, peer)
-        for name, peer in ((operator, neighbour), (neighbour, operator))
+    return (
+        all(history.was_disk_lost(name, held_at, epoch.time) for name in (operator, neighbour))
+        and any(neighbour in each.unverified for each in history.results.get((operator, epoch.number), ()))
+        and not _is_link_verified(history, epoch, neighbour, operator)
     )
 
 
