@@ -5,9 +5,10 @@ import pytest
 from chanmesh.checkers.problem import SUPERSEDED
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.testing.simulator.checkers.regained_terms import check_regained_terms
 from chanmesh.testing.simulator.seeds import run_seed
 from tests.core.cooperative import Cooperative, create_document, create_separation, wrap_method
-from tests.core.test_lost_entries import commit_patch, create_backups
+from tests.core.test_lost_entries import commit_patch, create_backups, restore_backups
 from tests.core.test_lost_links import replace_disks
 from tests.core.test_superseded_terms import create_cooperative, declare_distance
 
@@ -119,3 +120,41 @@ def test_checker_reports_other_terms_that_a_restored_revision_regains(later_patc
     revision = next(each for _, each in cooperative.recorder.history.saves["a"] if each.number == 2)
     revision.document[SUPERSEDED]["k"] = [create_separation("x", "b/x", distance)]
     assert "P11: revision 2 of a in epoch 2 revives removed terms of ['k']" in cooperative.list_violations()
+
+
+def replace_revision_before_the_copy_returns():
+    """As in loss seed 15200001816. Revision 3 is in force only while b, which has the copy, is offline."""
+    cooperative = create_cooperative()
+    store, _ = create_backups(cooperative)
+    declare_distance(cooperative, 2)
+    cooperative.read_statuses()
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, store)
+    cooperative.clients.supply_lost_document("a")
+    assert cooperative.wait_for_commit("a", 10)
+    commit_patch(cooperative, "a", {"cells": {"x": {"channels": [1, 9]}}})
+    cooperative.run_for(30)
+    cooperative.start_agent("b")
+    cooperative.run_for(30)
+    return cooperative
+
+
+def test_checker_accepts_a_revision_that_is_replaced_before_the_copy_returns():
+    cooperative = replace_revision_before_the_copy_returns()
+    assert cooperative.agents["a"].agent.get_status().earlier_terms["k"].distance == 3
+    cooperative.check_promises()
+
+
+def test_checker_reports_terms_that_a_late_copy_does_not_return(monkeypatch):
+    monkeypatch.setattr(SupersededLog, "adopt_entries", lambda *_: False)
+    with pytest.raises(AssertionError, match="forgets the terms of 'k' that bound b"):
+        replace_revision_before_the_copy_returns().check_promises()
+
+
+def test_checker_reports_a_cell_that_moves_before_the_terms_return():
+    history = replace_revision_before_the_copy_returns().history
+    epoch = next(each for each in history.epochs if each.in_force["a"].number == 3)
+    epoch.committed["a"] = {"x": 3}
+    assert list(check_regained_terms(history)) == [
+        f"revision 3 of a in epoch {epoch.number} forgets the terms of 'k' that bound b"
+    ]

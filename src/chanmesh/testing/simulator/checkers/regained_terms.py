@@ -127,6 +127,32 @@ def _iterate_backdated_terms(
             yield from new - old
 
 
+def _is_regained_in_time(
+    history: History, operator: str, name: str, terms: JsonObject, previous: Epoch, epoch: Epoch
+) -> bool:
+    """Return whether `operator` has `terms` again when it verifies the link, before either cell moves.
+
+    A revision that is replaced before an offline neighbour returns its copy never gets the earlier terms.
+    """
+    neighbour = get_neighbour(terms)
+    cells = ((operator, terms["cells"][0]), (neighbour, terms["cells"][1].partition("/")[2]))
+
+    def list_channels(last: Epoch) -> list[int | None]:
+        states = ((next(history.iterate_states(owner, last), None), cell) for owner, cell in cells)
+        return [state.channels.get(cell) if state else None for state, cell in states]
+
+    channels, saved_at = list_channels(previous), history.get_save_time(operator, previous.in_force[operator])
+    if None in channels or not history.was_disk_lost(operator, saved_at, epoch.time):
+        return False
+    for each in (each for each in history.epochs if each.number >= epoch.number):
+        if operator in each.in_force and _is_link_verified(history, each, operator, neighbour):
+            claimed = _collect_terms(each.in_force[operator].document, neighbour, has_history=True)
+            return (name, get_terms(terms)) in claimed
+        if list_channels(each) != channels:
+            break
+    return False
+
+
 def _check_successor(
     history: History, operator: str, neighbour: str, previous: Epoch, epoch: Epoch
 ) -> Iterator[str]:
@@ -183,5 +209,6 @@ def _check_successor(
             and all(name in dict(terms) for terms in saved)
             and (name, get_terms(relation.definition)) not in claimed
             and (has_copy or (f"{operator}/{name}", get_terms(relation.definition)) in accepted)
+            and not _is_regained_in_time(history, operator, name, relation.definition, previous, epoch)
         ):
             yield f"{prefix} forgets the terms of {name!r} that bound {neighbour}"
