@@ -199,8 +199,12 @@ class LostEntries:
         header.restored_links = tuple(peer for peer, link in links.items() if link.peer != UNKNOWN_END)
         self._record_ends(self._committed.index, self._committed.get_index(self._context.revisions.saved))
 
-    def _record_ends(self, old: DeclarationIndex, new: DeclarationIndex) -> None:
-        for peer in filter(self._compares_copy, new.find_changed_peers(old)):
+    def _record_ends(self, old: DeclarationIndex, new: DeclarationIndex, is_edit: bool = False) -> None:
+        """With `is_edit`, also for peers that the lost state lacks. Their copies are compared after it."""
+        is_lost = is_edit and self._header.standing is Standing.LOST
+        for peer in new.find_changed_peers(old):
+            if not (self._compares_copy(peer) or (is_lost and peer not in self._committed.links)):
+                continue
             ends, end = self._earlier_ends.get(peer, ()), old.get_declaration(peer)
             if end not in ends and len(ends) < MAX_EARLIER_END_COUNT:
                 self._earlier_ends.put(peer, (*ends, end))
@@ -248,7 +252,7 @@ class LostEntries:
             self._earlier_ends.remove(*self._earlier_ends)
         elif header.copy_check in (CopyCheck.RESTORED, CopyCheck.UNCONFIRMED):
             index = self._committed.get_index(self._context.revisions.saved)
-            self._record_ends(index, index.derive_index(document))
+            self._record_ends(index, index.derive_index(document), is_edit=not is_replacement)
             self._record_restored_state()
         if is_replacement:
             self._compared = {}
