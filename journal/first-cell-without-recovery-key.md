@@ -20,6 +20,7 @@ does not match. If no other neighbour has the present key, it stops the replacem
 
 **Open.** Without the present key no guess is confirmed either, so an offline neighbour blocks that recovery. 0.5.0 takes a key only from a handshake or a sealed update.
 Ignoring the mismatch was rejected: a copy from 0.5.0 has no `gap_epoch`, so the fingerprint alone shows that it is outdated.
+Trying it for those copies alone ended the stop but not the block. It was not kept, because it gives up that check.
 `tests/core/test_recovery_limits.py` has both expected failures (`replaced_key_on_0_5_0`).
 
 **Test.** `tests/core/test_recovery_key_delivery.py`, and `exact-export-stops-after-retuning-accept.py` and `recovery-blocked-without-recovery-key.py` in `scripts/reproductions/history/`.

@@ -1,5 +1,7 @@
 """Both ends list a link while its lost entries wait for a revision that is not in force."""
 
+from itertools import permutations
+
 import pytest
 
 from chanmesh.checkers.problem import merge_patch
@@ -96,8 +98,12 @@ def test_link_stays_listed_while_its_returned_acceptance_is_refuted():
 
 
 SHARED_CELL = {"channels": [9], "shared_with": ["b"]}
-CONSENT = {"accepted": {"accepted": ACCEPTED}, "standing": LOST_PATCHES["standing"]}
-WITHDRAWALS = {"accepted": {"accepted": None}, "standing": {"cells": {"x": {"shared_with": []}}}}
+CONSENT = {kind: LOST_PATCHES[kind] for kind in ("accepted", "standing", "mirrored")}
+WITHDRAWALS = {
+    "accepted": {"accepted": None},
+    "standing": {"cells": {"x": {"shared_with": []}}},
+    "mirrored": {"constraints": None},
+}
 
 
 def restore_before_withdrawal(kind, patch, is_marked=True, is_offline=False):
@@ -174,7 +180,7 @@ def test_voided_consent_does_not_return_on_an_unverified_link(kind, patch):
     cooperative.check_promises()
 
 
-@pytest.mark.parametrize(("old", "new"), [("accepted", "standing"), ("standing", "accepted")])
+@pytest.mark.parametrize(("old", "new"), list(permutations(CONSENT, 2)))
 def test_consent_that_a_lost_revision_gave_in_another_form_still_binds(old, new):
     cooperative = create_cooperative()
     commit_patch(cooperative, "a", CONSENT[old])

@@ -17,7 +17,6 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
-from tests.core.test_lost_histories import mark_open_bug
 from tests.core.test_outdated_ends import CONSENT, SHARED_CELL, restore_before_withdrawal
 from tests.core.test_recovery_key_delivery import replace_lost_disk
 from tests.core.test_superseded_terms import run_as_0_5_0
@@ -38,16 +37,9 @@ def send_copies_as_0_5_0(monkeypatch, operators):
     monkeypatch.setattr(state_machine, "build_copy", build_old_copy)
 
 
-MIRROR_BUG = mark_open_bug("no mark voids the consent that a mirrored constraint gives")
-
-
 @pytest.mark.parametrize(
     ("is_registry_restored", "patch"),
-    [
-        (False, {}),
-        pytest.param(True, {}, marks=MIRROR_BUG),
-        pytest.param(True, CONTRADICTION, marks=MIRROR_BUG),
-    ],
+    [(False, {}), (True, {}), (True, CONTRADICTION)],
     ids=["control", "satisfiable", "refuted"],
 )
 def test_lost_withdrawal_of_a_mirrored_constraint_moves_no_cell(patch, is_registry_restored):

@@ -7,12 +7,13 @@ saved revision has no mark, so the epoch that commits it ends the listing at bot
 A marked end also voids the consent that a lost revision withdrew, so that the repair does not bind it again.
 """
 
-from collections.abc import Container, Hashable, Sequence
+from collections.abc import Hashable, Sequence
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.superseded import Entries, build_withdrawal_mark
-from chanmesh.model.terms import get_terms
+from chanmesh.model.document import Document
+from chanmesh.model.terms import get_terms, mirror_constraint
 from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import CopyReply
 
@@ -27,9 +28,9 @@ def _collect_entries(end: Declaration) -> set[Hashable]:
 
 
 def _list_withdrawal_marks(
-    old: Declaration, other: Declaration | None, later: Sequence[Declaration], cells: Container[str]
+    old: Declaration, other: Declaration | None, later: Sequence[Declaration], saved: Document
 ) -> Entries:
-    """Return a mark for each consent of `old` on `cells` that binds a constraint of `other`.
+    """Return a mark for each consent of `old` on a cell of `saved` that binds a constraint of `other`.
 
     Consent that an end in `later` may continue in another form gets none. `other` ignores marks before 0.6.0.
     """
@@ -40,14 +41,19 @@ def _list_withdrawal_marks(
     consenting = {terms.cells[0] for end in later for _, terms in end.constraints}
     consenting.update(*(set(end.cells).difference(end.restricted) for end in later))
     old_accepted, marks = dict(old.accepted), []
+    mirrors: dict[Hashable, list[str]] = {}
+    for name, terms in old.constraints:
+        mirrors.setdefault(get_terms(mirror_constraint(terms, saved.operator)), []).append(name)
     for bound in bind_constraints(old, other):
         cell, name = bound.own_cell, bound.name
-        if bound.is_own or cell not in cells or cell in consenting or name in accepted:
+        if bound.is_own or cell not in saved.cells or cell in consenting or name in accepted:
             continue
         if cell not in old.restricted and cell not in shared:
             marks.append(build_withdrawal_mark("standing", cell))
         if name in old_accepted:
             marks.append(build_withdrawal_mark("accepted", name))
+        for each in mirrors.get(get_terms(bound.constraint), ()):
+            marks.append(build_withdrawal_mark("mirrored", each))
     return tuple(marks)
 
 
@@ -65,7 +71,7 @@ def mark_outdated_ends(context: AgentContext, copies: dict[str, CopyReply]) -> N
             old_end = committed.get_index(revision).get_declaration(peer)
             entries = _collect_entries(old_end)
             withdrawn = _list_withdrawal_marks(
-                old_end, copy.sender_declaration, (end, saved_end), revisions.saved_document.cells
+                old_end, copy.sender_declaration, (end, saved_end), revisions.saved_document
             )
             if entries != saved and (withdrawn or end.is_outdated or not lost <= entries):
                 marks[revision.number] = withdrawn

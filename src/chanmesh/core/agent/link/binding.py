@@ -58,9 +58,18 @@ def _find_void_consent(end: Declaration, marked: Declaration) -> tuple[set[str],
     )
 
 
+def _find_void_mirrors(end: Declaration, marked: Declaration) -> set[str]:
+    """Return the names of the constraints of `end` whose mirroring `marked` has voided."""
+    if not marked.is_outdated:
+        return set()
+    marks = set(marked.superseded or ())
+    return {name for name, _ in end.constraints if build_withdrawal_mark("mirrored", name) in marks}
+
+
 def renews_void_consent(old: Declaration, new: Declaration) -> bool:
     """Return whether `new` gives consent that a mark of `old` has voided."""
-    return any(map(set.difference, _find_void_consent(new, old), _find_void_consent(new, new)))
+    before, after = ((*_find_void_consent(new, each), _find_void_mirrors(new, each)) for each in (old, new))
+    return any(map(set.difference, before, after))
 
 
 def _resolve_terms(
@@ -76,6 +85,7 @@ def _resolve_terms(
     void_cells, void_names = _find_void_consent(other, other)
     if (void_cells or void_names) and declarer.superseded is None:
         void_cells, void_names = set(), set()
+    own_void_mirrors: set[str] = set()
     for name, declared in declarer.constraints:
         operator, cell = split_reference(declared.cells[1])
         if cell in other.cells and cell not in other.restricted and cell not in void_cells:
@@ -83,11 +93,16 @@ def _resolve_terms(
             continue
         if accepted is None:
             accepted = {key: mirror_constraint(entry, operator) for key, entry in other.accepted}
-            mirrored = {get_terms(mirror_constraint(entry, operator)) for _, entry in other.constraints}
+            mirrors = other.constraints
             if (entries := declarer.superseded) is not None and other.superseded is not None:
-                superseded = set(entries)
+                superseded, own_void_mirrors = set(entries), _find_void_mirrors(declarer, declarer)
+                if void_mirrors := _find_void_mirrors(other, other):
+                    mirrors = tuple(each for each in mirrors if each[0] not in void_mirrors)
+            mirrored = {get_terms(mirror_constraint(entry, operator)) for _, entry in mirrors}
         terms = None if name in void_names else accepted.get(name)
-        if have_same_terms(terms, declared) or get_terms(declared) in mirrored:
+        if have_same_terms(terms, declared) or (
+            get_terms(declared) in mirrored and name not in own_void_mirrors
+        ):
             yield name, declared, declared
         elif terms is None or terms.cells[0] not in declarer.cells:
             yield name, declared, None

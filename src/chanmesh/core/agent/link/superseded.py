@@ -34,9 +34,10 @@ def build_entry(name: str, terms: Constraint) -> str:
     return blake2b(encode(terms), digest_size=DIGEST_BYTES).hexdigest() + name
 
 
-def build_withdrawal_mark(kind: Literal["standing", "accepted"], name: str) -> str:
+def build_withdrawal_mark(kind: Literal["standing", "accepted", "mirrored"], name: str) -> str:
     """Return the entry that voids standing consent on the cell `name`, or the acceptance of `name`.
 
+    With "mirrored", the own constraint `name` neither gives nor gets consent by its equal terms.
     Only an outdated end has it (`outdated_ends.py`). It is shorter than a digest, so it names no constraint.
     """
     return "!" + blake2b(encode((kind, name)), digest_size=DIGEST_BYTES - 1).hexdigest()
