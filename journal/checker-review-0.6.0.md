@@ -134,10 +134,8 @@ Its own corrections (3753c90, 7e822f5, bca53ef, 4717b15 and 07a026b) had no furt
 | 0d004c0, 3bd6a8c, 67c05b1, 0a29c72, 7e42543, d93f2d0, 6ea43a6, 66dae9f | New | Expected failures, for the stated reasons. One of d93f2d0 is a false report of the checker. |
 | 2ea92a8, d7c4f58 | No check changed. | Only helper functions changed. |
 
-Three reports of these runs are open:
+Their one "V11 unconfirmed resharing after a loss" was [a false report](history-check-reports-a-kept-acceptance.md). Two other reports were open then:
 
-- `history_checker.py` reported "V11 unconfirmed resharing after a loss" once. An unforced file without `accepted` kept a backup's acceptance, and the agent removed it
-  in its next revision. No epoch had it in force. The check judges the saved document, and is unchanged.
 - With files without consent, 11 of 750 seeds ended with "does not answer". Six of them still did at 07a026b, each on a replacement that stops once, which that test's client does not repeat.
 - In seed 12400006497 of those, an old disk returned an acceptance that was withdrawn while its link was deferred. That is [an open bug](deferred-withdrawal-returns-from-old-disk.md).
 
@@ -160,3 +158,15 @@ Three reports of these runs are open:
 of another 3,000 seeds, because it confused equal revisions of two disks. Both are among the 300.
 
 The reviewer's own 3753c90, 7e822f5, bca53ef, 4717b15, 07a026b and cfba6b9 were read by another model, which ran no tests and found none weaker.
+
+## A second reading of three commits
+
+Another model, which wrote none of them, read these.
+
+| Commit | Does it weaken a check? | Why |
+| --- | --- | --- |
+| 0d1aa5f | No | It changes no checker and no assertion. It adds a test of both outcomes, and a seed that must pass every check. |
+| 468581c | No | It only adds tests and a script. Its new limit on earlier terms has a test of the bound. |
+| c4cc176 | No | Its two seeds were in no test before. Their expected failures read only each seed's first violation, so a later one would be hidden while the first remains. |
+
+That model's own changes to checkers were b08019e, d3c63a2, c9a8c0b, 05e9ae1 (which reverts f7de663) and 47beec2.
