@@ -168,9 +168,5 @@ def test_returned_acceptance_binds_or_the_acceptor_lists_its_declarer(seed):
     assert run_partial_seed(seed)[0] == []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a lost disk has the withdrawal")
 def test_old_disk_returns_no_acceptance_that_was_withdrawn_on_a_deferred_link():
-    violations, _ = run_partial_seed(12400006497)
-    assert [each for each in violations if "opf8 has regained its withdrawn opb10/kb15" not in each] == []
-    if violations:
-        pytest.fail(violations[0])
+    assert run_partial_seed(12400006497)[0] == []

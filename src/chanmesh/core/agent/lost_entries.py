@@ -158,6 +158,8 @@ class LostEntries:
         """For each neighbour of a lost document."""
         self._unlisted = Table(context.transaction, "unlisted/", str, bool)
         """The peers whose links a gap left unverified while the own end was one from before 0.6.0."""
+        self._unshared = Table(context.transaction, "unshared_peer/", str, bool)
+        """The peers of the old store's acceptances with which the lost state certainly shared no cell."""
         self.resharing = ResharingGuard(context, self._is_end_unknown)
         self.decisions = DecisionLog(context.transaction)
         self._outdated = OutdatedCopies(context)
@@ -174,6 +176,7 @@ class LostEntries:
         """Call it while the links are still those from before the gap."""
         header, links = self._header, self._committed.links
         self._forget_verified_links()
+        self._unshared.remove(*self._unshared)
         for peer, link in links.items():
             if link.own.declaration.constraints and link.own.declaration.superseded is None:
                 self._unlisted.put(peer, True)
@@ -362,6 +365,7 @@ class LostEntries:
         header, held = self._header, self._find_unnamed_peers()
         self._forget_verified_links()
         self._record_uncopied_peers()
+        self._record_unshared_peers()
         self._adopt_unlisted_terms(replies)
         self._adopt_regained_terms()
         if peers := self._outdated.take_peers(replies, self._relies_on_copy):
@@ -386,7 +390,9 @@ class LostEntries:
                 self._adopt_earlier_terms(peer, list_end_entries(copy.declaration, copy.sender_declaration))
             if (copy.declaration or copy.is_unlinked) and peer in self._uncopied:
                 self._uncopied.put(peer, _UncopiedLink((), True))
-            if (copy.declaration or copy.is_unlinked) and self._owes_consent(peer):
+            # A neighbour that has reported to a recovering registry cannot say that it has no link.
+            is_unlinked = copy.is_unlinked or (peer in self._unshared and bool(copy.held_epoch))
+            if (copy.declaration or is_unlinked) and self._owes_consent(peer):
                 held[peer] = copy.declaration.accepted if copy.declaration else copy.dropped_consent
         return self._restore_consent(held) if held else None
 
@@ -424,6 +430,17 @@ class LostEntries:
             for peer in sorted(peers.difference(header.in_force.deferred))
             if self._owes_consent(peer)
         }
+
+    def _record_unshared_peers(self) -> None:
+        committed, header = self._committed, self._header
+        if header.standing is not Standing.LOST or committed.held_revision.number:
+            return
+        # A recovered registry may lack a later state.
+        if committed.fingerprint and header.state_epoch > header.recovery_epoch:
+            for peer in sorted({split_reference(key)[0] for key in header.inherited_accepted}):
+                is_assumed = peer in committed.links and committed.links[peer].is_assumed
+                if is_assumed and not (peer in self._unshared or self.resharing.is_listed_neighbour(peer)):
+                    self._unshared.put(peer, True)
 
     def _describe_loss(self, peer: str, copy: CopyReply) -> str:
         committed, header, end = self._committed, self._header, copy.declaration

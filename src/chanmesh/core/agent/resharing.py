@@ -52,6 +52,10 @@ class ResharingGuard:
             self._neighbours = set(neighbours)
             self._transaction.put(_NEIGHBOURS_KEY, neighbours)
 
+    def is_listed_neighbour(self, peer: str) -> bool:
+        """Return whether the registry has listed `peer` as a neighbour of the lost state."""
+        return peer in self._neighbours
+
     def _find_ends(self, peer: str, copy: CopyReply | None) -> tuple[Declaration, Declaration | None] | None:
         """Return both ends in the last state in force.
 
