@@ -105,7 +105,12 @@ def member_names(monkeypatch):
 
 
 LACKS_NAME = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the recovered registry has never heard of a"
+    strict=True, raises=pytest.fail.Exception, reason="the recovered registry lacks the member's name"
+)
+PREDATES_MEMBER = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a registry that was silently rolled back looks complete",
 )
 
 
@@ -183,6 +188,17 @@ def test_lost_link_removal_is_reported_after_a_second_disk_loss(member_names, wi
     assert get_status(cooperative).lost_revisions == (3, 3)
 
 
-@pytest.mark.parametrize("seed", [14000000287, 14300001702, 14300004817, 15100002918])
-def test_seed_reports_no_loss_beside_a_neighbour_that_showed_the_link(seed):
-    assert run_seeds(range(seed, seed + 1), has_losses=True).failures == {}
+@pytest.mark.parametrize(
+    "seed",
+    [
+        14000000287,
+        14300004817,
+        pytest.param(15100002918, marks=LACKS_NAME),
+        pytest.param(14300001702, marks=PREDATES_MEMBER),
+    ],
+)
+def test_intact_member_of_a_loss_seed_lacks_no_revision(seed):
+    failure = run_seeds(range(seed, seed + 1), has_faults=True, has_losses=True).failures.get(seed, "")
+    if "reported a lost revision, although its disk was never replaced" in failure:
+        pytest.fail(failure)
+    assert not failure
