@@ -84,3 +84,51 @@ async def test_key_from_after_a_readmission_is_told_of_its_replacement(tmp_path,
         )
         await wait_until(lambda: alder.get_status().connectivity.coordinator == "revoked")
         assert alder.get_status().connectivity.reason == REPLACED_KEY_REASON
+
+
+async def replace_key(cooperative, client):
+    token = await create_token(cooperative, "alder", is_replacement=True)
+    await join_cooperative(token, cooperative.path / "new")
+    await wait_until(lambda: client.get_state("alder") == ("revoked", REPLACED_KEY_REASON))
+
+
+@run_async
+async def test_readmitted_key_without_a_store_is_told_of_its_replacement(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await join_cooperative(await create_token(cooperative, "alder"), tmp_path / "first")
+        await cooperative.client.revoke_member("alder", is_forced=True)
+        await cooperative.join_operator("alder", is_replacement=True)
+        host = await cooperative.connect_host(pki.Credentials.load(tmp_path / "alder"))
+        await wait_until(lambda: host.client.revocations.get_removal("alder").has_valid_key)
+        await join_cooperative(
+            await create_token(cooperative, "alder", is_replacement=True), tmp_path / "new"
+        )
+        await wait_until(lambda: host.client.get_state("alder")[0] == "revoked")
+        assert host.client.get_state("alder")[1] == REPLACED_KEY_REASON
+
+
+@pytest.mark.parametrize("operators", [["alder"], ["birch", "alder"]])
+@run_async
+async def test_replaced_key_is_told_of_a_later_revocation(tmp_path, operators):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        for operator in operators:
+            await cooperative.join_operator(operator)
+        host = await cooperative.connect_host(*(pki.Credentials.load(tmp_path / name) for name in operators))
+        await replace_key(cooperative, host.client)
+        await cooperative.client.revoke_member("alder", is_forced=True)
+        await wait_until(lambda: host.client.get_state("alder")[1] != REPLACED_KEY_REASON, timeout_s=30)
+        assert host.client.get_state("alder")[0] == "revoked"
+
+
+@run_async
+async def test_replaced_key_uses_no_session_of_a_registry_that_has_lost_the_replacement(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await cooperative.join_operator("alder")
+        host = await cooperative.connect_host(pki.Credentials.load(tmp_path / "alder"))
+        await replace_key(cooperative, host.client)
+        await cooperative.restart_after_loss("disk")
+        message_count = len(host.messages)
+        await wait_until(cooperative.client.list_members)
+        await wait_until(lambda: host.client.rejections or host.sessions)
+        assert not host.sessions and len(host.messages) == message_count
+        assert host.client.get_state("alder") == ("revoked", REPLACED_KEY_REASON)

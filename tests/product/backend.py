@@ -197,7 +197,9 @@ def serve_backends(backends):
     """Run the API on a loopback port in a thread, and yield its URL."""
     loop = asyncio.new_event_loop()
     application = create_application(backends, lambda: {"frame_count": 3, "connections": 2})
-    runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.1)
+    runner = web.AppRunner(
+        application, auto_decompress=False, handler_cancellation=True, shutdown_timeout=0.1
+    )
     loop.run_until_complete(runner.setup())
     loop.run_until_complete(web.TCPSite(runner, "127.0.0.1", 0).start())
     thread = threading.Thread(target=loop.run_forever, daemon=True)

@@ -1,5 +1,6 @@
 """A malformed body gets 400 with the documented error, from both APIs."""
 
+import gzip
 import json
 import urllib.request
 from urllib.error import HTTPError
@@ -15,7 +16,11 @@ def check_refusal(url, token, method, body, headers):
     headers = {"Authorization": f"Bearer {token}", **headers}
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with pytest.raises(HTTPError) as raised:
-        opener.open(urllib.request.Request(url, body.encode(), headers, method=method))
+        opener.open(
+            urllib.request.Request(
+                url, body if isinstance(body, bytes) else body.encode(), headers, method=method
+            )
+        )
     assert raised.value.status == 400
     assert json.load(raised.value)["code"] == "invalid_input"
 
@@ -38,3 +43,10 @@ def test_coordinator_refuses_a_malformed_body(live, tmp_path, body, headers):
     directory = CooperativeDirectory(tmp_path / "replica0")
     url = f"http://{directory.read_api_address()}/v1/solve"
     check_refusal(url, directory.read_token(), "POST", body, headers)
+
+
+def test_agent_refuses_a_truncated_gzip_body(url):
+    body = gzip.compress(b"[cells.east]\nchannels = [1]\n[cells.west]\nchannels = [1]\n", compresslevel=0)
+    headers = {"Content-Type": "application/toml", "Content-Encoding": "gzip"}
+    truncated = body[: body.index(b"[cells.west]")]
+    check_refusal(f"{url}/v1/operators/alder/document", "token-of-alder", "PATCH", truncated, headers)

@@ -64,3 +64,17 @@ def test_save_ignores_a_preview_that_a_neighbour_has_outdated(live):
     a.get_result()
     a.run_command("patch - --wait", stdin=json.dumps(DECLARATION))
     assert a.get_result().assignment == {"x": 1}
+
+
+def test_searched_answer_beside_an_unverified_link_names_the_unbound_constraint(live):
+    b = live.add_operator("b", cells={"y": {"channels": [1]}})
+    c = live.add_operator("c", cells={"z": {"channels": [5], "shared_with": ["a"]}})
+    a = live.add_operator("a", cells={"x": {"channels": [1]}, "w": {"channels": [7], "shared_with": ["c"]}})
+    c.stop_agent()
+    live.run_coroutine(live.cooperative.stop_replica())
+    live.run_coroutine(live.cooperative.start_replica())
+    poll_until(lambda: all(each.get_result() for each in (a, b)))
+    a.run_command("add constraint m w c/z --distance 1 --wait", exit_code=5)
+    assert a.get_result().unverified == ("c",)
+    output = a.run_command("add constraint k x b/y --distance 1 --dry-run --disclose")
+    assert "Left out until a neighbour consents: k" in output

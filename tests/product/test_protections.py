@@ -173,3 +173,12 @@ def test_refuted_replacement_that_removes_a_shared_cell_says_so_each_time(operat
     for _ in range(2):
         output = alder.apply_document("--force", 4, cells={"p": {"channels": [7]}}, rules=rules, accepted={})
         assert "still holds" in output
+
+
+def test_write_names_the_dropped_refusal_of_an_edit(operators):
+    alder, birch = operators
+    birch.run_command("add constraint k y alder/x --distance 2 --replace --wait", exit_code=5)
+    alder.get_result()
+    alder.run_command("decline birch k", exit_code=None)
+    reply = alder.call_client(lambda client: client.write_document("PATCH", "document", {"declined": None}))
+    assert [each.message for each in reply.changes] == ["drops your refusal of constraint 'k' of birch"]

@@ -80,3 +80,17 @@ def test_moved_store_acknowledges_no_write_once_its_path_has_another(tmp_path):
         store.stage((), {"key": b"1"})
         with pytest.raises(StorageError, match="deleted or replaced"):
             store.commit()
+
+
+def test_symlinked_store_without_its_wal_file_acknowledges_no_write(tmp_path):
+    for name in ("volume", "a"):
+        (tmp_path / name).mkdir()
+    Store(tmp_path / "volume/a.sqlite", "a").close()
+    (path := tmp_path / "a/store.sqlite").symlink_to("../volume/a.sqlite")
+    with closing(Store(path, "a")) as store:
+        store.stage((), {"key": b"1"})
+        store.commit()
+        (tmp_path / "volume/a.sqlite-wal").unlink()
+        store.stage((), {"key": b"2"})
+        with pytest.raises(StorageError, match="deleted or replaced"):
+            store.commit()

@@ -20,6 +20,7 @@ from chanmesh.coordinator.enrolment import join_cooperative
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
 from tests.coordinator.helpers import create_token
+from tests.coordinator.test_rotation import rotate_authority
 from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
 
@@ -533,3 +534,27 @@ def test_failed_run_is_not_repeated_after_an_unseen_removal(live, alder, failed_
         wait_for_event(assignment={"x": 8}, is_latest=True)
     moves = [event["changes"]["x"] for event in read_events() if event["changes"]]
     assert moves == [[None, 1], [1, 4], [4, 1], [1, 7], [7, 8]]
+
+
+@pytest.mark.parametrize(
+    "status",
+    [
+        "unconfirmed",
+        pytest.param(
+            "revoked",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the agent trusts no replica"
+            ),
+            id="told_after_a_rotation",
+        ),
+    ],
+)
+def test_member_that_was_revoked_while_offline_is_not_enforced(live, alder, status):
+    with run_watch(alder):
+        wait_for_event(is_enforced=True)
+        alder.stop_agent()
+        live.run_coroutine(live.cooperative.client.revoke_member("alder", is_forced=True))
+        live.run_coroutine(rotate_authority(live.cooperative))
+        alder.start_agent(is_connected=False)
+        if (event := wait_for_event(is_enforced=False))["status"] not in (status, "revoked"):
+            pytest.fail(f"the command got status={event['status']!r}")

@@ -238,7 +238,9 @@ class Host:
 
     async def _start_api(self) -> str:
         application = create_application(self.services, self.get_metrics)
-        runner = web.AppRunner(application, access_log=None, handler_cancellation=True, shutdown_timeout=2)
+        runner = web.AppRunner(
+            application, access_log=None, auto_decompress=False, handler_cancellation=True, shutdown_timeout=2
+        )
         return await start_http_server(runner, self._settings.api_listen, self._resources)
 
 

@@ -11,6 +11,7 @@ from chanmesh.model.band_plan import BandPlan, find_violations
 from chanmesh.model.consent import ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
+from chanmesh.model.terms import have_same_terms
 
 COPY_TIMEOUT_S = 5.0
 COPY_POLL_INTERVAL_S = 0.1
@@ -45,7 +46,8 @@ def find_dropped(saved: Document, new: Document) -> Iterator[ConsentChange]:
     ):
         for key in sorted(find_changed_names(old_entries, new_entries).keys() & old_entries.keys()):
             entry = old_entries[key]
-            is_kept = key in new.accepted or new.declined.get(key) == entry
+            is_kept = new.declined.get(key) == entry or have_same_terms(new.accepted.get(key), entry)
+            is_kept |= key in new.accepted and key in new_entries
             if not is_kept and entry.cells[0] in new.cells:
                 peer, name = split_reference(key)
                 yield ConsentChange("drop", f"drops your {noun} of constraint {name!r} of {peer}")

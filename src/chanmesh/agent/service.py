@@ -437,6 +437,8 @@ class AgentService:
             if answer.status == "undecided" and core.saved_revision != revision:
                 return None
             result = replace(answer, unbound=result.unbound, requests=result.requests)
+        if doubt and result.reason == doubt:  # Missing links would pass for missing consent.
+            result = replace(result, unbound=())
         if result.assignment is not None:
             released = core.what_ifs.list_unblocked_neighbours(document)
             released.update(core.list_released_neighbours(document))

@@ -181,7 +181,12 @@ class Store:
             else:
                 # SQLite gives the log and the shared-memory file the mode of the database.
                 path.chmod(0o600)
-            has_log, self._inode = Path(f"{path}-wal").exists(), path.stat().st_ino
+            wal_path = Path(f"{path.resolve()}-wal")  # SQLite follows a symbolic link.
+            self._wal_name, self._wal_directory_descriptor = wal_path.name, self._directory_descriptor
+            if path.is_symlink():
+                self._wal_directory_descriptor = os.open(wal_path.parent, os.O_RDONLY)
+                resources.callback(os.close, self._wal_directory_descriptor)
+            has_log, self._inode = wal_path.exists(), path.stat().st_ino
             self._connection = sqlite3.connect(
                 path, isolation_level=None, check_same_thread=False, cached_statements=0
             )
@@ -205,7 +210,7 @@ class Store:
                 raise StorageError(f"{path}: another process, such as a backup, is reading the store")
             with contextlib.suppress(sqlite3.OperationalError):
                 self._upgrade_file()
-            self._wal_inode = _find_inode(f"{path}-wal")
+            self._wal_inode = _find_inode(wal_path)
             self._resources = resources.pop_all()
 
     @property
@@ -284,7 +289,7 @@ class Store:
 
         The directory may move, unless another store takes its place at `path`.
         """
-        wal_inode = _find_inode(f"{self.path.name}-wal", self._directory_descriptor)
+        wal_inode = _find_inode(self._wal_name, self._wal_directory_descriptor)
         if (
             _find_inode(self.path.name, self._directory_descriptor) != self._inode
             or _find_inode(self.path) not in (None, self._inode)

@@ -139,7 +139,7 @@ def answer_locally(
         return replace(result, reason="the rules are too hard for the local check")
     if not isinstance(outcome, Contradiction):
         if doubt:
-            return replace(result, unbound=(), declarers={}, reason=doubt)
+            return replace(result, declarers={}, reason=doubt)
         if is_first and index.declarations:
             result = replace(result, status="fits_alone", unbound=())
         else:

@@ -16,11 +16,16 @@ from chanmesh.coordinator.member_files import MemberFiles
 from chanmesh.coordinator.outbox import AgentMessageOutbox
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.policy_copies import PolicyCopy
-from chanmesh.coordinator.refusals import reject_build, reject_expired, reject_revoked
+from chanmesh.coordinator.refusals import reject_build, reject_expired, reject_replaced, reject_revoked
 from chanmesh.coordinator.replica_dialler import ReplicaDialler
 from chanmesh.coordinator.wire import DirectoryEntry
 from chanmesh.errors import InputError
-from chanmesh.model.connectivity import Connectivity, CoordinatorState
+from chanmesh.model.connectivity import (
+    REPLACED_AUTHORITY_HINT,
+    REPLACED_KEY_REASON,
+    Connectivity,
+    CoordinatorState,
+)
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, describe_error
 from chanmesh.net.preface import VersionMismatchError
@@ -44,6 +49,7 @@ _REGISTER_RETRY_DELAY_S = 2.0
 _RENEWAL_CHECK_INTERVAL_S = 3_600.0
 _ENROLMENT_CHECK_INTERVAL_S = 1.0
 _MAX_ENROLMENT_CHECK_COUNT = 16
+_REPLACED_KEY_CHECK_INTERVAL_S = 5.0
 _SAVE_RETRY_INTERVAL_S = 2.0
 
 
@@ -137,7 +143,7 @@ class ControlClient:
         self._is_flush_scheduled = self._has_returned_policy = False
         self._load_meter = LoadMeter()
         self._extra_timeout_s = 0
-        self._failover_at = self._renewal_check_at = self._save_retry_at = 0.0
+        self._failover_at = self._renewal_check_at = self._save_retry_at = self._replaced_key_check_at = 0.0
 
     def start(self, peer_address: str) -> None:
         """Connect, and publish `peer_address` for the operators. Raise InputError if it is invalid."""
@@ -214,6 +220,37 @@ class ControlClient:
                 self._connection.close(f"{operator!r} has a new key")
             if self._task is not None and self._task.done():
                 self._task = self._loop.create_task(self._maintain_connection())
+        self._ask_for_revocation()
+
+    def _has_replaced_key(self, operator: str) -> bool:
+        rejection = self._last_rejections.get(operator)
+        return rejection is not None and rejection.reason == REPLACED_KEY_REASON
+
+    def _ask_for_revocation(self) -> None:
+        """Present a replaced key again, because a host without a session gets no later revocation."""
+        if self._task is None or not self._task.done() or self._loop.time() < self._replaced_key_check_at:
+            return
+        self._replaced_key_check_at = self._loop.time() + _REPLACED_KEY_CHECK_INTERVAL_S
+        if names := list(filter(self._has_replaced_key, self.rejections)):
+            del self.rejections[self._generator.choice(names)]
+            self._task = self._loop.create_task(self._maintain_connection())
+
+    def _apply_removals(self, names: Iterable[str]) -> None:
+        """Tell the operators among `names` whose key was replaced of a later removal."""
+        revocations = self.revocations
+        for operator in filter(self._has_replaced_key, names):
+            if not revocations.is_revoked(self.files.credentials[operator].identity):
+                continue
+            if revocations.has_valid_key(operator):
+                self._handle_rejection(reject_replaced(operator, revocations.get_removal(operator).epoch))
+            else:
+                self._handle_rejection(reject_revoked(operator))
+
+    def _predates_removal(self, operator: str, removal_epoch: int) -> bool:
+        """Return whether the key of `operator` is from before the removal in `removal_epoch`."""
+        known, identity = self.revocations.get_removal(operator), self.files.credentials[operator].identity
+        is_readmitted = known.epoch >= removal_epoch and known.generation <= identity.generation
+        return not is_readmitted and removal_epoch > self._listener.get_applied_epoch(operator)
 
     async def _maintain_connection(self) -> None:
         while len(self.rejections) < len(self.files.credentials):
@@ -258,10 +295,7 @@ class ControlClient:
             self._required_build = error.peer_build
         cause = describe_error(error)
         if "certificate verify failed" in cause or "unknown ca" in cause:
-            cause += (
-                "; if this machine's clock is right, the cooperative may have replaced its certificate "
-                "authority: ask it for a new token (`invite --replace`) and run `chanmesh join`"
-            )
+            cause += f"; {REPLACED_AUTHORITY_HINT}"
         self._connection_error = f"no connection to the coordinator at {address}: {cause}"
         if self._dialler.failure_count % 20 == 0:
             logger.warning("no connection to the coordinator", extra={"replica": address, "error": cause})
@@ -338,6 +372,7 @@ class ControlClient:
                 self._apply_policy(policy)
             case wire.Revocations(entries):
                 self.files.save_revocations(entries)
+                self._apply_removals(entries)
                 self._listener.on_revocations_changed()
 
     def _answer_challenge(self, challenge: wire.Challenge) -> None:
@@ -364,6 +399,10 @@ class ControlClient:
         self._loop.call_soon(self._register, operators[wire.MAX_CLAIMS_PER_FRAME :], challenge)
 
     def _open_sessions(self, operators: list[str]) -> None:
+        if replaced := list(filter(self._has_replaced_key, operators)):  # The registry has lost that.
+            operators = [name for name in operators if name not in replaced]
+            for operator in replaced:
+                self._handle_rejection(self._last_rejections[operator])
         # A renewal registers its operator again, which must not cause another renewal.
         self._renew_certificates(set(operators) - self._sessions)
         self._sessions.update(operators)
@@ -398,11 +437,12 @@ class ControlClient:
 
     def _handle_rejection(self, rejection: wire.Rejected) -> None:
         operator = rejection.operator
-        if rejection.removal_epoch and rejection.removal_epoch > self._listener.get_applied_epoch(operator):
+        if rejection.removal_epoch and self._predates_removal(operator, rejection.removal_epoch):
             rejection = reject_revoked(operator)
         level = logging.ERROR if rejection.is_permanent else logging.WARNING
         fields = {"operator": operator, "reason": rejection.reason}
-        logger.log(level, "the coordinator refused an operator", extra=fields)
+        if not rejection.is_permanent or self._last_rejections.get(operator) != rejection:
+            logger.log(level, "the coordinator refused an operator", extra=fields)
         self._last_rejections[operator] = rejection
         if operator in self._sessions:
             self._sessions.remove(operator)

@@ -25,7 +25,7 @@ async def serve_coordinator(
         stack.push_async_callback(registry.close)
         replica = Replica(directory, registry, options)
         application = CooperativeApi(replica).create_application()
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.5)
+        runner = web.AppRunner(application, access_log=None, auto_decompress=False, shutdown_timeout=0.5)
         api_address = await start_http_server(runner, api_address, stack)
         stack.push_async_callback(replica.close)
         await replica.start()

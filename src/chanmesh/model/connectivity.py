@@ -11,6 +11,10 @@ REPLACED_KEY_REASON = (
     "this key was revoked when the operator joined with a new one; run the agent with that key, "
     "or ask for a new token"
 )
+REPLACED_AUTHORITY_HINT = (
+    "if this machine's clock is right, the cooperative may have replaced its certificate "
+    "authority: ask it for a new token (`invite --replace`) and run `chanmesh join`"
+)
 
 
 class Connectivity(Struct, frozen=True):

@@ -14,6 +14,7 @@ from chanmesh.net.http_auth import (
     sign_request,
     sign_response,
 )
+from chanmesh.net.http_encoding import decompress_body
 
 MAX_NONCE_COUNT = 4096
 """After this many requests the server draws a new instance, and forgets the one before the last."""
@@ -83,7 +84,7 @@ def is_authorized(request: web.Request, token: str) -> bool:
 
 async def read_verified_body(request: web.Request) -> bytes:
     """Return the body of an authorized request. Raise 401 if its signature covers another body."""
-    body = await request.read()
+    body = await decompress_body(request, await request.read())
     if _BODY_DIGEST in request and request[_BODY_DIGEST] != compute_body_digest(body):
         raise web.HTTPUnauthorized(text="the body differs from the one that was signed")
     return body

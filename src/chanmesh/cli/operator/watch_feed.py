@@ -21,6 +21,7 @@ from chanmesh.client import (
 )
 from chanmesh.errors import UndecidedError
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.connectivity import REPLACED_AUTHORITY_HINT
 from chanmesh.model.result import AgentStatus, InForce, Result
 
 STATUS_INTERVAL_S = 1.0
@@ -79,6 +80,8 @@ def _explain_failed_read(status: AgentStatus) -> Loss | None:
     """Return None for a mere outage of the coordinator, which changes neither channels nor enforcement."""
     if status.state == "unavailable":
         return Loss("the agent cannot write to its disk, and a later epoch may have moved its cells")
+    if status.connectivity is not None and status.connectivity.reason.endswith(REPLACED_AUTHORITY_HINT):
+        return Loss(f"a revocation could not reach this agent: {status.connectivity.reason}")
     if _is_pending(status):
         return Loss(f"revision {status.saved_revision} is saved, and no epoch can be confirmed")
     return None
