@@ -294,3 +294,14 @@ async def test_replica_that_never_led_notices_an_empty_registry(tmp_path, etcd, 
         monkeypatch.setattr(cooperative, "open_registry", lambda index: empty)
         await cooperative.start_replica(1 - leader)
         assert (await wait_until(cooperative.client.get_status)).epoch > epoch
+
+
+@run_async
+async def test_agent_with_its_own_addresses_saves_the_published_ones_for_leave(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        alder = cooperative.provision("alder")
+        host = await cooperative.connect_host(alder, coordinators=cooperative.addresses)
+        addresses = [cooperative.addresses[0].replace("127.0.0.1", "localhost")]
+        await cooperative.client.change_settings({"addresses": addresses})
+        await wait_until(lambda: pki.read_coordinators(alder.directory) == addresses, timeout_s=20)
+        assert host.client.files.coordinators == tuple(cooperative.addresses)

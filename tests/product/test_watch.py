@@ -558,3 +558,15 @@ def test_member_that_was_revoked_while_offline_is_not_enforced(live, alder, stat
         alder.start_agent(is_connected=False)
         if (event := wait_for_event(is_enforced=False))["status"] not in (status, "revoked"):
             pytest.fail(f"the command got status={event['status']!r}")
+
+
+def test_state_file_with_an_epoch_of_another_cooperative_skips_no_change(alder, birch):
+    alder.run_command(f"watch --state watch.json --exec '{COMMAND}' --count 1")
+    state = json.loads(Path("watch.json").read_text())
+    Path("watch.json").write_text(json.dumps(state | {"epoch": 10**6, "assignment": {"x": 7}}))
+    with run_watch(alder):
+        wait_for_event(changes={"x": [7, 1]})
+        for channel in (4, 5, 6):
+            set_channel(alder, "x", channel)
+        wait_for_event(assignment={"x": 6})
+    assert [event["assignment"]["x"] for event in read_events() if event["changes"]][-3:] == [4, 5, 6]

@@ -1,7 +1,7 @@
 """C2: an agent whose key was replaced never learns that its operator is then revoked.
 
-Its `watch` keeps the channels as in force, while a neighbour is `solved` on one of them. In the control, the agent
-is restarted after the revocation.
+Its `watch` keeps the channels as in force, while a neighbour is `solved` on one of them. In the control,
+the agent is restarted after the revocation.
 """
 
 import asyncio

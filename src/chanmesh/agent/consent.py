@@ -180,6 +180,21 @@ def find_withdrawn(
     return grants.union(each for each in unbound if Grant(each.peer, each.cell) not in grants)
 
 
+def find_withdrawn_from_copies(index: DeclarationIndex, copies: Mapping[str, Link]) -> Iterator[Grant]:
+    """Yield the standing and mirrored consent in `copies` of a lost state that `index` lacks."""
+    cells = index.document.cells
+    for peer, link in copies.items():
+        own = link.own.declaration
+        standing = set(own.cells).difference(own.restricted)
+        yield from (
+            Grant(peer, cell) for cell in standing if cell not in cells or peer not in cells[cell].shared_with
+        )
+        kept = _find_bound_terms(index.get_declaration(peer), link).keys() | dict(own.accepted)
+        for name, terms in _find_bound_terms(own, link).items():
+            if name not in kept and (cell := split_reference(terms.cells[1])[1]) not in standing:
+                yield Grant(peer, cell, name)
+
+
 def update_withdrawals(
     withdrawals: Set[Grant], old: DeclarationIndex, new: Document, links: Mapping[str, Link]
 ) -> set[Grant]:
@@ -209,6 +224,20 @@ def _find_unbindings(
                 if name
                 else f"removes {peer} from shared_with of {cell!r}"
             )
+    for key in sorted(find_changed_names(old.accepted, new.accepted)) if stale_peers else ():
+        (peer, name), before, after = split_reference(key), old.accepted.get(key), new.accepted.get(key)
+        if peer not in stale_peers or before is None or after is None or have_same_terms(before, after):
+            continue
+        is_declared = peer in links and _is_bound_as_declared(
+            index.derive_index(new), links[peer], peer, name
+        )
+        if not is_declared and (peer, before.cells[0]) not in reported:
+            yield f"withdraws consent to the accepted terms of constraint {name!r} of {peer}"
+
+
+def _is_bound_as_declared(index: DeclarationIndex, link: Link, peer: str, name: str) -> bool:
+    bound = _find_bound_terms(index.get_declaration(peer), link)
+    return name in bound and bound[name] == dict(link.peer.declaration.constraints).get(name)
 
 
 def _list_dropped_terms(old: Document, new: Document) -> list[str]:
@@ -243,11 +272,11 @@ def _find_unknown_mirrors(
     for name in _list_dropped_terms(old, new) if stale_peers else ():
         terms = old.constraints[name]
         if (peer := split_reference(terms.cells[1])[0]) in stale_peers:
-            if peer not in bound:
+            if peer not in bound and peer in links:
                 ends = links[peer].own.declaration, links[peer].peer.declaration
                 bound[peer] = {each.name for each in bind_constraints(*ends) if each.is_own}
             message = f"may unbind a constraint of {peer} that mirrors {name!r}, which cannot be checked now"
-            is_known = peer not in outdated_peers and name in bound[peer]
+            is_known = peer not in outdated_peers and name in bound.get(peer, ())
             yield ConsentChange("drop" if is_known else "unbind", message)
 
 

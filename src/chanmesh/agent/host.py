@@ -62,6 +62,7 @@ class Host:
         self._settings = settings
         self._resources = contextlib.AsyncExitStack()
         self._endpoints_retry: asyncio.TimerHandle | None = None
+        self._readmissions: dict[str, asyncio.Task[None]] = {}
 
     async def __aenter__(self) -> "Host":
         try:
@@ -146,11 +147,18 @@ class Host:
     def get_applied_epoch(self, operator: str) -> int:
         return self.runners[operator].last_applied_epoch
 
+    def on_reconnected(self) -> None:
+        self._mesh.retry_unreachable_hosts()
+
     def on_session_opened(self, operator: str) -> None:
         self.runners[operator].on_control_connected()
+        if operator not in self._readmissions and (service := self.services[operator]).was_removed:
+            self._readmissions[operator] = asyncio.create_task(service.clear_removal())
 
     def on_session_lost(self, operator: str) -> None:
         self.runners[operator].on_control_lost()
+        if (task := self._readmissions.pop(operator, None)) is not None:
+            task.cancel()
 
     def on_leader_message(self, operator: str, message: LeaderMessage) -> None:
         self.runners[operator].receive_control(message)

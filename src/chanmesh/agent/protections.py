@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping
 
-from chanmesh.agent.consent import find_withdrawn
+from chanmesh.agent.consent import find_withdrawn, find_withdrawn_from_copies
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.lost_entries import find_omissions
 from chanmesh.model.band_plan import BandPlan, find_violations
@@ -94,6 +94,8 @@ def find_pending_withdrawals(core: Agent) -> list[tuple[str, str, str]]:
     grants = {
         grant for each in documents for grant in find_withdrawn(core.declarations, each, saved, core.links)
     }
+    if core.in_force is None and core.state_epoch and core.get_status().lost_revisions is None:
+        grants.update(find_withdrawn_from_copies(core.declarations, core.copied_links))
     return sorted(grants.union(core.lost_state_withdrawals))
 
 

@@ -30,7 +30,7 @@ from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
 from chanmesh.model.restrictions import apply_band_plan, may_state_lock
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
-from chanmesh.net.removal_marker import has_removal_marker
+from chanmesh.net.removal_marker import delete_removal_markers, has_removal_marker
 
 MAX_LISTED_VIOLATION_COUNT = 20
 WITHDRAWAL_TIMEOUT_S = 3.0
@@ -43,6 +43,7 @@ REFRESH_TIMEOUT_S = 2.0
 LINK_TIMEOUT_S = 3.0
 """How long a what-if waits for a neighbour to create its link. It does so a second after this agent joins."""
 
+_REMOVAL_RETRY_INTERVAL_S = 1.0
 _WITHDRAWALS_KEY = "withdrawals"
 
 
@@ -68,7 +69,7 @@ def _list_stale_peers(core: Agent, is_refreshed: bool) -> Collection[str]:
             if result.channels is None:  # A refutation without channels lists no unverified peer.
                 peers.update(peer for peer, link in core.links.items() if link.state)
             return {peer for peer in peers if not core.links[peer].is_assumed}
-    return core.links
+    return core.links.keys() | core.list_voted_peers()
 
 
 def _describe_stale_links(core: Agent, is_refreshed: bool) -> str:
@@ -121,6 +122,21 @@ class AgentService:
         published = self._runner.band_plan
         return published.plan if published.version else read_band_plan(self._directory)
 
+    async def clear_removal(self) -> None:
+        """Delete the removal markers, once the store has the epoch of the removal."""
+        while True:
+            try:
+                core = await establish_read(self._runner)
+                await self._runner.wait_until_durable()
+                if self._runner.core is core:
+                    return delete_removal_markers(self._directory)
+            except ChanmeshError:
+                await asyncio.sleep(_REMOVAL_RETRY_INTERVAL_S)
+
+    @property
+    def was_removed(self) -> bool:
+        return has_removal_marker(self._directory)
+
     # Reads
 
     def get_status(self) -> AgentStatus:
@@ -145,7 +161,8 @@ class AgentService:
         causes = consent.classify_unbound(core.document_in_force, core.links, status)
         state = "revoked" if connectivity.coordinator == "revoked" else status.state
         status = add_durable_state(self._runner, status)
-        is_removed = connectivity.coordinator != "connected" and has_removal_marker(self._directory)
+        is_current = connectivity.coordinator == "connected" and core.is_ready
+        is_removed = not is_current and has_removal_marker(self._directory)
         return replace(
             status,
             state=state,

@@ -31,7 +31,6 @@ from chanmesh.net.connection import Connection, describe_error
 from chanmesh.net.preface import VersionMismatchError
 from chanmesh.net.relay.client import Relay
 from chanmesh.net.removal_marker import (
-    delete_removal_markers,
     is_certificate_removed,
     save_removal_marker,
 )
@@ -58,6 +57,10 @@ class ControlListener(Protocol):
 
     def get_applied_epoch(self, operator: str) -> int:
         return 0
+
+    def on_reconnected(self) -> None:
+        """Called before a session opens, if the host had none."""
+        return
 
     def on_session_opened(self, operator: str) -> None:
         """The leader has accepted `operator`."""
@@ -403,13 +406,14 @@ class ControlClient:
             operators = [name for name in operators if name not in replaced]
             for operator in replaced:
                 self._handle_rejection(self._last_rejections[operator])
+        if operators and not self._sessions:
+            self._listener.on_reconnected()
         # A renewal registers its operator again, which must not cause another renewal.
         self._renew_certificates(set(operators) - self._sessions)
         self._sessions.update(operators)
         self._leaderless_count = 0
         for operator in operators:
             self._last_rejections.pop(operator, None)
-            delete_removal_markers(self.files.credentials[operator].directory)
             self._listener.on_session_opened(operator)
 
     def _return_policy_copy(self, policy: Policy) -> None:

@@ -192,7 +192,7 @@ class MemberFiles:
                 write_private_file(authority_path, policy.authority_pem)
             if save_band_plan(directory, policy.band_plan):
                 logger.info("band plan changed", extra={"operator": operator})
-            if policy.addresses and not self.is_overridden:
+            if policy.addresses:  # Also under an override, because `leave` reads them.
                 _save_coordinators(directory, policy.addresses)
         except (OSError, InputError) as error:
             logger.error(

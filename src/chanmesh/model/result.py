@@ -171,3 +171,5 @@ class AgentStatus(Struct, frozen=True):
     replay_bounds: ReplayBounds = ReplayBounds()
     is_restored: bool = False
     """The store is a backup that has reached no coordinator yet, so it may lack revisions."""
+    is_out_of_force: bool = False
+    """The coordinator has confirmed that no revision is in force, not even a lost one."""

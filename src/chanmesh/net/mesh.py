@@ -195,6 +195,11 @@ class Mesh:
             host.disconnect("the host id changed")
         self._relay_client.close_links()
 
+    def retry_unreachable_hosts(self) -> None:
+        """Dials that failed while this host had no network, or a refused key, say nothing about its peers."""
+        for host in self._hosts.values():
+            host.retry_connection()
+
     def handle_connection_request(self, peer: str) -> None:
         """Connect to the host of `peer`, which cannot dial this one. Its entry must be known."""
         if (host := self._routes.get(peer)) is not None:

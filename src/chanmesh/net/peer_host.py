@@ -142,6 +142,14 @@ class PeerHost:
             self.is_unreachable = False
             self._listener.report_reachability(self)
 
+    def retry_connection(self) -> None:
+        """Forget the failed dials, and dial at once."""
+        if self.connection is None and (self.is_unreachable or self._unreachable_timer is not None):
+            self.clear_unreachable()
+            self._connector.failure_count = 0
+            self._connector.cancel_dial()
+            self.ensure_connection()
+
     def disconnect(self, reason: str) -> None:
         for connection in self._connections.values():
             connection.close(reason)

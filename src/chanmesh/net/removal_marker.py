@@ -1,4 +1,4 @@
-"""The file that records that an operator has left or was revoked, until its agent has a session again.
+"""The file that records that an operator has left or was revoked, until its store has that epoch.
 
 It is empty, so that a full disk has room for it. Its name has the generation of the refused certificate.
 """

@@ -195,6 +195,8 @@ async def _follow_feed(
             await delivery.deliver_removal(reason, plan, is_latest=loss is not None)
         # A newcomer's results have no channels either.
         if loss is not None and (result is None or delivery.told_assignment):
+            if delivery.told_assignment and feed.is_out_of_force and not loss.is_removed:
+                loss = Loss("the operator was revoked or has left, and no later revision is in force", True)
             if loss != previous_loss:
                 summary = "No channels are in force" if loss.is_removed else "No channels can be confirmed"
                 output.print_line(f"{summary}: {loss.reason}", is_error=True)

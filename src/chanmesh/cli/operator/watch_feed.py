@@ -69,7 +69,8 @@ def _find_loss(status: AgentStatus, result: Result | None = None) -> Loss | None
 
 
 def _summarize_status(status: AgentStatus) -> tuple[object, ...]:
-    return status.saved_revision, status.band_plan, status.state in _STALLED_STATES, _find_loss(status)
+    is_stalled = status.state in _STALLED_STATES
+    return status.saved_revision, status.band_plan, is_stalled, status.is_out_of_force, _find_loss(status)
 
 
 def _is_pending(status: AgentStatus) -> bool:
@@ -168,7 +169,8 @@ class Feed:
                 # The replay's frequencies are unknown, or no channels in force would follow it.
                 self._after = 0
                 continue
-            self._after = max(self._after, result.epoch)
+            # The latest epoch can be below `after`, such as that of a state file from another cooperative.
+            self._after = result.epoch if result.latest_epoch is None else max(self._after, result.epoch)
             bounds, is_replay = status.replay_bounds, result.latest_epoch is not None
             if is_replay and result.epoch < max(bounds.removal_epoch, bounds.renumbering_epoch):
                 continue
@@ -176,6 +178,10 @@ class Feed:
             predates_plan = is_replay and result.epoch < bounds.first_plan_epoch
             loss = _find_loss(status, result)
             yield Observation(_mark_pending(result, status), loss, status.band_plan, predates_plan)
+
+    @property
+    def is_out_of_force(self) -> bool:
+        return self._status.is_out_of_force
 
     @property
     def _has_new_frequencies(self) -> bool:

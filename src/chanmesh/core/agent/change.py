@@ -65,6 +65,7 @@ class ChangeScheduler:
         self._context = context
         self._completions = completions
         self._attempts = attempts
+        self._has_session = False
         self._change = _Change(context.revisions.saved)
         self._cancelled = context.transaction.load(_CANCELLED_KEY, Revision)
         """The revision whose attempt the cooperative has cancelled since the last nightly run."""
@@ -203,8 +204,9 @@ class ChangeScheduler:
         change, index = self._change, attempt.id.initiators.index(self._context.operator)
         return change.yielded_at + FIRST_TURN_S * (1 << self._yield_count) * (1 + index / 2)
 
-    def schedule_attempts(self, now: float) -> float:
+    def schedule_attempts(self, now: float, has_session: bool) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
+        self._has_session = has_session
         self._leave_withdrawn_grants()
         return min(self._schedule_repair(now), self._schedule_change(now))
 
@@ -236,9 +238,10 @@ class ChangeScheduler:
             return searched_until
         own = [each for each in attempts if not each.id.is_joint]
         start_at = max(change.retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
-        if now < start_at:
+        # Without a session, a vote could rest on peers that only seem offline, or commit after it is undone.
+        if now < start_at or not self._has_session:
             change.state = _QUEUED
-            return start_at
+            return start_at if self._has_session else inf
         if not self._is_pending(revision := self._attempts.select_saved()):
             change.state, change.waiting_for = _BLOCKED, revision.deferred
             return inf

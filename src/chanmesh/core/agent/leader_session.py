@@ -187,7 +187,8 @@ class LeaderSession:
         votes = {each.vote.vote_id: each.vote.number for each in self._attempts.open.values() if each.vote}
         for vote_id in filterfalse(votes.__contains__, committed.candidates):
             self._withdrawn.setdefault(vote_id, self.sequence)
-        self._was_outside_band_plan = bool(committed.restrictions.find_withdrawn(header.values))
+        values = header.values if header.state_epoch else {}  # After a removal they are only preferences.
+        self._was_outside_band_plan = bool(committed.restrictions.find_withdrawn(values))
         stored = {} if self.is_answered else committed.candidates
         is_sealing_answered = self.answered_sequence >= self._exclusions_sequence
         is_published = is_sealing_answered and header.refuted == context.revisions.saved

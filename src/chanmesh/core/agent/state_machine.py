@@ -165,6 +165,10 @@ class Agent:
             if first < each < self.saved_revision
         ]
 
+    def list_voted_peers(self) -> set[str]:
+        """Return the neighbours with which a vote that may have committed creates or changes a link."""
+        return {peer for each in self._committed.candidates.values() for peer in each.links}
+
     @property
     def has_unconfirmed_lock(self) -> bool:
         """Whether a vote that moves a locked cell may still commit. The answer to a read settles that."""
@@ -344,7 +348,13 @@ class Agent:
         status = build_status(self._context, self.attempts, self._get_state(), self._change.waiting_for)
         has_unknown_channels = self._recovery.has_unknown_channels
         is_restored = has_unknown_channels and self._context.store.get(RESTORED_KEY) is not None
-        return replace(status, has_unknown_channels=has_unknown_channels, is_restored=is_restored)
+        is_current = self.is_ready and self._committed.header.standing is Standing.CURRENT
+        return replace(
+            status,
+            has_unknown_channels=has_unknown_channels,
+            is_restored=is_restored,
+            is_out_of_force=is_current and not self.state_epoch,
+        )
 
     def _get_state(self) -> AgentState:
         if self._committed.header.lost_revision or not self._is_reported:
@@ -416,7 +426,8 @@ class Agent:
         return False
 
     def _start_attempts(self, now: float) -> None:
-        self._event_at = inf if self.attempts.is_held else self._change.schedule_attempts(now)
+        is_held, has_session = self.attempts.is_held, self.session.is_answered
+        self._event_at = inf if is_held else self._change.schedule_attempts(now, has_session)
         self.what_ifs.reuse_answer()
         self.what_ifs.start_attempts(now)
 

@@ -150,17 +150,21 @@ class ProofTable:
             if not (names := self._list_outdated_members(self.proofs[number])):
                 self._unchecked.remove(number)
                 self.is_changed = True
-            elif not all(map(self._sessions.find_sync, names)):
+            elif not all(map(self._is_available, names)):
                 if self._list_online_owners(number):
                     self.remove_proof(number)
                 else:
                     unchecked_offline.add(number)
-        has_returned = any(map(self._sessions.find_sync, self._unconfirmed))
+        has_returned = any(map(self._is_available, self._unconfirmed))
         self.is_changed |= has_returned or unchecked_offline != self._unchecked_offline
         self._unchecked_offline = unchecked_offline
 
+    def _is_available(self, operator: str) -> bool:
+        """An agent whose disk hangs keeps its session, but cannot check a proof."""
+        return (sync := self._sessions.find_sync(operator)) is not None and sync.is_available
+
     def _list_online_owners(self, number: int) -> list[str]:
-        return list(filter(self._sessions.find_sync, verdicts.list_owners(self.proofs[number])))
+        return list(filter(self._is_available, verdicts.list_owners(self.proofs[number])))
 
     def _get_role(self, operator: str, proof: ProofRecord) -> tuple[ProofRole, Revision]:
         if (sync := self._sessions.find_sync(operator)) is None:
@@ -275,7 +279,7 @@ class ProofTable:
                 name: each
                 for name, each in self._derive_refuted(failing, ()).items()
                 if self._registry.refuted.get(name) == each
-                and (name in confirmed or self._sessions.find_sync(name) is None)
+                and (name in confirmed or not self._is_available(name))
             }
             self._unconfirmed = refuted.keys() - confirmed.keys()
         return refuted

@@ -1,0 +1,11 @@
+# A new cooperative started at feature level 5 once its directories were copied
+
+Found by the `tools9` tester (a model).
+
+**Symptom.** That is how the manual sets up replicas. Agents of 0.5.0 could then join.
+
+**Cause.** Only the original directory was known to be new.
+
+**Fix.** `init` writes the level to the replica's copy of the policy, and `add-replica` copies it.
+
+**Test.** `tests/coordinator/test_first_feature_level.py`

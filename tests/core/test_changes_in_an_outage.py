@@ -1,0 +1,43 @@
+"""A change that is saved without a session is searched once the session returns."""
+
+from chanmesh.wire.control import Presence
+from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
+
+
+def end_session(cooperative, operator):
+    """Return the hold that keeps the next session unanswered."""
+    driver, hold = cooperative.agents[operator], cooperative.hold_messages(LEADER, operator)
+    leader = driver.session
+    leader.close_session(operator, 0)
+    driver.lose_session(leader)
+    cooperative.run_for(5)
+    return hold
+
+
+def test_change_that_is_undone_in_an_outage_retunes_nothing():
+    cooperative = Cooperative(create_document("a", [1, 2], "b"), create_document("b", [1, 2], (), "a"))
+    before = {name: cooperative.read_latest(name).assignment for name in "ab"}
+    hold = end_session(cooperative, "b")
+    for channels in ([before["a"]["x"]], [1, 2]):
+        cooperative.set_channels("b", channels)
+        cooperative.run_for(3)
+    hold.release()
+    assert cooperative.wait_for_commit("b", 30)
+    assert {name: cooperative.read_latest(name).assignment for name in "ab"} == before
+    cooperative.check_promises()
+
+
+def test_acceptance_in_an_outage_moves_the_declarer():
+    documents = [create_document(name, [1, 2]) for name in "ab"]
+    for document in documents:
+        document["cells"]["x"]["current"] = 1
+    documents[0]["constraints"] = {"k": create_separation("x", "b/x")}
+    cooperative = Cooperative(*documents)
+    hold = end_session(cooperative, "b")
+    cooperative.misreport_presence("b", "a")
+    cooperative.patch_document("b", {"accepted": {"a/k": create_separation("x", "a/x")}})
+    cooperative.run_for(5)
+    cooperative.misreport_presence("b", "a", Presence.ONLINE)
+    hold.release()
+    assert cooperative.wait_for_commit("b", 30)
+    assert [cooperative.read_latest(name).assignment for name in "ab"] == [{"x": 2}, {"x": 1}]

@@ -1,0 +1,37 @@
+"""An agent whose disk hangs counts as offline."""
+
+import threading
+
+from chanmesh.agent.store import Store
+from tests.core.cooperative import create_separation
+from tests.product.live import poll_until
+from tests.product.test_withdrawal import WITH_NINE, WITHOUT_NINE, publish_plan
+
+
+def test_wider_band_plan_ends_a_refutation_beside_a_hung_disk(live, monkeypatch):
+    birch = live.add_operator(
+        "birch", cells={"y": {"channels": [1, 9], "current": 1, "shared_with": ["alder"]}}
+    )
+    constraints = {"k": create_separation("x", "birch/y")}
+    alder = live.add_operator("alder", cells={"x": {"channels": [2]}}, constraints=constraints)
+    publish_plan(live, WITHOUT_NINE)
+    poll_until(lambda: all(each.read_json("status").get("band_plan") for each in (alder, birch)))
+    alder.run_command("add cell x --channels 1 --replace --wait", exit_code=3)
+    is_released, commit = threading.Event(), Store.commit
+
+    def block_commit(store):
+        if store.path.parent == birch.directory:
+            is_released.wait()
+        commit(store)
+
+    monkeypatch.setattr(Store, "commit", block_commit)
+    writer = threading.Thread(target=birch.call_client, args=[lambda client: client.patch_document({})])
+    writer.start()
+    try:
+        poll_until(lambda: "birch" in live.run_coroutine(live.cooperative.client.get_status()).unavailable)
+        publish_plan(live, WITH_NINE)
+        poll_until(lambda: alder.get_result().status == "pending", timeout_s=20)
+    finally:
+        is_released.set()
+        writer.join()
+    poll_until(lambda: alder.get_result().status == "solved")
