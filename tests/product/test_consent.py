@@ -5,6 +5,7 @@ import json
 import pytest
 
 from chanmesh.model.consent import ConsentChangeError
+from tests.product.live import poll_until
 
 BIRCH_CELLS = {"east": {"channels": [5, 6, 8, 20]}}
 SHARED_CELLS = {"east": {"channels": [5, 6, 8, 20], "shared_with": ["alder"]}}
@@ -167,3 +168,16 @@ def test_operator_sees_which_constraint_retuned_it_and_what_was_shown(operators)
     assert birch.read_json("get neighbour-constraints")[0]["retuning_count"] == 2
     shown_count = birch.read_json("get disclosure")["east"]["shown"]["alder"]
     assert shown_count >= 2 and f"{shown_count} of 4" in birch.run_command("get disclosure")
+
+
+def test_refuted_deferred_constraint_does_not_blame_the_consent(live):
+    alder = live.add_operator("alder", cells={"north": {"channels": [1]}})
+    alder.stop_agent()
+    birch = live.add_operator("birch")
+    birch.apply_document(exit_code=5, cells={"east": {"channels": [1], "shared_with": ["alder"]}})
+    birch.stop_agent()
+    alder.start_agent()
+    alder.run_command("add constraint k north birch/east --distance 1 --wait", exit_code=5)
+    birch.start_agent()
+    poll_until(lambda: alder.get_result().status == "unsatisfiable")
+    assert alder.read_json("status")["unbound_causes"] == {"refuted": ["k"]}

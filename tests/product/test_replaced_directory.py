@@ -94,3 +94,20 @@ def test_symlinked_store_without_its_wal_file_acknowledges_no_write(tmp_path):
         store.stage((), {"key": b"2"})
         with pytest.raises(StorageError, match="deleted or replaced"):
             store.commit()
+
+
+def test_link_to_a_missing_store_is_kept(tmp_path):
+    (path := tmp_path / "store.sqlite").symlink_to("unmounted/a.sqlite")
+    with pytest.raises(StorageError, match="mount its disk"):
+        Store(path, "a")
+    assert path.is_symlink()
+
+
+def test_renewal_does_not_overwrite_the_key_of_a_new_enrolment(tmp_path):
+    authority = pki.Authority.create()
+    old = provision_operator(authority, "a", tmp_path / "a", ADDRESSES)
+    files = MemberFiles([old], ())
+    new = provision_operator(authority, "a", tmp_path / "new", ADDRESSES)
+    shutil.copy(new.directory / pki.IDENTITY_FILE, old.directory)
+    assert not files.save_certificate("a", old.certificate)
+    assert pki.Credentials.load(old.directory).identity.public_key == new.identity.public_key

@@ -109,3 +109,13 @@ def test_publishing_asks_only_before_a_withdrawal(live, operators, monkeypatch):
     for answer, exit_code in (("n", 1), ("y", 0)):
         result = publish_plan(live, WITHOUT_NINE, (), f"{answer}\n")
         assert result.exit_code == exit_code and "such as 0.225 MHz" in result.output
+
+
+def test_withdrawal_is_confirmed_before_any_member_has_returned_to_an_empty_registry(live):
+    publish_plan(live, WITH_NINE)
+    live.add_operator("alder", cells={"x": {"channels": [9]}}).stop_agent()
+    live.run_coroutine(live.cooperative.stop_replica())
+    for path in live.cooperative.path.glob("replica0/registry.sqlite*"):
+        path.unlink()
+    live.run_coroutine(live.cooperative.start_replica())
+    assert "--yes" in publish_plan(live, WITHOUT_NINE, ()).output

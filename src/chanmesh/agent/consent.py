@@ -123,7 +123,8 @@ def classify_unbound(
         entry = document.constraints.get(name)
         peer = "" if entry is None else split_reference(entry.cells[1])[0]
         cause: UnboundCause
-        if name in excluded:
+        # `document` lacks the entries of a deferred link once those are refuted.
+        if name in excluded or (entry is None and status.solved_revision):
             cause = "refuted"
         elif name in declined:
             cause = "declined"

@@ -176,6 +176,11 @@ class Store:
         with self._translate_errors(), contextlib.ExitStack() as resources:
             self._directory_descriptor = lock_directory(path.parent)
             resources.callback(os.close, self._directory_descriptor)
+            if path.is_symlink() and not path.exists():
+                raise StorageError(
+                    f"{path} links to {path.resolve()}, which does not exist; mount its disk, or if "
+                    "that is lost, restore a backup or delete the link"
+                )
             if not path.exists():
                 _create_store(path, operator, cooperative_id)
             else:

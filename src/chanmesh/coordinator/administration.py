@@ -157,7 +157,8 @@ class Administration:
                 f"every saved channel would change its frequency: {last.describe_unit()} today, and "
                 f"{new.describe_unit()} in the new plan; to publish it anyway, use --force"
             )
-        warning = None if new is None else describe_withdrawal(old, new, len(self.membership.members))
+        member_count = len(self.membership.members) + len(self.membership.list_unrecorded_members())
+        warning = None if new is None else describe_withdrawal(old, new, member_count)
         if warning and not (request.is_confirmed or request.is_forced):
             raise ConflictError(f"{warning}; to publish it, use --yes (confirm=1 in the API)")
         version = max(int(now * MICROSECONDS_PER_S), self.band_plan.version + 1)

@@ -159,6 +159,12 @@ class MemberFiles:
                 "the renewed certificate expires before the present one; check the clocks", extra=fields
             )
             return False
+        with contextlib.suppress(OSError, ValueError, InputError):
+            if (
+                pki.Credentials.load(credentials.directory).identity.public_key
+                != credentials.identity.public_key
+            ):
+                return False  # `join` has written a new key, which `reload_credentials` will load.
         try:
             credentials.replace_certificate(certificate)
         except OSError as error:

@@ -16,7 +16,7 @@ AGENT_STATES = {
 UNBOUND_CAUSES = {
     "waiting": "the neighbour has not consented yet",
     "declined": "the neighbour has declined these terms",
-    "refuted": "the neighbour has consented, but in an unsatisfiable change",
+    "refuted": "it or the neighbour's consent is part of an unsatisfiable change",
     "unverified": "the neighbour is offline or unverified, so its consent is unknown",
     "absent": "the operator is not a member (check the spelling), or is offline without channels",
 }
