@@ -2,11 +2,16 @@
 
 **Found** by a model ([checker-review.md](checker-review.md)).
 
-**Cause.** Those two hold the only copies. A restored registry gives the numbers up to its backup, now also those that were not in force.
+**Cause.** Those two held the only copies. A restored registry gives the numbers up to its backup, now also those that were not in force.
 
 **Fix, if the replaced registry is readable.** `restore` keeps each member's highest revision that it has from after the backup (`ChangeTable.select_later_rows`).
-An empty store, or one as old as the backup, then names the revisions that it lacks, and continues above them. A copy of the numbers at each replica would also cover a
-registry that is lost without the replicas' directories. It was not tried: it would be rewritten for every save of any member, and would still lag.
+An empty store, or one as old as the backup, then names the revisions that it lacks, and continues above them.
+
+**Fix, if a replica's directory remains.** The leader publishes each member's latest revision to every replica, which writes them to `revisions.json` once a second (`coordinator/replica_revisions.py`).
+A term that starts with a recovery names those from after its registry's last epoch, as `restore` does. With a prototype of that copy in the simulator, 377 of 600 loss seeds used it, and none failed because of it.
+
+**Cost.** While members save or retune, each replica rewrites that file every second, without an fsync. A killed replica's copy lacks up to a second of saves, and a power loss may damage it, after which it is ignored.
+Only the leader's copy is used, and not in a recovery that a member starts.
 
 **No fix is possible** once every copy is lost, while numbers grow by 1 with each save (A1). In one execution a member saves one change of a private cell after the last backup, and in the other
 two. No neighbour hears of either, so after both losses all surviving state is equal, and the next numbers differ. Numbers from a clock would never repeat, but

@@ -1,10 +1,11 @@
-"""`restore` keeps the revision numbers that only the replaced registry knows."""
+"""Revision numbers outlast a registry, in the one that `restore` replaces or in a replica's copy."""
 
 import shutil
 
 import pytest
 
 from chanmesh.agent.api.backend import Edit
+from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.tables import CORE_PREFIX
 from chanmesh.wire.control import Standing
 from tests.coordinator.helpers import create_document, wait_for_solution, wait_until
@@ -118,3 +119,80 @@ async def test_restore_keeps_a_revision_that_was_reported_after_the_backup(tmp_p
         alder = await cooperative.restart_agent("alder")
         await wait_until(lambda: alder.get_status().epoch)
         assert alder.get_status().lost_revisions == (1, number)
+
+
+async def start_on_empty_disk(cooperative):
+    shutil.rmtree(cooperative.path / "alder")
+    await cooperative.join_operator("alder", is_replacement=True)
+    alder = await cooperative.restart_agent("alder")
+    await wait_until(lambda: alder.get_status().epoch)
+    return alder
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("is_refuted", [False, True])
+@run_async
+async def test_revision_numbers_continue_from_the_copy_of_a_replica(tmp_path, has_backup, is_refuted):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        number = await start_with_later_revision(cooperative, True, is_refuted)
+        if not has_backup:
+            (tmp_path / "backup").unlink()
+        await cooperative.stop_agent("alder")
+        for _ in range(2):
+            await cooperative.restart_after_loss("registry")
+        alder = await start_on_empty_disk(cooperative)
+        assert alder.get_status().lost_revisions == (1, number)
+        edit = Edit(lambda _: create_document("alder", "birch"), is_replacement=True, confirmed=("reshare",))
+        assert (await alder.edit_document(edit)).revision == number + 1
+        result = await wait_until(lambda: alder.read_assignment(revision=number + 1))
+        assert result.channels == {"north": 1}
+
+
+@run_async
+async def test_former_follower_has_the_revision_numbers_after_etcd_is_lost(tmp_path, etcd, monkeypatch):
+    async with RestorableCooperative(tmp_path, 2, etcd) as cooperative:
+        alder, _ = await cooperative.start_pair()
+        number = (await solve_channels(alder, "private", [7])).revision
+        await cooperative.stop_agent("alder")
+        leader = await cooperative.find_leader()
+        await cooperative.clients[1 - leader].get_status()  # The reply follows the earlier publications.
+        await wait_until(cooperative.directories[1 - leader].epoch_marker_path.exists)
+        for index in (1 - leader, leader):
+            await cooperative.stop_replica(index)
+        empty = EtcdRegistry(etcd.urls, etcd.tls_directory, f"{tmp_path}-empty/")
+        monkeypatch.setattr(cooperative, "open_registry", lambda _: empty)
+        await cooperative.start_replica(1 - leader)
+        assert (await start_on_empty_disk(cooperative)).get_status().lost_revisions == (1, number)
+
+
+@pytest.mark.parametrize("is_store_old", [False, True])
+@run_async
+async def test_copy_of_a_replica_reveals_only_an_old_store(tmp_path, is_store_old):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await cooperative.start_pair()
+        await cooperative.stop_agent("alder")
+        shutil.copytree(tmp_path / "alder", tmp_path / "snapshot")
+        number = (await solve_channels(await cooperative.restart_agent("alder"), "private", [8])).revision
+        await cooperative.stop_agent("alder")
+        if is_store_old:
+            shutil.rmtree(tmp_path / "alder")
+            shutil.copytree(tmp_path / "snapshot", tmp_path / "alder")
+        await cooperative.restart_after_loss("registry")
+        alder = await cooperative.restart_agent("alder")
+        await wait_for_report(alder)
+        assert alder.get_status().lost_revisions == ((number, number) if is_store_old else None)
+
+
+@pytest.mark.parametrize("content", [b"", b"\xff{", b'{"alder": 1}', None], ids=str)
+@run_async
+async def test_damaged_or_outdated_copy_does_not_stop_a_recovery(tmp_path, content):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        services = await cooperative.start_pair()
+        await cooperative.copy_disk()
+        await solve_channels(services[0], "north", [3])
+        await cooperative.stop_replica()
+        path = cooperative.directories[0].revisions_path
+        path.write_bytes((tmp_path / "disk-copy" / path.name).read_bytes() if content is None else content)
+        cooperative.directories[0].registry_path.unlink()
+        await cooperative.start_replica()
+        assert (await wait_for_solution(services))[1] == [3, 2]

@@ -69,6 +69,11 @@ class CooperativeDirectory:
         return self.path / "last-band-plan.json"
 
     @property
+    def revisions_path(self) -> Path:
+        """The same for the members' revision numbers."""
+        return self.path / "revisions.json"
+
+    @property
     def epoch_marker_path(self) -> Path:
         """The latest epoch that this replica committed, which reveals a lost or older registry."""
         return self.path / "last-epoch"

@@ -24,6 +24,7 @@ from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.policy_copies import PolicyCopy
 from chanmesh.coordinator.refusals import reject_duplicate, reject_revoked
 from chanmesh.coordinator.registry.interface import Lease
+from chanmesh.coordinator.replica_revisions import ReplicaRevisions
 from chanmesh.coordinator.tables import CORE_PREFIX, select_core_rows
 from chanmesh.coordinator.trends import TrendTable
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
@@ -69,8 +70,10 @@ class Leadership:
         counters: Counter[str],
         epoch_marker: EpochMarker,
         authority: Authority,
+        revisions: ReplicaRevisions,
     ) -> None:
         self._lease = lease
+        self._revisions = revisions
         self._epoch_marker = epoch_marker
         self._address = address
         self._is_nightly_enabled = is_nightly_enabled
@@ -94,6 +97,8 @@ class Leadership:
             wall_clock=time.time,
             get_recovery_floor=self._get_recovery_floor,
         )
+        if self._core.counters["new_history_count"]:
+            self._core.add_lost_revisions(revisions.rows, read_stored_epoch(core_rows))
         if not epoch_marker.may_start_at_first_epoch(age_s):
             self._core.skip_to_minimum_epoch()
         if not epoch_marker.has_committed:
@@ -458,8 +463,10 @@ class Leadership:
             )
             if self._directory.get(operator) != entry:
                 self._directory[operator] = directory[operator] = entry
+        revisions = self._revisions.record_updates(output.messages)
         for link in self._links:
             publication = link.publication
+            publication.revisions = dict(self._revisions.rows) if publication.is_snapshot else revisions
             publication.directory = dict(self._directory) if publication.is_snapshot else directory
             publication.revocations = (
                 dict(membership.revocations) if publication.is_snapshot else changes.revocations

@@ -19,6 +19,7 @@ from chanmesh.coordinator.leadership import Leadership, ReplicaLink
 from chanmesh.coordinator.policy_copies import ReplicaPolicy
 from chanmesh.coordinator.registry.interface import Lease, Registry, RegistryError
 from chanmesh.coordinator.replica_links import LeaderAddress, follow_leader
+from chanmesh.coordinator.replica_revisions import ReplicaRevisions
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
 from chanmesh.coordinator.rotation import Rotation, apply_rotation, is_retired_authority
 from chanmesh.coordinator.router import Router
@@ -62,11 +63,13 @@ class Replica:
         self.address = ""
         self._registry = registry
         self._epoch_marker = EpochMarker(directory)
+        self._revisions = ReplicaRevisions(directory.revisions_path)
         self._options = options
         self.endpoints = Endpoints(self.authority, self.router, self.counters, lambda: self.leadership)
         self.listener = self.endpoints.listener
         self.router.on_rotation = self._apply_rotation
         self.router.on_epoch = self._save_epoch
+        self.router.on_revisions = self._revisions.merge_rows
         self._uplink_context = TlsContext(self.authority.certificate_pem)
         self._failure: IncompatibleReplicaError | None = None
         self._lease_value = ""
@@ -107,6 +110,7 @@ class Replica:
         await self._stop_following()
         self.endpoints.close()
         self.router.save_copies()
+        self._revisions.save_changes()
 
     def _issue_certificates(self) -> None:
         authority, directory, issued_at = self.authority, self.directory, time.time()
@@ -139,6 +143,7 @@ class Replica:
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
             self.router.save_copies()
+            self._revisions.save_changes()
             self.router.disconnect_expired_hosts(time.time())
             if time.time() >= self._reissue_at:
                 try:
@@ -187,6 +192,7 @@ class Replica:
                     self.counters,
                     self._epoch_marker,
                     self.authority,
+                    self._revisions,
                 )
                 logger.info("leading", extra={"replica": self.address, "row_count": len(stored)})
                 del stored

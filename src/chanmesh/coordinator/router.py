@@ -17,6 +17,7 @@ from chanmesh.coordinator.policy_copies import PolicyCopy, ReplicaPolicy
 from chanmesh.coordinator.refusals import reject_build, reject_duplicate, reject_replaced, reject_revoked
 from chanmesh.coordinator.relay_queue import RelayQueue
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
+from chanmesh.core.leader.changes import DatedRevision
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.net.connection import Connection
 from chanmesh.net.pki import Identity
@@ -71,6 +72,7 @@ class Router:
         self.on_rotation: Callable[[bytes], None] = lambda _: None
         """Gets `Publication.rotation`, before hosts get that publication's policy."""
         self.on_epoch: Callable[[int], None] = lambda _: None
+        self.on_revisions: Callable[[dict[str, DatedRevision]], None] = lambda _: None
         self._policy_copy = policy_copy
         self._counters = counters
         self._send_event: Callable[[uplink.Event], None] | None = None
@@ -127,6 +129,7 @@ class Router:
             directory = dict.fromkeys(self._directory, _UNKNOWN_ENTRY) | directory
         changed_entries = self._update_directory(directory)
         self.revocations.add_member_names(publication.member_names)
+        self.on_revisions(publication.revisions)
         if publication.revocations or publication.removals:
             self._merge_revocations(publication.revocations, publication.removals)
         if publication.rotation:

@@ -10,6 +10,7 @@ from chanmesh.coordinator.band_plan_file import VersionedBandPlan
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.policy_copies import PolicyCopy
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
+from chanmesh.core.leader.changes import DatedRevision
 from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.pki import Identity
 from chanmesh.net.revocations import RemovalRecord
@@ -130,6 +131,8 @@ class Publication(Struct, array_like=True):
     removals: dict[str, RemovalRecord] = {}
     member_names: list[str] = []
     """These two are applied with `revocations`, and are complete in a snapshot."""
+    revisions: dict[str, DatedRevision] = {}
+    """The changes of the leader's `ReplicaRevisions`, or all its rows in a snapshot."""
 
 
 class Downlink(Protocol):

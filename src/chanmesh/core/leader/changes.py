@@ -16,6 +16,9 @@ from chanmesh.wire.control import NO_REVISION, ChangeState, Revision
 _NO_CHANGE = PendingChange(NO_REVISION, 0.0)
 _CHANGE_PREFIX = "change/"
 
+DatedRevision = tuple[Revision, int]
+"""A revision with its `Update.saved_epoch` or `Update.state_epoch`."""
+
 
 class ChangeTable:
     def __init__(self, registry: RegistryState, sessions: SessionTable, wall_clock: Callable[[], float]):
@@ -58,6 +61,13 @@ class ChangeTable:
             if revision.number > known.number and received_epoch > self._registry.header.epoch:
                 rows[_CHANGE_PREFIX + operator] = encode(PendingChange(revision, 0.0, epoch))
         return rows
+
+    def add_lost_revisions(self, copies: Mapping[str, DatedRevision], stored_epoch: int) -> None:
+        """Name the revisions in `copies` from after `stored_epoch`, the last one of a restored registry."""
+        for operator, (revision, epoch) in copies.items():
+            if epoch > stored_epoch and revision.number > self._find_highest(operator)[0].number:
+                state_epoch = self._registry.get_record(operator).state_epoch
+                self._dropped.put(operator, (state_epoch, revision, epoch))
 
     def drop_change(self, operator: str, state_epoch: int) -> None:
         """Keep only the name of the newest revision, for as long as the record has `state_epoch`."""

@@ -16,7 +16,7 @@ from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable, O
 from chanmesh.core.leader.audits import RepeatedAudit
 from chanmesh.core.leader.band_plans import ChannelRanges
 from chanmesh.core.leader.cancellations import CancellationTable
-from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.changes import ChangeTable, DatedRevision
 from chanmesh.core.leader.commit import CommitRule
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.joint import JointScheduler
@@ -146,6 +146,10 @@ class Leader:
     def set_member_names(self, names: Collection[str]) -> None:
         """`names` has those of all present and former members, also of a lost history, and may grow."""
         self._recovery.member_names = names
+
+    def add_lost_revisions(self, copies: Mapping[str, DatedRevision], stored_epoch: int) -> None:
+        """Call it before the first step of a term that starts with a recovery from `stored_epoch`."""
+        self._changes.add_lost_revisions(copies, stored_epoch)
 
     def skip_to_minimum_epoch(self) -> None:
         """An empty registry may have replaced a lost one, so its epochs must not start at 1."""
