@@ -13,7 +13,7 @@ Once the agent has restarted, no other fix exists: two executions whose lost epo
 Answering only what the stored rows reproduce is the same rule, because they reproduce no later epoch once the registry is lost. It would replace a 404 after three faults,
 which contradicts no answer, by a 503 for the latest epoch after one.
 
-Neither the simulator nor the history checker excuses this any longer.
+Neither the simulator nor the history checker excuses this any longer. Loss seeds 14300001568, 14300002844 and 15103000250 have this cause: in each, the agent reports an epoch from a full disk, stops before a write succeeds, and returns to a lost registry.
 
 **Test.** `tests/core/test_lost_histories.py::test_running_agent_keeps_the_epoch_that_its_full_disk_reported`, and the last in `tests/agent/test_fsync_failure.py`.
 `test_epoch_that_a_full_disk_reported_outlasts_a_lost_registry` is the expected failure.
