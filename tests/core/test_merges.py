@@ -7,6 +7,7 @@ import pytest
 from msgspec.msgpack import decode, encode
 
 from chanmesh.core.agent.attempt import search_pool
+from chanmesh.core.leader import merges
 from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
@@ -192,6 +193,27 @@ def test_blocked_joint_attempt_is_bisected(create_cooperative, has_lost_disk):
     assert all(cooperative.wait_for_commit(operator, 21) for operator in "efgi")
     assert cooperative.run_until(lambda: list_states(cooperative)["a"] == "blocked", 30)
     assert all(cooperative.wait_for_commit(operator, 30) for operator in "bcd")
+
+
+def test_bisected_attempts_merge_with_the_change_of_their_blocker(create_cooperative, monkeypatch):
+    """The change of a needs z to move, which has lost its disk. The document that z then saves moves it."""
+    monkeypatch.setattr(merges, "MIN_OVERLAP_FRACTION", 0)  # The areas overlap only in the hub.
+    cooperative = create_cooperative(**dict.fromkeys("abcdefgiz", 40))
+    cooperative.patch_document("h", {"cells": {"a": {"shared_with": ["a", "z"]}}})
+    assert cooperative.wait_for_commit("h", 5)
+    cooperative.patch_document("z", {"cells": {"x": {"channels": [3]}}})
+    assert cooperative.wait_for_commit("z", 45)
+    cooperative.patch_document("z", {"constraints": {"a": create_separation("x", "h/a")}})
+    assert cooperative.wait_for_commit("z", 5)
+    cooperative.stop_agent("z", {})
+    cooperative.start_agent("z")
+    save_until_yielded(cooperative, "abcdefgi")
+    assert cooperative.run_until(lambda: {"abcd", "efgi"} <= set(list_initiators(cooperative)), 60)
+    cooperative.set_channels("z", [2])
+    assert cooperative.run_until(lambda: "abcdefgiz" in list_initiators(cooperative), 15)
+    assert cooperative.wait_for_commit("a", 45)
+    assert list_states(cooperative) == {}
+    cooperative.check_promises()
 
 
 def test_initiator_that_goes_offline_does_not_delay_the_others(create_cooperative):

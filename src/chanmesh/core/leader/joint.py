@@ -317,7 +317,8 @@ class JointScheduler:
             and len(each.listeners) > 1
             and any(map(self._is_searching, each.confirmed))
         }
-        for group in iterate_merges(areas, self._may_merge, self._options, now):
+        blockers = set(chain(*self._blockers.values()))
+        for group in iterate_merges(areas, self._may_merge, self._options, now, blockers):
             if self._merge_changes(group, now):
                 for attempt in [each for each in group if each.id.is_joint]:
                     self._attempts.close_attempt(attempt, Outcome.YIELDED)
@@ -332,10 +333,22 @@ class JointScheduler:
         return is_open
 
     def _may_merge(self, operators: Collection[str]) -> bool:
-        """Nothing says which changes of a blocked attempt need its blockers, so the next ones bisect them."""
+        """Nothing says which changes of a blocked attempt need its blockers, so the next ones bisect them.
+
+        That is needless if the blockers become initiators, as a member does that replaces a lost document.
+        """
         names = set(operators)
-        is_bisected = all(2 * len(names.intersection(each)) <= len(each) + 1 for each in self._blockers)
+        is_bisected = all(
+            2 * len(names.intersection(group)) <= len(group) + 1 or self._includes_blockers(names, group)
+            for group in self._blockers
+        )
         return is_bisected and not self._is_contradictory(names)
+
+    def _includes_blockers(self, initiators: set[str], group: tuple[str, ...]) -> bool:
+        """Return whether `initiators` add to `group` a searching change of each remaining blocker."""
+        fixed = [name for name in self._blockers[group] if self._has_fixed_member((name,))]
+        is_added = all(name in initiators and name not in group for name in fixed)
+        return bool(fixed) and is_added and all(map(self._is_searching, fixed))
 
     def _find_area(self, attempt: OpenAttempt) -> Collection[str]:
         """The initiators' neighbours count too, which reveals a hub's attempt before it has spread."""

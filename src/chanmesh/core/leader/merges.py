@@ -4,7 +4,7 @@ Each of them solves the same area, they share its agents' CPU, and the first com
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Set
 from itertools import chain
 
 from chanmesh.core.leader.attempts import OpenAttempt
@@ -19,11 +19,13 @@ def iterate_merges(
     may_merge: Callable[[Collection[str]], bool],
     options: LeaderOptions,
     now: float,
+    blockers: Set[str] = frozenset(),
 ) -> Iterator[list[OpenAttempt]]:
     """Yield disjoint groups of the attempts in `areas`, each with its oldest attempt first.
 
     The joint attempt repeats the search of that attempt. It is due once the ages of the others add up to half
-    of its age, so the intervals between the joint attempts of one change grow.
+    of its age, so the intervals between the joint attempts of one change grow. The attempts of `blockers` are
+    added first, because `may_merge` can accept further ones with them.
     """
     eligible = (attempt for attempt, area in areas.items() if len(area) >= options.min_merge_overlap)
     remaining = dict.fromkeys(sorted(eligible, key=lambda attempt: attempt.opened_at))
@@ -34,7 +36,10 @@ def iterate_merges(
     while remaining:
         del remaining[oldest := next(iter(remaining))]
         group, initiators = [oldest], oldest.id.initiators
-        for other, count in Counter(chain(*map(by_operator.__getitem__, areas[oldest]))).items():
+        overlaps = Counter(chain(*map(by_operator.__getitem__, areas[oldest])))
+        for other, count in sorted(
+            overlaps.items(), key=lambda item: blockers.isdisjoint(item[0].id.initiators)
+        ):
             size = max(len(areas[oldest]), len(areas[other]))
             if (
                 other in remaining
