@@ -10,7 +10,7 @@ The same happened if the upgrade preceded the file, and the registry was then lo
 and only with `Header.has_lost_document`, which the answer to the report sets. 0.5.0 sets neither.
 
 **Fix.** The first start on an earlier store derives both (`core/agent/upgraded_recovery.py`). An acceptance from an edit after the replacement is not inherited.
-If the replacement's document is pruned, those for the neighbours whose ends are still unknown are, as on 0.5.0.
+The first version [inherited too many](upgrade-drops-stated-acceptance.md).
 
 **Same kind.** A comparison in process ran 0.5.0 for the first steps of a recovery, and this release for the rest: 270 combinations of order, upgrade step and backup.
 It also showed a `KeyError` in `RevisionLog.list_stored`. 0.5.0 deletes the identifier of a snapshot that a delta still needs, and a restored registry named its number.

@@ -190,3 +190,18 @@ def test_consent_that_a_lost_revision_gave_in_another_form_still_binds(old, new)
     cooperative.patch_document("a", CONTRADICTION)
     cooperative.run_for(90)
     assert cooperative.read_latest("b").unbound == ()
+
+
+def test_withdrawn_mirror_stays_void_beside_a_constraint_on_another_cell():
+    cooperative = create_cooperative()
+    commit_patch(cooperative, "b", {"cells": {"w": {"channels": [9], "shared_with": ["a"]}}})
+    other = {"constraints": {"other": create_separation("x", "b/w")}}
+    commit_patch(cooperative, "a", merge_patch(CONSENT["mirrored"], other))
+    backups = create_backups(cooperative)
+    commit_patch(cooperative, "a", {"constraints": {"k": None}})
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [2]}}})
+    restore_backups(cooperative, *backups)
+    cooperative.patch_document("a", CONTRADICTION)
+    cooperative.run_for(90)
+    assert cooperative.read_latest("a").channels["x"] == 2
+    cooperative.check_promises()

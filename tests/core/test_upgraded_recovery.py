@@ -117,3 +117,23 @@ def test_snapshot_without_an_identifier_is_no_stored_revision():
     revisions = Agent("a", SimulatedStore(rows)).revisions
     assert sorted(revisions.rows.documents) == [1, 2]
     assert revisions.list_stored() == [revisions.saved]
+
+
+def test_upgrade_keeps_an_acceptance_for_a_member_that_the_lost_state_did_not_name():
+    cooperative = create_cooperative(accepted=ACCEPTED)
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, {})
+    for keeps_consent in (False, True):
+        save_document(cooperative, OTHER_DOCUMENT | {"accepted": NEW_ACCEPTANCE}, keeps_consent=keeps_consent)
+    rows = dict(cooperative.agents["a"].store.rows)
+    rows = {key: row for key, row in rows.items() if not key.startswith("decision")}
+    header = decode(rows[HEADER_KEY]) | {
+        "restored_consent": (),
+        "replacement": cooperative.agents["a"].agent.saved_revision,
+    }
+    cooperative.stop_agent("a", rows | {HEADER_KEY: encode(header)})
+    cooperative.start_agent("a")
+    restart_agent(cooperative, is_upgrade=True)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert "z/k" in cooperative.agents["a"].agent.document_in_force.accepted

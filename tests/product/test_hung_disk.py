@@ -1,8 +1,11 @@
-"""An agent whose disk hangs counts as offline."""
+"""An agent whose disk hangs, or cannot be read, counts as offline."""
 
 import threading
 
-from chanmesh.agent.store import Store
+import pytest
+
+from chanmesh.agent.store import StorageError, Store
+from chanmesh.errors import ChanmeshError
 from tests.core.cooperative import create_separation
 from tests.product.live import poll_until
 from tests.product.test_withdrawal import WITH_NINE, WITHOUT_NINE, publish_plan
@@ -35,3 +38,20 @@ def test_wider_band_plan_ends_a_refutation_beside_a_hung_disk(live, monkeypatch)
         is_released.set()
         writer.join()
     poll_until(lambda: alder.get_result().status == "solved")
+
+
+def test_agent_with_an_unreadable_store_is_unavailable(live, monkeypatch):
+    def fail_access(*_):
+        raise StorageError("database disk image is malformed")
+
+    def list_unavailable():
+        return live.run_coroutine(live.cooperative.client.get_status()).unavailable
+
+    birch = live.add_operator("birch", cells={"y": {"channels": [1]}})
+    with monkeypatch.context() as patch:
+        for name in ("commit", "get", "scan"):
+            patch.setattr(Store, name, fail_access)
+        with pytest.raises(ChanmeshError):
+            birch.call_client(lambda client: client.patch_document({"cells": {"z": {"channels": [2]}}}))
+        poll_until(list_unavailable, timeout_s=20)
+    poll_until(lambda: not list_unavailable())

@@ -6,11 +6,13 @@ import pytest
 
 from chanmesh.agent import service
 from chanmesh.errors import ConflictError
+from chanmesh.model.parsing import parse_document
 from tests.core.cooperative import create_separation
 from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
 
 DECLARATION = {"constraints": {"k": create_separation("x", "b/y")}}
+WIDER_DOCUMENT = parse_document({"operator": "b", "cells": {"y": {"channels": [1, 5], "shared_with": ["a"]}}})
 
 
 def ask_what_if(operator, **arguments):
@@ -78,3 +80,20 @@ def test_searched_answer_beside_an_unverified_link_names_the_unbound_constraint(
     assert a.get_result().unverified == ("c",)
     output = a.run_command("add constraint k x b/y --distance 1 --dry-run --disclose")
     assert "Left out until a neighbour consents: k" in output
+
+
+def test_preview_names_the_neighbour_whose_deferred_constraint_it_releases(live):
+    a = live.add_operator("a", cells={"x": {"channels": [1]}, "p": {"channels": [8]}, "q": {"channels": [8]}})
+    a.stop_agent()
+    b = live.add_operator("b")
+    b.apply_document(exit_code=5, cells={"y": {"channels": [1], "shared_with": ["a"]}})
+    b.stop_agent()
+    a.start_agent()
+    a.run_command("add constraint k x b/y --distance 1 --wait", exit_code=5)
+    patch = {"rules": {"r": create_separation("p", "q")}, "cells": {"x": {"channels": [1, 2]}}}
+    a.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(patch))
+    b.start_agent()
+    poll_until(lambda: b.get_result().excluded and not b.host.runners["b"].core.is_in_attempt)
+    poll_until(lambda: not b.host.runners["b"].core.list_released_neighbours(WIDER_DOCUMENT))
+    answer = ask_what_if(b, patch={"cells": {"y": {"channels": [1, 5]}}})
+    assert answer.released_neighbours == ("a",)

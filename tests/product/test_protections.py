@@ -182,3 +182,26 @@ def test_write_names_the_dropped_refusal_of_an_edit(operators):
     alder.run_command("decline birch k", exit_code=None)
     reply = alder.call_client(lambda client: client.write_document("PATCH", "document", {"declined": None}))
     assert [each.message for each in reply.changes] == ["drops your refusal of constraint 'k' of birch"]
+
+
+def test_revert_keeps_a_deferred_constraint_that_only_a_reverted_lock_contradicts(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 2], "current": 1}})
+    alder.stop_agent()
+    birch = live.add_operator("birch")
+    birch.apply_document(exit_code=5, cells={"y": {"channels": [1], "shared_with": ["alder"]}})
+    birch.stop_agent()
+    alder.start_agent()
+    alder.run_command("add constraint k x birch/y --distance 1 --wait", exit_code=5)
+    alder.run_command("add cell p --channels 7")
+    alder.run_command("add rule never p --type forbidden --tuples 7 --force --wait", exit_code=3)
+    alder.run_command("lock x", exit_code=None)
+    birch.start_agent()
+    poll_until(lambda: alder.host.runners["alder"].core._completions._paused or birch.get_result().excluded)
+    poll_until(
+        lambda: (
+            alder.host.runners["alder"].core._auditor.proofs.keys()
+            and not alder.host.runners["alder"].core.is_in_attempt
+        )
+    )
+    alder.run_command("revert --wait")
+    assert alder.get_result().assignment == {"x": 2}

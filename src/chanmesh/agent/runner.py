@@ -410,10 +410,13 @@ class AgentRunner:
     def _report_stuck_commit(self) -> None:
         """The core cannot step, so the runner tells the leader that the agent is unavailable."""
         if self.core is not None and self._last_sync is not None and self._is_committing:
-            self._send_messages([], [msgspec.structs.replace(self._last_sync, is_available=False)])
+            self._send_unavailable_sync(self._last_sync)
             self.core.request_read()  # Its next step then reports the true state.
             self._has_missed_step = True
             self._runtime.scheduler.set_timer(self._commit_timeout_job, time.monotonic() + COMMIT_TIMEOUT_S)
+
+    def _send_unavailable_sync(self, sync: Sync) -> None:
+        self._send_messages([], [msgspec.structs.replace(sync, is_available=False)])
 
     def _finish_commit(self, output: AgentOutput, commit_error: Exception | None) -> None:
         self._is_committing = False
@@ -449,6 +452,8 @@ class AgentRunner:
             self._runtime.metrics["core_error_count"] += 1
             logger.error("agent failed and restarts from its store", exc_info=error, extra=fields)
             client_error = ChanmeshError("the agent restarts after an internal error; repeat the request")
+        if self.core is None and self._last_sync is not None:  # No core can start, and report that.
+            self._send_unavailable_sync(self._last_sync)
         self._retire_core(client_error)
         if not self._is_committing:
             self._store.discard_staged_writes()

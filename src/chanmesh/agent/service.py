@@ -72,6 +72,14 @@ def _list_stale_peers(core: Agent, is_refreshed: bool) -> Collection[str]:
     return core.links.keys() | core.list_voted_peers()
 
 
+def _list_refuted_deferrers(core: Agent) -> set[str]:
+    """Return the neighbours with a deferred constraint that is refuted. No proof of that may be kept."""
+    with contextlib.suppress(UndecidedError):
+        result = core.get_result()
+        return {name.partition("/")[0] for name in result.excluded}.intersection(result.unverified)
+    return set()
+
+
 def _describe_stale_links(core: Agent, is_refreshed: bool) -> str:
     """Return why `core.links` may lack a constraint or a value, or "" if they are up to date."""
     doubt = "" if is_refreshed and core.is_ready else "the agent is not up to date with the coordinator"
@@ -457,7 +465,7 @@ class AgentService:
         if doubt and result.reason == doubt:  # Missing links would pass for missing consent.
             result = replace(result, unbound=())
         if result.assignment is not None:
-            released = core.what_ifs.list_unblocked_neighbours(document)
+            released = core.what_ifs.list_unblocked_neighbours(document, _list_refuted_deferrers(core))
             released.update(core.list_released_neighbours(document))
             result = replace(result, released_neighbours=tuple(sorted(released)))
         if result.status == "fits":

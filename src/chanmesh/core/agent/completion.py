@@ -41,10 +41,21 @@ class CompletionSelector:
         proof = self._auditor.proofs.get(number) if self._context.committed.header.in_force.deferred else None
         if proof is None or self._auditor.is_owned(proof):
             return False
-        peers = self._get_failed_peers().union(proof.core.constraints)
+        peers = self._get_failed_peers().union(
+            () if self._uses_later_lock(proof.core) else proof.core.constraints
+        )
         self._failed = (self._context.committed.header.in_force.whole, peers)
         self._paused.append((self._start_state, proof.core))
         return True
+
+    def _uses_later_lock(self, core: UnsatCore) -> bool:
+        """Return whether `core` has a lock that only the saved revision has, and that a revert would drop."""
+        document = self._context.revisions.find_document(self._context.committed.header.in_force.whole)
+        cells = {} if document is None else document.cells
+        return any(
+            name in cells and cell.locked not in (None, cells[name].locked)
+            for name, cell in core.cells.items()
+        )
 
     def _get_failed_peers(self) -> frozenset[str]:
         revision, peers = self._failed
@@ -54,7 +65,8 @@ class CompletionSelector:
         """Return the revision in force with the deferred members that no proof against it names."""
         in_force = self._context.committed.header.in_force
         cores = self._auditor.list_cores_against(in_force.whole) if in_force.deferred else ()
-        refuted = self._get_failed_peers().union(in_force.suspended, *(core.constraints for core in cores))
+        named = (core.constraints for core in cores if not self._uses_later_lock(core))
+        refuted = self._get_failed_peers().union(in_force.suspended, *named)
         return in_force.include_peers(set(in_force.deferred) - refuted)
 
     def list_completions(self) -> list[Revision]:

@@ -38,8 +38,10 @@ def _list_withdrawal_marks(
         return ()
     shared = {cell for end in later for cell in end.cells}
     accepted = {name for end in later for name, _ in end.accepted}
-    consenting = {terms.cells[0] for end in later for _, terms in end.constraints}
-    consenting.update(*(set(end.cells).difference(end.restricted) for end in later))
+    consenting = {cell for end in later for cell in set(end.cells).difference(end.restricted)}
+    constrained = {
+        mirror_constraint(terms, saved.operator).cells for end in later for _, terms in end.constraints
+    }
     old_accepted, marks = dict(old.accepted), []
     mirrors: dict[Hashable, list[str]] = {}
     for name, terms in old.constraints:
@@ -47,6 +49,8 @@ def _list_withdrawal_marks(
     for bound in bind_constraints(old, other):
         cell, name = bound.own_cell, bound.name
         if bound.is_own or cell not in saved.cells or cell in consenting or name in accepted:
+            continue
+        if bound.constraint.cells in constrained:
             continue
         if cell not in old.restricted and cell not in shared:
             marks.append(build_withdrawal_mark("standing", cell))

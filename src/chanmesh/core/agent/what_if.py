@@ -1,6 +1,6 @@
 """The operator's what-ifs: attempts at a document that is not saved, which never commit."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from hashlib import blake2b
 
@@ -144,15 +144,15 @@ class WhatIfTable:
             else:
                 attempt.start_values = self._fitted.get(_hash_document(committed.get_index(saved).document))
 
-    def list_unblocked_neighbours(self, document: Document) -> set[str]:
-        """Return the neighbours in others' blocked changes, if `document` relaxes any entry in force.
+    def list_unblocked_neighbours(self, document: Document, others: Iterable[str] = ()) -> set[str]:
+        """Return `others` and the neighbours in blocked changes, if `document` relaxes any entry in force.
 
         A blocked change has no audited proof, so the entries that it depends on are unknown.
         """
         committed = self._context.committed
         peers = {
             peer for owner, names in self._blocked.items() if not self._is_expired(owner) for peer in names
-        }
+        }.union(others)
         if not peers:
             return peers
         index = committed.index
