@@ -5,6 +5,7 @@ import json
 import pytest
 
 from chanmesh.cli.operator import changes
+from tests.core.cooperative import CONTRADICTION
 from tests.product.live import poll_until
 
 
@@ -192,16 +193,16 @@ def test_revert_keeps_a_deferred_constraint_that_only_a_reverted_lock_contradict
     birch.stop_agent()
     alder.start_agent()
     alder.run_command("add constraint k x birch/y --distance 1 --wait", exit_code=5)
-    alder.run_command("add cell p --channels 7")
-    alder.run_command("add rule never p --type forbidden --tuples 7 --force --wait", exit_code=3)
+    alder.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(CONTRADICTION))
     alder.run_command("lock x", exit_code=None)
     birch.start_agent()
-    poll_until(lambda: alder.host.runners["alder"].core._completions._paused or birch.get_result().excluded)
+    core = alder.host.runners["alder"].core
     poll_until(
         lambda: (
-            alder.host.runners["alder"].core._auditor.proofs.keys()
-            and not alder.host.runners["alder"].core.is_in_attempt
+            core._completions._paused
+            or core._auditor.list_cores_against(core._committed.header.in_force.whole)
         )
     )
-    alder.run_command("revert --wait")
-    assert alder.get_result().assignment == {"x": 2}
+    alder.run_command("revert --wait", exit_code=None)
+    assert "k" in alder.read_json("get document").get("constraints", {})
+    poll_until(lambda: alder.get_result().assignment == {"x": 2})
