@@ -75,7 +75,7 @@ class Run:
     def replace_disks(self):
         operators = self.random.choice(self.disk_losses)
         if len(operators) == 2 and (model := self.model).declared:
-            model.saved = {model.declared, model.accepted} - {None}
+            model.saved &= {model.declared, model.accepted}
         for operator in operators:
             self.cooperative.stop_agent(operator, {})
         for operator in operators:
@@ -92,10 +92,10 @@ class Run:
         assert (terms and terms.distance) == (model.accepted if is_earlier else None)
 
 
-REVIVING_SEEDS = (3, 4, 5, 14, 20, 33)
+REVIVING_SEEDS = (3, 4, 5, 14, 15, 20, 33)
 """They lose both disks while an acceptance does not bind, as the expected failure in `test_lost_links.py`."""
 REVIVES_TERMS = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no remaining disk tells a removal from an edit"
+    strict=True, raises=AssertionError, reason="no remaining disk tells a removal from an edit"
 )
 
 
