@@ -14,11 +14,16 @@ the declarer's unbound constraint stops an unconfirmed replacement once, and `st
 
 **Cost.** That stop also happens for a request that was never accepted. The neighbour's recovery waits until the operator applies a document again.
 
-**Open.** In each pair, `a` declares `k`, `b`'s file accepts distance 3 under that name, and `a`'s file has distance 2. Both disks are then lost. No process can tell the two executions apart:
+**Removed terms.** That fix also bound terms that the declarer had removed, if the neighbour's file still accepted them under a reused name. Each `Sync` now lists the neighbours that accept some terms
+although no constraint of the sender binds them. The leader keeps the list in memory, and returns to a lost state the links that no epoch has written since (`core/leader/unbound_links.py`). Their acceptances
+count as no earlier terms. Nothing bound on such a link, so nothing can stop binding. The coordinator learns that one fact about the link, and no name or terms. Each write of such a link costs a `Sync`.
+
+**Open.** The list says nothing about a link on which another of the declarer's constraints binds. It also ends if the link is written or the leader changes while the declarer is stopped.
+In each pair, `a` declares `k`, `b`'s file accepts distance 3 under that name, and `a`'s file has distance 2. Both disks are then lost. No process can tell the two executions apart:
 
 | Test | Distance 3 must bind | It must not | What remains is equal |
 | --- | --- | --- | --- |
-| `test_removed_terms_stay_unbound_after_both_disks_are_lost`, and six seeds of `test_bound_terms_match_the_model` | `a` declares 3, saves again unchanged, and edits it to 2. | `a` declares 3, removes `k`, and declares 2. | The files, the revision numbers and the neighbours. The fingerprint omits earlier terms, and the keys of the sealed log were on the disks. |
+| `test_removed_terms_stay_unbound_without_a_current_report` | `a` declares 3, saves again unchanged, and edits it to 2. | `a` declares 3, removes `k`, and declares 2. | The files, the revision numbers and the neighbours. The fingerprint omits earlier terms, and the keys of the sealed log were on the disks. |
 | `test_accepted_terms_outlast_both_disks_and_the_registry` | `a` declares 3 and edits it to 2. The registry is lost too. | The registry is lost before either saves its first document, so `a` never declared 3. | The files, two empty stores and an empty registry. |
 
 The terms bind in the first pair, as in 0.5.0, and do not in the second. In both, `a` is `incomplete`, and `b` has the request for distance 2. In the first, `a`'s `status` lists the terms, and
@@ -26,10 +31,10 @@ removing the constraint ends them. [An acceptance that is in no file](acceptance
 
 **Rejected.** A sealed list in the registry or a MAC needs a key, and with both disks gone only the files are left. Terms are easy to guess, so a key from the files would let the
 coordinator test them. A key in the export breaks clients of 0.5.0, and a spreadsheet has none. Leaving the terms unbound and listing the link as `unverified` would let the cells take one channel.
-Not tried: a flag in the registry for each link with an acceptance that does not bind. It would tell the first pair apart where both files are the latest and the link has one such name.
-Either end changes that fact without the other's vote, so the leader would have to store it for each link, and would learn of the disagreement.
+A flag or a count for a link with a binding constraint cannot say which name it is about, if a file is older or newer than the state in force. A digest of the name could, but the coordinator could guess names.
+A stored list would outlast a change of leader, but a silent rollback could return one from before the terms bound, and they would then stop binding.
 
 **The checker** demanded that the declarer lists every term that had bound. In seed 9600001668 those bound by standing consent, no file had them, and the new terms bound in their place.
 After the neighbour's disk is lost too, it now demands the terms that the neighbour accepts, from the first epoch in which the declarer has verified the link.
 
-**Tests.** `tests/core/test_repeated_disk_losses.py::test_accepted_terms_bind_after_the_declarer_loses_its_disk`, `test_lost_links.py` and `test_terms_model.py`.
+**Tests.** `tests/core/test_repeated_disk_losses.py::test_accepted_terms_bind_after_the_declarer_loses_its_disk`, `test_lost_links.py` and `test_terms_model.py`. `scripts/reproductions/history/removed-terms-bind-after-both-disks.py` shows the removed terms on real processes.

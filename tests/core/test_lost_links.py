@@ -66,15 +66,123 @@ def test_later_acceptance_of_undeclared_terms_does_not_bind():
     assert_earlier_distance(cooperative, None)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no remaining disk tells a removal from an edit"
-)
-def test_removed_terms_stay_unbound_after_both_disks_are_lost():
+def create_void_acceptance():
+    """a has removed the constraint whose terms b accepts, and has declared another under its name."""
     cooperative = create_cooperative()
     declare_distance(cooperative, None)
     declare_distance(cooperative, 2)
+    cooperative.run_for(5)
+    return cooperative
+
+
+@pytest.mark.parametrize(
+    ("order", "delay_s", "restarts"),
+    [*product(("ab", "ba"), (0, 30), (False,)), ("ab", 30, True)],
+)
+def test_removed_terms_stay_unbound_after_both_disks_are_lost(order, delay_s, restarts):
+    cooperative = create_void_acceptance()
+    replace_disks(cooperative, order, delay_s, restarts)
+    assert_earlier_distance(cooperative, None)
+    cooperative.check_promises()
+
+
+def move_declarer(cooperative):
+    cooperative.set_channels("a", [0])
+
+
+def move_neighbour(cooperative):
+    cooperative.set_channels("b", [9])
+    cooperative.run_for(5)
+    cooperative.set_channels("b", [5])
+
+
+def replace_leader(cooperative):
+    cooperative.replace_leader()
+
+
+def lose_registry(cooperative):
+    cooperative.replace_registry({RESTORED_KEY: b""})
+
+
+def lose_both_disks(cooperative):
+    replace_disks(cooperative, "ba")
+
+
+@pytest.mark.parametrize(
+    "event", [move_declarer, move_neighbour, replace_leader, lose_registry, lose_both_disks]
+)
+def test_removed_terms_stay_unbound_through_an_event_before_the_losses(event):
+    cooperative = create_void_acceptance()
+    event(cooperative)
+    cooperative.run_for(20)
     replace_disks(cooperative, "ab")
     assert_earlier_distance(cooperative, None)
+
+
+def declare_bound_constraint(cooperative):
+    commit_patch(cooperative, "b", {"cells": {"y": {"channels": [20], "shared_with": ["a"]}}})
+    commit_patch(cooperative, "a", {"constraints": {"j": create_separation("x", "b/y", 1)}})
+    cooperative.run_for(5)
+
+
+def replace_leader_while_stopped(cooperative):
+    cooperative.stop_agent("a")
+    cooperative.replace_leader()
+
+
+def move_neighbour_while_stopped(cooperative):
+    cooperative.stop_agent("a")
+    move_neighbour(cooperative)
+    cooperative.run_for(5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process can tell a removal from an edit")
+@pytest.mark.parametrize(
+    "event", [declare_bound_constraint, replace_leader_while_stopped, move_neighbour_while_stopped]
+)
+def test_removed_terms_stay_unbound_without_a_current_report(event):
+    cooperative = create_void_acceptance()
+    event(cooperative)
+    replace_disks(cooperative, "ab")
+    assert cooperative.agents["a"].agent.get_status().earlier_terms == {}
+
+
+@pytest.mark.parametrize("is_declarer_stopped", [False, True])
+@pytest.mark.parametrize("registry", ["intact", "snapshot", "backup"])
+def test_terms_that_were_accepted_after_the_report_keep_binding(is_declarer_stopped, registry):
+    """b accepts distance 2, and only the file of a has the edit to 1."""
+    cooperative = create_void_acceptance()
+    snapshot = dict(cooperative.cluster.registry)
+    if is_declarer_stopped:
+        cooperative.stop_agent("a")
+    commit_patch(cooperative, "b", {"accepted": {"a/k": {"distance": 2}}})
+    cooperative.run_for(5)
+    messages = cooperative.hold_messages("a")
+    if is_declarer_stopped:
+        cooperative.start_agent("a")
+    cooperative.patch_document("a", {"constraints": {"k": {"distance": 1}}})
+    cooperative.run_for(1)
+    for operator in "ab":
+        cooperative.stop_agent(operator, {})
+    messages.discard()
+    if registry != "intact":
+        cooperative.replace_registry(snapshot | ({RESTORED_KEY: b""} if registry == "backup" else {}))
+    replace_disks(cooperative, "ab")
+    assert_earlier_distance(cooperative, 2)
+
+
+@pytest.mark.parametrize("has_earlier_terms", [False, True])
+def test_accepted_terms_keep_binding_beside_a_void_acceptance(has_earlier_terms):
+    cooperative = create_cooperative()
+    commit_patch(cooperative, "b", {"accepted": {"a/j": create_separation("x", "a/x", 1)}})
+    cooperative.run_for(5)
+    messages = None if has_earlier_terms else cooperative.hold_messages("a")
+    cooperative.patch_document("a", {"constraints": {"k": {"distance": 2}}})
+    cooperative.run_for(5)
+    if messages:
+        messages.discard()
+    replace_disks(cooperative, "ab")
+    assert_earlier_distance(cooperative, 3)
 
 
 @pytest.mark.parametrize("is_declarer_first", [False, True])

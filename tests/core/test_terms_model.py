@@ -92,18 +92,8 @@ class Run:
         assert (terms and terms.distance) == (model.accepted if is_earlier else None)
 
 
-REVIVING_SEEDS = (3, 4, 5, 14, 15, 20, 33)
-"""They lose both disks while an acceptance does not bind, as the expected failure in `test_lost_links.py`."""
-REVIVES_TERMS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no remaining disk tells a removal from an edit"
-)
-
-
-@pytest.mark.parametrize(
-    ("seed", "has_double_losses"),
-    [(seed, False) for seed in range(40)]
-    + [pytest.param(seed, True, marks=REVIVES_TERMS if seed in REVIVING_SEEDS else ()) for seed in range(40)],
-)
+@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("has_double_losses", [False, True])
 def test_bound_terms_match_the_model(seed, has_double_losses):
     run = Run(seed, has_double_losses)
     edits = (run.edit_constraint, run.edit_acceptance, run.edit_in_partition)
@@ -114,7 +104,4 @@ def test_bound_terms_match_the_model(seed, has_double_losses):
         run.check_binding()
     run.cooperative.set_channels("a", [5])
     assert run.cooperative.wait_for_commit("a", 20) == (run.model.accepted not in run.model.in_force)
-    violations = run.cooperative.list_violations()
-    assert [each for each in violations if "revives removed terms" not in each] == []
-    if violations:
-        pytest.fail(violations[0])
+    assert run.cooperative.list_violations() == []

@@ -194,7 +194,6 @@ def test_lost_link_removal_is_reported_after_a_second_disk_loss(member_names, wi
         14000000287,
         14300004817,
         pytest.param(15100002918, marks=LACKS_NAME),
-        pytest.param(14300001702, marks=PREDATES_MEMBER),
     ],
 )
 def test_intact_member_of_a_loss_seed_lacks_no_revision(seed):
@@ -202,3 +201,23 @@ def test_intact_member_of_a_loss_seed_lacks_no_revision(seed):
     if "reported a lost revision, although its disk was never replaced" in failure:
         pytest.fail(failure)
     assert not failure
+
+
+@PREDATES_MEMBER
+def test_intact_member_lacks_no_revision_after_a_snapshot_a_disk_and_a_registry(member_names):
+    cooperative, old_disk, snapshot = create_link()
+    for operator in "ac":
+        cooperative.stop_agent(operator)
+    cooperative.stop_agent("b", old_disk)
+    cooperative.replace_registry(snapshot)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    edit_neighbour(cooperative, is_deferred=False)
+    cooperative.stop_agent("b", {})
+    cooperative.start_agent("b")
+    cooperative.run_for(10)
+    cooperative.clients.supply_lost_document("b")
+    cooperative.run_for(20)
+    return_after_registry_losses(cooperative, 1)
+    if lost := get_status(cooperative).lost_revisions:
+        pytest.fail(f"the intact store of a reports lost_revisions={lost}")

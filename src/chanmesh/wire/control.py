@@ -185,6 +185,8 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     link_report: LinkReport | None = None
     """While it opens a session."""
     requests_naming_peers: bool = False
+    unbound_peers: tuple[OperatorName, ...] = ()
+    """The neighbours that accept some terms, although no constraint of the sender binds them."""
 
 
 class SkipReason(IntEnum):
@@ -316,6 +318,8 @@ class ReportAnswer(Struct, frozen=True, array_like=True, gc=False):
 
     Each has the last epoch that is known to have had no link between it and the receiver, or 0.
     """
+    unbound_peers: tuple[str, ...] = ()
+    """With a lost state: those of its last `Sync.unbound_peers` whose links no epoch has written since."""
 
 
 class LogEntry(Struct, array_like=True, gc=False):

@@ -142,6 +142,7 @@ class LeaderSession:
             (header.standing, context.revisions.saved, is_available, context.history.unbound_count),
             header.applied_epoch if self._recovery.is_report_due else None,
             header.state_epoch if context.committed.link_digests else None,
+            context.committed.unbound_write_count,
             context.committed.is_in_force and context.committed.fingerprint == b"",
             (is_stopped and self._change.state, self._change.waiting_for),
             reports and (reports, header.refuted, header.state_epoch),
@@ -221,6 +222,7 @@ class LeaderSession:
             gap_id=header.gap_id if self._recovery.is_report_due else b"",
             link_report=None if self.is_answered else committed.build_link_report(),
             requests_naming_peers=self.answered_sequence < self._naming_sequence,
+            unbound_peers=tuple(sorted(committed.unbound_peers)) if committed.is_in_force else (),
         )
 
     def _collect_reports(self, applied_epoch: int) -> list[AgentMessage]:

@@ -156,6 +156,8 @@ class LostEntries:
         """By peer: the own ends of the backup or replacement, if they changed before the copy arrived."""
         self._uncopied = Table(context.transaction, "uncopied/", str, _UncopiedLink)
         """For each neighbour of a lost document."""
+        self._unbound_peers = Table(context.transaction, "unbound_peer/", str, bool)
+        """As in the last `ReportAnswer`."""
         self._unlisted = Table(context.transaction, "unlisted/", str, bool)
         """The peers whose links a gap left unverified while the own end was one from before 0.6.0."""
         self._unshared = Table(context.transaction, "unshared_peer/", str, bool)
@@ -585,6 +587,12 @@ class LostEntries:
         link = self._committed.links.get(peer)
         return link is not None and link.peer == UNKNOWN_END
 
+    def set_unbound_peers(self, peers: Iterable[str]) -> None:
+        """No constraint of the lost state bound `peers`, so their acceptances show no earlier terms."""
+        self._unbound_peers.remove(*self._unbound_peers)
+        for peer in peers:
+            self._unbound_peers.put(peer, True)
+
     def _record_uncopied_peers(self) -> None:
         committed, saved = self._committed, self._context.revisions.saved
         if not self._header.in_force.number or committed.held_revision.number:
@@ -595,7 +603,8 @@ class LostEntries:
         for peer in filter(self._is_link_lost, committed.links):
             if committed.links[peer].is_assumed:
                 continue  # The lost state shared no cell with it, or it was not in force.
-            names = tuple(name for name, _ in index.get_declaration(peer).constraints)
+            constraints = () if peer in self._unbound_peers else index.get_declaration(peer).constraints
+            names = tuple(name for name, _ in constraints)
             if (row := self._uncopied.get(peer)) is None or not (row.is_compared or row.names == names):
                 self._uncopied.put(peer, _UncopiedLink(names, False))
 

@@ -200,6 +200,7 @@ class StoreRecovery:
         header.state_epoch = answer.state_epoch
         header.has_lost_document |= not self._context.revisions.contains(answer.in_force)
         self.lost_entries.resharing.set_neighbours(answer.neighbours)
+        self.lost_entries.set_unbound_peers(answer.unbound_peers)
         if answer.state_epoch > header.recovery_epoch:  # A recovering registry may lack a neighbour.
             committed.unlinked_epochs.on_neighbours_listed(epoch, answer.unreported)
         if header.restored_epoch or not committed.is_in_force:

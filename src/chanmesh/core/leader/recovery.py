@@ -12,7 +12,7 @@ restarted on a disk that may be old. That pins nothing. `models/recovery.pml` ch
 """
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from enum import Enum, auto
 from functools import cached_property
 from itertools import chain, islice
@@ -23,6 +23,7 @@ from chanmesh.core.leader.removals import is_removed_link, is_removed_state, rec
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import MemberSession
 from chanmesh.core.leader.tables import LeaderTables
+from chanmesh.core.leader.unbound_links import UnboundLinks
 from chanmesh.core.transaction import Table
 from chanmesh.wire.control import ReportAnswer, SkipReason, Standing, StateSummary, Sync
 
@@ -56,7 +57,8 @@ def may_skip_link(registry: RegistryState, peer: str, reason: SkipReason) -> boo
 
 
 class RegistryRecovery:
-    def __init__(self, tables: LeaderTables) -> None:
+    def __init__(self, tables: LeaderTables, get_link_epoch: Callable[[str, str], int]) -> None:
+        self._unbound_links = UnboundLinks(tables.registry, get_link_epoch)
         self._registry, self._sessions, self._changes = tables.registry, tables.sessions, tables.changes
         self.member_names: Collection[str] = ()
         self._restored = Table(self._registry.transaction, "restored_member/", str, bool)
@@ -127,6 +129,7 @@ class RegistryRecovery:
 
     def on_sync(self, operator: str, sync: Sync, is_new_session: bool) -> None:
         registry, record = self._registry, self._registry.get_record(operator)
+        self._unbound_links.on_sync(operator, sync)
         entries = registry.list_entries_after(operator, sync.applied_epoch) if sync.stored_votes else ()
         is_held = sync.state_epoch == record.state_epoch or any(
             each.epoch == record.state_epoch and each.votes.keys() & sync.stored_votes for each in entries
@@ -336,8 +339,9 @@ class RegistryRecovery:
         reported = (sync.gap_id, state_epoch, summary.in_force)
         lost_names = named if is_lost and named else ()
         unreported = self._date_unreported_links(operator) if is_lost else {}
+        unbound = self._unbound_links.list_peers(operator) if is_lost else ()
         entry.answer = ReportAnswer(
-            reported, record.standing, record.state_epoch, record.in_force, lost_names, unreported
+            reported, record.standing, record.state_epoch, record.in_force, lost_names, unreported, unbound
         )
         entry.refuted, entry.unconfirmed = record.refuted, record.unconfirmed
         if is_held and not may_lack_neighbours:  # An old disk may predate their links.

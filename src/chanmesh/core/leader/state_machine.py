@@ -76,9 +76,9 @@ class Leader:
         self._cancellations = CancellationTable(registry.transaction, self._sessions, self._attempts)
         state = (registry, self._sessions, self._attempts, self._proofs, self._changes)
         self._tables = tables = LeaderTables(*state, options, self.counters)
-        self._recovery = RegistryRecovery(tables)
-        rows.clear()  # The tables are loaded, and the transaction would keep outdated rows alive.
         rule = CommitRule(registry)
+        self._recovery = RegistryRecovery(tables, rule.get_link_epoch)
+        rows.clear()  # The tables are loaded, and the transaction would keep outdated rows alive.
         self._decider = AttemptDecider(tables, self._recovery, rule)
         self._link_comparison = LinkComparison(tables, rule)
         self._solves = SolveScheduler(tables, now)

@@ -133,3 +133,8 @@ def find_unbound(declarer: Declaration, other: Declaration) -> list[tuple[str, C
     """Return the constraints of `declarer` whose declared terms do not bind."""
     resolved = _resolve_terms(declarer, other)
     return [(name, declared) for name, declared, terms in resolved if terms is not declared]
+
+
+def has_only_void_acceptances(declarer: Declaration, other: Declaration) -> bool:
+    """Return whether `other` accepts some terms, and no constraint of `declarer` binds in any terms."""
+    return bool(other.accepted) and all(terms is None for _, _, terms in _resolve_terms(declarer, other))

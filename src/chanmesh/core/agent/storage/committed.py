@@ -9,7 +9,7 @@ from copy import copy
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.binding import bind_constraints, find_unbound
+from chanmesh.core.agent.link.binding import bind_constraints, find_unbound, has_only_void_acceptances
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
@@ -92,6 +92,10 @@ class CommittedState:
         self._suspending: set[str] = set()
         """The peers that have suspended their link, or whose link has an outdated end."""
         self._unbound: dict[str, list[str]] = {}
+        self.unbound_peers: set[str] = set()
+        """As in `Sync`."""
+        self.unbound_write_count = 0
+        """Grows whenever the link to one of them is written, which outdates the leader's list."""
         self._changed_peers: dict[str, None] = {}
         self._is_state_changed = False
         for peer in self.index.declarations | self.links:
@@ -371,6 +375,11 @@ class CommittedState:
             self.contradicting.discard(peer)
         if own.cells if link is None else link.state or link.own.declaration != own:
             self.unverified[peer] = None
+        self.unbound_peers.discard(peer)
+        is_settled = peer not in self.unverified and peer not in self._suspending
+        if is_settled and has_only_void_acceptances(own, other):
+            self.unbound_peers.add(peer)
+            self.unbound_write_count += 1
         if link is not None and link.state:
             self.link_digests[peer] = b""
             if UNKNOWN_END not in (link.own, link.peer):
