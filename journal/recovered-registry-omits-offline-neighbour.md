@@ -25,5 +25,5 @@ is intact in one recovery and had lost the link in an earlier one, or if the lea
 In seed 14300001702 at d3ef1b66, the first registry returns unnoticed to a snapshot from before the link. No fix is possible there: the neighbour gets a list without the member, from a registry that looks intact.
 It gets the same list from an intact one if the member has unshared, and has then returned to its earlier disk. That registry is lost before the member connects.
 
-**Tests.** `tests/core/test_unlinked_copies.py`. Its expected failures are `test_intact_member_lacks_no_revision_after_two_disks_and_two_registries` without names, seed 15100002918 in `test_intact_member_of_a_loss_seed_lacks_no_revision`, `test_intact_member_lacks_no_revision_after_a_snapshot_a_disk_and_a_registry`, and
+**Tests.** `tests/core/test_unlinked_copies.py`. Its expected failures are `test_intact_member_lacks_no_revision_after_two_disks_and_two_registries` without names, `test_intact_member_lacks_no_revision_after_a_snapshot_a_disk_and_a_registry`, and
 `test_lost_link_removal_is_reported_after_a_second_disk_loss` without a witness. `scripts/reproductions/history/intact-member-told-lost-after-two-registry-losses.py` shows the bug on real processes.

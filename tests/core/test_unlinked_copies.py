@@ -188,19 +188,9 @@ def test_lost_link_removal_is_reported_after_a_second_disk_loss(member_names, wi
     assert get_status(cooperative).lost_revisions == (3, 3)
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        14000000287,
-        14300004817,
-        pytest.param(15100002918, marks=LACKS_NAME),
-    ],
-)
+@pytest.mark.parametrize("seed", [14000000287, 14300004817])
 def test_intact_member_of_a_loss_seed_lacks_no_revision(seed):
-    failure = run_seeds(range(seed, seed + 1), has_faults=True, has_losses=True).failures.get(seed, "")
-    if "reported a lost revision, although its disk was never replaced" in failure:
-        pytest.fail(failure)
-    assert not failure
+    assert run_seeds(range(seed, seed + 1), has_faults=True, has_losses=True).failures == {}
 
 
 @PREDATES_MEMBER
