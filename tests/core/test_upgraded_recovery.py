@@ -1,12 +1,18 @@
 """A recovery that 0.5.0 has begun returns the accepted terms after the upgrade, as it does without one."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.msgpack import decode, encode
 
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.agent.storage.revisions import IDENTIFIER_PREFIX
-from chanmesh.core.agent.storage.rows import HEADER_KEY
+from chanmesh.core.agent.storage.rows import HEADER_KEY, Header
+from chanmesh.core.agent.upgraded_recovery import convert_recovery
+from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.store import SimulatedStore
+from chanmesh.wire.control import NO_REVISION
 from tests.core.cooperative import create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import commit_patch, create_backups, create_cooperative, restore_backups
@@ -137,3 +143,58 @@ def test_upgrade_keeps_an_acceptance_for_a_member_that_the_lost_state_did_not_na
     cooperative.start_agent("b")
     cooperative.run_for(20)
     assert "z/k" in cooperative.agents["a"].agent.document_in_force.accepted
+
+
+def test_returned_acceptance_outlasts_an_upgrade_after_an_edit_of_the_replacement():
+    """The edit prunes the replacement, and the snapshot under the deltas predates the acceptance."""
+    cells = OTHER_DOCUMENT["cells"] | {f"c{index}": {"channels": [1]} for index in range(40)}
+    cooperative = create_cooperative(cells=cells)
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    store, _ = create_backups(cooperative)
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [5]}}, "constraints": {"a": {"distance": 2}}})
+    commit_patch(cooperative, "a", {"accepted": {"b/a": create_separation("x", "b/x", 2)}})
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, store)
+    document = OTHER_DOCUMENT | {"cells": cells, "accepted": ACCEPTED}
+    save_document(cooperative, document, keeps_consent=True)
+    save_document(cooperative, document | {"cells": cells | {"p": {"channels": [7]}}}, is_replacement=False)
+    restart_agent(cooperative, is_upgrade=True)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert_accepted_distance(cooperative, 2)
+
+
+def test_store_that_may_be_intact_drops_no_acceptance():
+    """It is a readmitted member's, with a later file, after the loss of the registry."""
+    header = Header(format_version=3, secret=b"", restored_consent=(), replacement=5)
+    document = parse_document(OTHER_DOCUMENT | {"accepted": ACCEPTED})
+    links = {"b": SimpleNamespace(peer=UNKNOWN_END)}
+    committed = SimpleNamespace(header=header, links=links, held_revision=NO_REVISION)
+    revisions = SimpleNamespace(
+        contains=lambda revision: revision == NO_REVISION,
+        has_all_identifiers=False,
+        saved_document=document,
+        rows=SimpleNamespace(documents={5: document}),
+    )
+    convert_recovery(committed, revisions)
+    assert (header.has_lost_document, header.inherited_accepted) == (False, ())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.5.0 has pruned the replacement")
+def test_withdrawal_outlasts_an_upgrade_after_an_edit():
+    cells = OTHER_DOCUMENT["cells"] | {f"c{index}": {"channels": [1]} for index in range(40)}
+    cells["v"] = {"channels": [9], "shared_with": ["b"]}
+    cooperative = create_cooperative(cells=cells)
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    store, _ = create_backups(cooperative)
+    commit_patch(cooperative, "a", {"accepted": None})
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, store)
+    document = OTHER_DOCUMENT | {"cells": cells, "accepted": ACCEPTED}
+    save_document(cooperative, document, keeps_consent=True)
+    save_document(cooperative, document | {"cells": cells | {"p": {"channels": [7]}}}, is_replacement=False)
+    restart_agent(cooperative, is_upgrade=True)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    if accepted := cooperative.agents["a"].agent.document_in_force.accepted:
+        pytest.fail(f"the withdrawn acceptance is in force: accepted={accepted}")

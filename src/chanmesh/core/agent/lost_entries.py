@@ -189,6 +189,7 @@ class LostEntries:
                 self._uncopied.remove(peer)
         if self._committed.is_in_force and not any(map(self._compares_copy, links)):
             header.awaits_consent, header.restored_epoch, header.has_lost_document = False, 0, False
+            header.undated_accepted = ()
             if not header.has_unchecked_replacement:  # Otherwise this gap may be the loss that it replaces.
                 header.copy_check = CopyCheck.NONE
             self._earlier_ends.remove(*self._earlier_ends)
@@ -331,7 +332,7 @@ class LostEntries:
         committed, header = self._committed, self._header
         # A restored registry may since have named a revision that the old store has.
         is_lost = not committed.index.document.cells or (
-            header.has_lost_document and not committed.is_in_force
+            bool(header.has_lost_document or header.undated_accepted) and not committed.is_in_force
         )
         return (is_lost and header.restored_consent is not None) or header.awaits_consent
 
@@ -571,8 +572,13 @@ class LostEntries:
         }
         is_old = header.restored_epoch or header.has_lost_document
         is_old = is_old or not self._context.revisions.contains(header.in_force)  # 0.5.0 sets no flag.
+        returned = {f"{peer}/{name}" for peer, entries in held.items() for name, _ in entries}
+        outdated = (
+            *(header.inherited_accepted if is_old else ()),
+            *filter(returned.__contains__, header.undated_accepted),
+        )
         inherited = (
-            self.decisions.select_undecided("accepted", header.inherited_accepted if is_old else ()),
+            self.decisions.select_undecided("accepted", outdated),
             self.decisions.select_undecided("declined", header.inherited_declined if is_old else ()),
         )
         try:

@@ -11,26 +11,26 @@ from chanmesh.model.document import split_reference
 
 
 def convert_recovery(committed: CommittedState, revisions: RevisionLog) -> None:
-    """Set `has_lost_document` and `inherited_accepted`. Call it only for a store from before 0.6.0."""
-    header = committed.header
-    is_replaced = header.restored_consent is not None
-    awaited_peers = {peer for peer, link in committed.links.items() if link.peer == UNKNOWN_END}
-    # A registry that was lost since names no revision. A first document has no missing predecessor.
-    has_loss = bool(
-        header.lost_revision or (is_replaced and awaited_peers and not revisions.has_all_identifiers)
-    )
+    """Set the fields of `Header` that say so. Call it only for a store from before 0.6.0."""
+    header, has_no_state = committed.header, not committed.held_revision.number
     header.has_lost_document = (
         header.awaits_consent
         or not revisions.contains(header.in_force)
-        or (has_loss and not committed.held_revision.number)
+        or bool(header.lost_revision and has_no_state)
     )
-    if not (header.has_lost_document and is_replaced):
+    # A registry that was lost since names no revision. The intact store of a readmitted member looks alike.
+    may_have_lost = has_no_state and not revisions.has_all_identifiers
+    if header.restored_consent is None or not (header.has_lost_document or may_have_lost):
         return
+    awaited_peers = {peer for peer, link in committed.links.items() if link.peer == UNKNOWN_END}
+    accepted = revisions.saved_document.accepted
+    header.undated_accepted = tuple(key for key in accepted if split_reference(key)[0] in awaited_peers)
     # A later edit's acceptance is the operator's own. The document of the replacement may be pruned.
-    numbers = [number for number in revisions.rows.documents if number <= header.replacement]
-    earlier = revisions.rows.documents[max(numbers)].accepted if numbers else {}
-    header.inherited_accepted = tuple(
-        key
-        for key, entry in revisions.saved_document.accepted.items()
-        if earlier.get(key) == entry and split_reference(key)[0] in awaited_peers
-    )
+    if (number := max(filter(header.replacement.__ge__, revisions.rows.documents), default=None)) is None:
+        return
+    earlier = revisions.rows.documents[number].accepted
+    keys = tuple(key for key in header.undated_accepted if earlier.get(key) == accepted[key])
+    if number == header.replacement:
+        header.undated_accepted = keys
+    if header.has_lost_document:
+        header.inherited_accepted = keys

@@ -73,6 +73,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     inherited_accepted: tuple[str, ...] = ()
     inherited_declined: tuple[str, ...] = ()
     """The keys that the replacement has from an old store, not from the operator. A copy overrides them."""
+    undated_accepted: tuple[str, ...] = ()
+    """After an upgrade: the keys that may be an old store's. A copy replaces their terms, and drops none."""
     loss_cause: str = ""
     """A clause that says how a copy showed `lost_revision`. Empty if the registry names it."""
     key_generation: int = 1
