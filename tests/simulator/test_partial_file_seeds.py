@@ -13,6 +13,8 @@ from chanmesh.testing.simulator import seed_run
 from chanmesh.testing.simulator.checkers import check_history
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.recorder import convert_document
+from tests.core.cooperative import LEADER
+from tests.core.test_lost_consent import NAMING_DOCUMENT, create_cooperative, replace_disk
 
 NO_CONSENT = {"accepted": {}, "declined": {}}
 
@@ -97,7 +99,23 @@ def check_returned_acceptances(history, requests):
             until = min((time for time in times if time >= lost_at), default=inf)
             for epoch in (each for each in history.epochs if lost_at < each.time < until):
                 if expected and not history.is_hidden_from(before[-1], epoch):
+                    revisions = before[-1].in_force[operator], epoch.in_force.get(operator)
+                    for key in find_pending_withdrawals(history, operator, *revisions, times, lost_at):
+                        expected.pop(key, None)
                     yield from check_acceptances(history, operator, epoch, expected)
+
+
+def find_pending_withdrawals(history, operator, old, new, request_times, lost_at):
+    """Return the acceptances of `old` that `new` lacks, if a client stated `new` between `old` and `lost_at`.
+
+    The replacing disk may hold such a revision, which was saved and not yet in force.
+    """
+    if new is None:
+        return set()
+    old_time, new_time = (history.get_save_time(operator, each) for each in (old, new))
+    if not any(old_time < time <= new_time <= lost_at for time in request_times):
+        return set()
+    return old.document.get("accepted", {}).keys() - (new.whole or new).document.get("accepted", {}).keys()
 
 
 def check_acceptances(history, operator, epoch, expected):
@@ -170,3 +188,30 @@ def test_returned_acceptance_binds_or_the_acceptor_lists_its_declarer(seed):
 
 def test_old_disk_returns_no_acceptance_that_was_withdrawn_on_a_deferred_link():
     assert run_partial_seed(12400006497)[0] == []
+
+
+@pytest.mark.parametrize("is_requested", [False, True])
+def test_checker_allows_only_a_requested_withdrawal_from_before_the_loss(is_requested):
+    """journal/seed-check-reports-a-pending-withdrawal.md"""
+    cooperative = create_cooperative(NAMING_DOCUMENT)
+    cooperative.read_statuses()
+    hold = cooperative.hold_messages("a", LEADER)
+    requests = [("a", cooperative.cluster.scheduler.now, False)] * is_requested
+    cooperative.patch_document("a", {"accepted": None})
+    cooperative.run_for(1)
+    cooperative.stop_agent("a", dict(cooperative.agents["a"].store.rows))
+    hold.discard()
+    cooperative.start_agent("a")
+    assert cooperative.wait_for_commit("a", 30)
+    cooperative.check_promises()
+    assert bool(list(check_returned_acceptances(cooperative.history, requests))) != is_requested
+
+
+def test_checker_reports_an_acceptance_that_a_replacement_drops():
+    cooperative = create_cooperative(NAMING_DOCUMENT)
+    cooperative.read_statuses()
+    requests = [("a", cooperative.cluster.scheduler.now, False)]
+    cooperative.run_for(1)
+    replace_disk(cooperative, NAMING_DOCUMENT, keeps_consent=False)
+    cooperative.read_statuses()
+    assert list(check_returned_acceptances(cooperative.history, requests))
