@@ -12,3 +12,6 @@ But an intact member whose only revision is refuted is in the same state, and a 
 (`test_restored_member_is_solved_beside_a_member_whose_only_revision_is_refuted`). The change was dropped. The neighbour's copy tells the two apart, so a narrower fix may exist.
 
 **Test.** `tests/core/test_disk_before_first_commit.py`, a strict expected failure with two passing controls.
+
+**Variant.** The snapshot's revision may also have an acceptance that the later ones lack, which then returns (seed 15111000120 with files without consent sections, traced by the `seeds5` fixer, a model).
+`test_disk_from_before_the_first_commit_drops_no_withdrawal` in `tests/core/test_snapshot_acceptances.py` is its expected failure.
