@@ -22,5 +22,18 @@
   and their replacements were among the 33 undecided changes. Six joint attempts covered nearly all members, and five of them ran throughout. By reading, they did not merge because a joint attempt that a lost member blocks is bisected.
   Their initiators' turns added about twelve searches, so each had about a tenth of a core. All that were watched kept spreading, so this is thrashing and no deadlock.
   Not tried: an overloaded agent could serve the searches of lost members first, which would let the others merge.
+- **Seeds 14100000002 and 14100000009** were traced with the leader's status every 4 s, a profiler and the hosts' counters. Two runs at a time shared six cores of a loaded machine.
+
+  | Version | 14100000002 | 14100000009 |
+  | --- | --- | --- |
+  | 0d77ed6f | 1 of 1 within 120 s (92 s) | 1 of 1 (111 s) |
+  | Before [the merges' fix](blocked-pairs-prevent-merges.md) | 0 of 2 | 1 of 4 (40 s) |
+  | After it | 1 of 3 (40 s) | 4 of 7 (86 to 99 s) |
+
+  Real processes do not repeat a schedule, so these few runs neither show nor exclude a regression since 0d77ed6f. No fsync runs in an event loop. A process made about 22 commits a second,
+  for 19 or 66 agents, and its commit threads had 12 to 19% of the samples. The regions' searches had over 40%. No trace showed a livelock.
+  In 14100000009, one joint attempt over all 200 operators takes 55 to 110 s beside its initiators' turns, on three busy processes. In 14100000002 the processes were half idle in one sample,
+  and a single search beside one to three lost members took 40 to 106 s. A change that has no solution stays `blocked` until such a search has refuted it, or has restored its blocker.
+  The violation "waits for no member that has lost its rules" appeared only beside a missed timeout. In the run examined, the checker's last read of that member was from an earlier epoch.
 - **Tests.** `tests/core/test_search_contention.py`. What remains is the expected failure in `tests/core/test_shared_cpu.py`, where a hub's searches share one simulated CPU.
   Five changes commit in 100 s one after the other, and in 200 s if they are saved 2 s apart. It models the repeated work, and does not replay the chaos run.
