@@ -16,16 +16,28 @@ def add_script_directory(monkeypatch):
     monkeypatch.syspath_prepend(Path(__file__).parents[1] / "scripts/reproductions/history")
 
 
-def test_scan_before_a_loss_is_repeated_until_it_has_every_epoch():
-    replies, requests = iter([[], [[1, 2, None]], [[3, 3, None]], []]), []
+def list_scan_requests(*replies):
+    """Return the epochs that `scan_before_loss` requests, if the scans return `replies` and then nothing."""
+    remaining, requests = iter(replies), []
 
     async def scan_epochs(operator, epochs, timeout_s):
         requests.append(epochs)
-        return next(replies)
+        return next(remaining, [])
 
-    recorder = SimpleNamespace(get_time=lambda: 0, list_epochs=lambda: [1, 2, 3], scan_epochs=scan_epochs)
+    recorder = SimpleNamespace(
+        get_time=lambda: len(requests), list_epochs=lambda: [1, 2, 3], scan_epochs=scan_epochs
+    )
     asyncio.run(importlib.import_module("history_load").Recorder.scan_before_loss(recorder, "a"))
-    assert requests == [[1, 2, 3], [1, 2, 3], [3], [1, 2, 3]]
+    return requests
+
+
+def test_scan_before_a_loss_is_repeated_until_it_has_every_epoch():
+    assert list_scan_requests([], [[1, 2, None]], [[3, 3, None]]) == [[1, 2, 3], [1, 2, 3], [3], [1, 2, 3]]
+
+
+def test_scan_before_a_loss_does_not_wait_for_an_epoch_that_the_store_lacks():
+    """Otherwise no disk would be lost while its agent is cut off or behind."""
+    assert list_scan_requests([[1, 2, None]]) == [[1, 2, 3], [3], [1, 2, 3]]
 
 
 def list_guard_violations(body, next_method, next_accepted, revisions_in_force):
