@@ -7,6 +7,7 @@ from urllib.error import HTTPError
 
 import pytest
 
+from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 
 BLANK_OFFSET = {"rules": {"r": {"type": "offset", "cells": ["north", "core"], "distance": " "}}}
@@ -50,3 +51,17 @@ def test_agent_refuses_a_truncated_gzip_body(url):
     headers = {"Content-Type": "application/toml", "Content-Encoding": "gzip"}
     truncated = body[: body.index(b"[cells.west]")]
     check_refusal(f"{url}/v1/operators/alder/document", "token-of-alder", "PATCH", truncated, headers)
+
+
+def test_real_agent_saves_a_gzip_body_only_if_it_is_complete(live):
+    """The `url` fixture has its own server options, so it does not test those of `Host`."""
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    endpoint = find_endpoint(alder.directory, None, None, None)
+    url = f"{endpoint.url}/v1/operators/alder/document"
+    body = gzip.compress(b"[cells.east]\nchannels = [1]\n[cells.west]\nchannels = [1]\n", compresslevel=0)
+    headers = {"Content-Type": "application/toml", "Content-Encoding": "gzip"}
+    check_refusal(url, endpoint.token, "PATCH", body[: body.index(b"[cells.west]")], headers)
+    headers["Authorization"] = f"Bearer {endpoint.token}"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    opener.open(urllib.request.Request(url, body, headers, method="PATCH")).close()
+    assert alder.read_json("get document")["cells"].keys() == {"x", "east", "west"}
