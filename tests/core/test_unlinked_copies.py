@@ -4,8 +4,9 @@ import pytest
 
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.testing.simulator.recorder import Recorder
 from chanmesh.testing.simulator.seeds import run_seeds
-from tests.core.cooperative import Cooperative, create_document
+from tests.core.cooperative import Cooperative, create_document, wrap_method
 from tests.core.test_lost_entries import commit_patch, get_status
 from tests.core.test_lost_histories import mark_open_bug
 
@@ -191,6 +192,18 @@ def test_lost_link_removal_is_reported_after_a_second_disk_loss(member_names, wi
 @pytest.mark.parametrize("seed", [14000000287, 14300004817])
 def test_intact_member_of_a_loss_seed_lacks_no_revision(seed):
     assert run_seeds(range(seed, seed + 1), has_faults=True, has_losses=True).failures == {}
+
+
+def test_loss_seed_passes_if_the_leaders_have_the_member_names(member_names, monkeypatch):
+    """The simulator gives its leaders no names, so without them this seed shows `LACKS_NAME`."""
+
+    def add_name(on_agent_start, recorder, driver):
+        member_names.add(driver.operator)
+        on_agent_start(recorder, driver)
+
+    member_names.clear()
+    wrap_method(Recorder, "on_agent_start", add_name)(monkeypatch)
+    assert run_seeds(range(15100002918, 15100002919), has_faults=True, has_losses=True).failures == {}
 
 
 @PREDATES_MEMBER
