@@ -203,6 +203,6 @@ def test_revert_keeps_a_deferred_constraint_that_only_a_reverted_lock_contradict
             or core._auditor.list_cores_against(core._committed.header.in_force.whole)
         )
     )
-    alder.run_command("revert --wait", exit_code=None)
+    alder.run_command("revert --wait")
     assert "k" in alder.read_json("get document").get("constraints", {})
     poll_until(lambda: alder.get_result().assignment == {"x": 2})
