@@ -170,3 +170,32 @@ Another model, which wrote none of them, read these.
 | c4cc176 | No | Its two seeds were in no test before. Their expected failures read only each seed's first violation, so a later one would be hidden while the first remains. |
 
 That model's own changes to checkers were b08019e, d3c63a2, c9a8c0b, 05e9ae1 (which reverts f7de663) and 47beec2.
+
+## The commits after e5274c6c
+
+The `reviewer6` reader (a model) wrote none of these. Its own four corrections, named in the table, had no further reader.
+
+| Commit | Verdict | Why |
+| --- | --- | --- |
+| 23996991 | Looser, justified | By P12 a revocation ends the protection, and the recorder lost one. A neighbour that claims the channel of the readmitted member after a lost registry is still reported. |
+| 3f59af44 | Equal | One seed must now pass. The other became a scripted expected failure, and the checker still reports the seed. |
+| dc70d1ea, 2f6c8d47, ebe764b7, 813cf779 | Stricter | Expected failures must now pass, with the same assertions and more cases. |
+| b08019e2 | Looser, justified | The old check counted terms against an epoch before their revision had them. Terms that it had before the loss, that were removed, or that never were in force are still reported. |
+| d3c63a2f | Looser, narrowed | The checker is unchanged, but a disk loss waited up to 30 s for an agent that was cut off or behind. The scan now ends when a store that has answered returns no further epoch. |
+| c9a8c0bf | Looser, justified | V12 keeps the backup's entries. An acceptance that the file states, that comes into force, or that the agent does not remove is still reported. |
+| 81dba40b, 7277e855, 5ae2ad40, 13fa8514 | Equal | In existing files they only add cases, and change imports and docstrings. |
+| 48eea40b | Stricter | Four cases must now pass with the members' names, and remain expected failures without. Its seeds ran without faults until d3ef1b66. |
+| 05e9ae11 | Stricter | It removes an exemption. |
+| 47beec27 | Looser, justified | P11 and P12 hold while the link is `unverified` and neither cell moves. Terms that do not return, and a cell that moves first, are still reported. |
+| d3ef1b66 | Stricter | The seeds run with their faults. The two that then failed became expected failures for that one report. |
+| 03911a5b | Equal | `tests/product/backend.py` has the server option of `Host`. The gzip test also passed without that option in `Host`, so `test_real_agent_saves_a_gzip_body_only_if_it_is_complete` was added, which does not. |
+| 13fa8514, the script of the readmitted member | Equal | Only its wait for a session changed. It reproduces the bug at the parent commit, and neither in the control nor after the fix. |
+| c5a129cd | Looser, narrowed | It accepted any exit code of `revert --wait`. That was 0 in 120 runs on a contended core, and is required again. The new wait and assertion stay, and the test fails without the fix of `completion.py`. |
+| 9bc054fd, 0aa8dda9 | Stricter | The model expects no revived terms, and all its seeds must pass. The dropped seed 14300001702 now passes by timing, and a scripted expected failure replaces it. |
+| c3b1303d | Looser, narrowed | It dropped seed 15100002918, which still fails. Four scripted expected failures show that bug. The seed is back in a test that gives the leaders the names, and in `docs/fault-testing.md`. |
+
+| Commit | New field | What it discloses |
+| --- | --- | --- |
+| 48eea40b | `ReportAnswer.unreported`, `MemberRecord.recovered_epoch` | No cell, channel or constraint, so P5 and P7 hold. `docs/privacy.md` omitted that each name has an epoch, which can be the last in which that member changed its revision or retuned. It now says so. |
+| 7277e855 | `Publication.revisions`, `revisions.json` | A number, a random identifier and an epoch for each member, which the leader had already. They reach only the replicas, in a file that only its owner can read. |
+| 0aa8dda9 | `Sync.unbound_peers`, `ReportAnswer.unbound_peers` | The coordinator learns on which links no constraint binds although the neighbour accepts some terms, as `docs/privacy.md` says. Only the sender gets the list back. |
