@@ -5,6 +5,8 @@ import gzip
 import json
 import shutil
 import sqlite3
+import subprocess
+import sys
 import tarfile
 from pathlib import Path
 
@@ -53,6 +55,18 @@ def get_verdict(name):
     return "partial" if name in ("refuted", "unapplied-refutation") else "solved"
 
 
+def delete_registry_authority(path):
+    """The child process exits without a checkpoint, so the coordinator still replays the WAL file."""
+    statements = (
+        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA wal_autocheckpoint = 0; "
+        "DELETE FROM entries WHERE key = 'rotation/latest'"
+    )
+    code = (
+        "import os, sqlite3, sys; (c := sqlite3.connect(sys.argv[1])).executescript(sys.argv[2]); os._exit(0)"
+    )
+    subprocess.run([sys.executable, "-c", code, path, statements], check=True)
+
+
 class StoredCooperative(Cooperative):
     """One fixture, with new credentials. Entering the context starts the coordinator and the agents."""
 
@@ -65,6 +79,8 @@ class StoredCooperative(Cooperative):
             # The store names the certificate authority of the fixture, which the new credentials replace.
             with contextlib.closing(sqlite3.connect(store_path, isolation_level=None)) as store:
                 store.execute("DELETE FROM entries WHERE key = ?", (_COOPERATIVE_KEY.encode(),))
+        for registry_path in path.glob("replica0/registry.sqlite"):
+            delete_registry_authority(registry_path)
         for marker_path in path.glob("replica0/last-epoch"):
             # An upgrade keeps the directory, but its change time would show the extracted one to be a copy.
             marker_path.write_bytes(marker_path.read_bytes().split()[0])
@@ -169,6 +185,7 @@ class StoredCooperative(Cooperative):
         backup_path = self.path / "registry.backup"
         fields = msgspec.msgpack.decode(gzip.decompress(backup_path.read_bytes()))
         fields["authority_hash"] = hash_authority(self.authority.certificate_pem)
+        fields["rows"].pop("rotation/latest", None)
         backup_path.write_bytes(gzip.compress(msgspec.msgpack.encode(fields)))
         for pattern in ("registry.sqlite*", "last-epoch", "revocations.json"):
             for path in self.directories[0].path.glob(pattern):
