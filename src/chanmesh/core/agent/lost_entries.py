@@ -372,9 +372,14 @@ class LostEntries:
         self._adopt_unlisted_terms(replies)
         self._adopt_regained_terms()
         if peers := self._outdated.take_peers(replies, self._relies_on_copy):
+            remedy = (
+                "which only a file with the section `accepted` overrides"
+                if any(map(self._owes_consent, peers))
+                else "so the file could not be checked, and a second apply confirms it"
+            )
             self._record_loss(
                 f"and {', '.join(peers[:MAX_DESCRIBED_CHANGE_COUNT])} may hold an outdated copy of its "
-                "consent, which only a file with the section `accepted` overrides"
+                f"consent, {remedy}"
             )
             return None
         if header.has_unchecked_consent and (cause := self._check_consent(replies)):
