@@ -21,7 +21,7 @@ from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model.band_plan import BandPlan, check_document
-from chanmesh.model.connectivity import UNKNOWN_NAME_REASON, Connectivity, RefusalKind
+from chanmesh.model.connectivity import REPLACED_KEY_REASON, UNKNOWN_NAME_REASON, Connectivity, RefusalKind
 from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
@@ -179,7 +179,7 @@ class AgentService:
             ),
             declined=causes.get("declined", ()),
             unbound_causes=causes,
-            has_unconfirmed_lock=core.has_unconfirmed_lock,
+            has_unconfirmed_lock=self._has_unconfirmed_lock(core),
             has_withdrawn_acceptance=any(grant.name for grant in _load_withdrawals(core)),
             last_known=None
             if state == "revoked" or is_removed or status.lost_revisions or status.is_restored
@@ -279,7 +279,7 @@ class AgentService:
             reply = await self._save_edit(edit, if_match, idempotency)
         core = runner.get_core()
         await runner.wait_until_durable()
-        if core.has_unconfirmed_lock and may_state_lock(edit.apply, core.document):
+        if self._has_unconfirmed_lock(core) and may_state_lock(edit.apply, core.document):
             await self._confirm_locks(reply.revision)
         if core.is_ready and set(_list_pending_withdrawals(core)).difference(earlier):
             with contextlib.suppress(ChanmeshError, TimeoutError):
@@ -294,6 +294,13 @@ class AgentService:
 
     def is_repeat(self, idempotency: Idempotency) -> bool:
         return self._runner.get_core().revisions.find_idempotent_revision(*idempotency) is not None
+
+    def _has_unconfirmed_lock(self, core: Agent) -> bool:
+        """After a key replacement, an agent with another store can move a cell that this one locks."""
+        return core.has_unconfirmed_lock or (
+            self._get_connectivity().reason == REPLACED_KEY_REASON
+            and any(cell.locked is not None for cell in core.document.cells.values())
+        )
 
     async def _confirm_locks(self, revision: int) -> None:
         """Wait until the leader has withdrawn or committed the votes that would move a locked cell."""
