@@ -89,3 +89,43 @@ def _remove_temporary_files(directory: Path, machine: str) -> None:
 
 def _is_other_process(process_id: int) -> bool:
     return process_id != os.getpid() and Path(f"/proc/{process_id}").exists()
+
+
+def _find_inode(path: Path | str, directory_descriptor: int | None = None) -> int | None:
+    try:
+        return os.stat(path, dir_fd=directory_descriptor).st_ino
+    except FileNotFoundError:
+        return None
+
+
+class FileIdentity:
+    """Detects that an open SQLite database or its WAL file was deleted or replaced.
+
+    In WAL mode, SQLite goes on writing to a deleted file, which no restart would read. The directory may
+    move, unless another database takes its place at `path`.
+    """
+
+    def __init__(self, path: Path, directory_descriptor: int, resources: contextlib.ExitStack) -> None:
+        """`directory_descriptor` is that of `path.parent`. `resources` closes any further descriptor."""
+        self.wal_path = Path(f"{path.resolve()}-wal")  # SQLite follows a symbolic link.
+        self._path, self._inode = path, path.stat().st_ino
+        self._directory_descriptor = self._wal_directory_descriptor = directory_descriptor
+        self._wal_inode: int | None = None
+        if path.is_symlink():
+            self._wal_directory_descriptor = os.open(self.wal_path.parent, os.O_RDONLY)
+            resources.callback(os.close, self._wal_directory_descriptor)
+
+    def record_wal_inode(self) -> None:
+        """Call this once SQLite has opened the database."""
+        self._wal_inode = _find_inode(self.wal_path)
+
+    def is_unchanged(self) -> bool:
+        wal_inode = _find_inode(self.wal_path.name, self._wal_directory_descriptor)
+        if (
+            _find_inode(self._path.name, self._directory_descriptor) != self._inode
+            or _find_inode(self._path) not in (None, self._inode)
+            or self._wal_inode not in (None, wal_inode)
+        ):
+            return False
+        self._wal_inode = wal_inode
+        return True

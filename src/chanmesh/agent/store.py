@@ -16,7 +16,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from chanmesh.errors import ChanmeshError, ConflictError
-from chanmesh.files import sync_path
+from chanmesh.files import FileIdentity, sync_path
 
 APPLICATION_ID = 0x43484D41
 STORE_VERSION = 2
@@ -123,13 +123,6 @@ def remove_wal_files(path: Path) -> None:
         Path(f"{path}{suffix}").unlink(missing_ok=True)
 
 
-def _find_inode(path: Path | str, directory_descriptor: int | None = None) -> int | None:
-    try:
-        return os.stat(path, dir_fd=directory_descriptor).st_ino
-    except FileNotFoundError:
-        return None
-
-
 def _create_store(path: Path, operator: str, cooperative_id: bytes) -> None:
     """The file must be durable before its first commit: SQLite deletes the log of an empty database."""
     temporary_path = path.with_name(f".{path.name}.new")
@@ -186,12 +179,8 @@ class Store:
             else:
                 # SQLite gives the log and the shared-memory file the mode of the database.
                 path.chmod(0o600)
-            wal_path = Path(f"{path.resolve()}-wal")  # SQLite follows a symbolic link.
-            self._wal_name, self._wal_directory_descriptor = wal_path.name, self._directory_descriptor
-            if path.is_symlink():
-                self._wal_directory_descriptor = os.open(wal_path.parent, os.O_RDONLY)
-                resources.callback(os.close, self._wal_directory_descriptor)
-            has_log, self._inode = wal_path.exists(), path.stat().st_ino
+            self._identity = FileIdentity(path, self._directory_descriptor, resources)
+            has_log = self._identity.wal_path.exists()
             self._connection = sqlite3.connect(
                 path, isolation_level=None, check_same_thread=False, cached_statements=0
             )
@@ -215,7 +204,7 @@ class Store:
                 raise StorageError(f"{path}: another process, such as a backup, is reading the store")
             with contextlib.suppress(sqlite3.OperationalError):
                 self._upgrade_file()
-            self._wal_inode = _find_inode(wal_path)
+            self._identity.record_wal_inode()
             self._resources = resources.pop_all()
 
     @property
@@ -290,20 +279,10 @@ class Store:
             self._release_free_pages()
 
     def _check_file_identity(self) -> None:
-        """In WAL mode, SQLite goes on writing to a deleted file, which no restart would read.
-
-        The directory may move, unless another store takes its place at `path`.
-        """
-        wal_inode = _find_inode(self._wal_name, self._wal_directory_descriptor)
-        if (
-            _find_inode(self.path.name, self._directory_descriptor) != self._inode
-            or _find_inode(self.path) not in (None, self._inode)
-            or self._wal_inode not in (None, wal_inode)
-        ):
+        if not self._identity.is_unchanged():
             raise StorageError(
                 f"{self.path} or its WAL file was deleted or replaced while the agent ran; restart the agent"
             )
-        self._wal_inode = wal_inode
 
     def _plan_deletions(
         self, prefixes: list[str], written_keys: Collection[str]

@@ -17,7 +17,7 @@ from chanmesh.coordinator.enrolment import fetch_authority
 from chanmesh.coordinator.epoch_marker import EpochMarker
 from chanmesh.coordinator.leadership import Leadership, ReplicaLink
 from chanmesh.coordinator.policy_copies import ReplicaPolicy
-from chanmesh.coordinator.registry.interface import Lease, Registry, RegistryError
+from chanmesh.coordinator.registry.interface import DetachedRegistryError, Lease, Registry, RegistryError
 from chanmesh.coordinator.replica_links import LeaderAddress, follow_leader
 from chanmesh.coordinator.replica_revisions import ReplicaRevisions
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
@@ -71,7 +71,7 @@ class Replica:
         self.router.on_epoch = self._save_epoch
         self.router.on_revisions = self._revisions.merge_rows
         self._uplink_context = TlsContext(self.authority.certificate_pem)
-        self._failure: IncompatibleReplicaError | None = None
+        self._failure: ChanmeshError | None = None
         self._lease_value = ""
         self._following: tuple[str, asyncio.Task[None]] | None = None
         self._tasks: list[asyncio.Task[None]] = []
@@ -208,7 +208,7 @@ class Replica:
             elif isinstance(error, isolation.IsolatedLeaderError):
                 election_delay_s = isolation.ELECTION_DELAY_S
                 logger.warning("stepping down", extra={"error": str(error)})
-            elif isinstance(error, IncompatibleReplicaError):
+            elif isinstance(error, IncompatibleReplicaError | DetachedRegistryError):
                 self._failure = error
             else:
                 self.counters["leader_failures"] += 1

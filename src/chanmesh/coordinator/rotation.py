@@ -78,6 +78,11 @@ class RotationRecord:
         self._authority = authority
         self._announced_at = now
         row, current, successor = self._table.get("latest"), authority.current, authority.successor
+        if row is not None and pki.parse_cooperative_id(row.certificate_pem) != authority.cooperative_id:
+            raise IncompatibleReplicaError(
+                "the registry belongs to another cooperative than the data directory; "
+                "use that cooperative's directory, or an empty registry"
+            )
         # An old or empty registry is behind the replica's own files.
         if row is None or row.number <= current.number:
             self._table["latest"] = (

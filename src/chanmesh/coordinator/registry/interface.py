@@ -15,6 +15,10 @@ class RegistryError(ChanmeshError):
     """
 
 
+class DetachedRegistryError(ChanmeshError):
+    """The registry's file was deleted or replaced. Only a new process can open its successor."""
+
+
 class Lease(Protocol):
     """One term of leadership. Calls to `commit`, `confirm` and `read_rows` must not overlap."""
 

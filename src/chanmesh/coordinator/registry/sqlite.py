@@ -1,15 +1,22 @@
 """The registry of a single coordinator. The lease is SQLite's exclusive lock on the file."""
 
 import asyncio
+import contextlib
+import os
 import sqlite3
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Lease, RegistryError
+from chanmesh.coordinator.registry.interface import (
+    FORMAT_VERSION,
+    DetachedRegistryError,
+    Lease,
+    RegistryError,
+)
 from chanmesh.errors import ChanmeshError
-from chanmesh.files import sync_path
+from chanmesh.files import FileIdentity, sync_path
 
 Value = TypeVar("Value")
 
@@ -24,10 +31,16 @@ class SqliteRegistry:
             self._database = sqlite3.connect(path, timeout=0, check_same_thread=False)
         except (OSError, sqlite3.Error) as error:
             raise ChanmeshError(f"{path}: cannot open the registry: {error}") from error
+        self._resources = contextlib.ExitStack()
+        self._resources.callback(self._database.close)
         try:
             self._prepare_database()
-        except (sqlite3.Error, ValueError) as error:
-            self._database.close()
+            directory_descriptor = os.open(path.parent, os.O_RDONLY)
+            self._resources.callback(os.close, directory_descriptor)
+            self._identity = FileIdentity(path, directory_descriptor, self._resources)
+            self._identity.record_wal_inode()
+        except (OSError, sqlite3.Error, ValueError) as error:
+            self._resources.close()
             is_locked = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
             reason = "a running coordinator holds it" if is_locked else error
             raise ChanmeshError(f"{path}: cannot open the registry: {reason}") from error
@@ -65,7 +78,7 @@ class SqliteRegistry:
         return {}
 
     async def close(self) -> None:
-        await self._run(self._database.close)
+        await self._run(self._resources.close)
         self._executor.shutdown()
 
     async def read_rows(self) -> dict[str, bytes]:
@@ -98,9 +111,21 @@ class SqliteRegistry:
                 fields = inserted[start : start + 998]
                 placeholders = ",".join(["(?,?)"] * (len(fields) // 2))
                 self._database.execute(f"INSERT OR REPLACE INTO entries VALUES {placeholders}", fields)
+        self._check_file_identity()
+
+    def _check_file_identity(self) -> None:
+        if self._identity.is_unchanged():
+            return
+        # This completes the open database, and empties a WAL file that SQLite would apply to another one.
+        with contextlib.suppress(sqlite3.Error):
+            self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        raise DetachedRegistryError(
+            f"{self._path} or its WAL file was deleted or replaced while the coordinator ran; "
+            "restore a backup if the registry is lost, and restart the coordinator"
+        )
 
     async def _run(self, function: Callable[[], Value]) -> Value:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, function)
-        except sqlite3.Error as error:
+        except (OSError, sqlite3.Error) as error:
             raise RegistryError(f"{self._path}: {error}") from error
