@@ -6,6 +6,6 @@ Found by the `tools9` tester (a model).
 
 **Cause.** That setting kept the agent from saving the published addresses, which `leave` reads.
 
-**Fix.** The agent saves them in any case, and still dials only those of the setting.
+**Fix.** The agent adds them to the saved ones, and still dials only those of the setting. A first version replaced the saved ones, and the `agent1` tester (a model) showed that `leave` then lost a working address.
 
 **Test.** `tests/coordinator/test_replicas.py::test_agent_with_its_own_addresses_saves_the_published_ones_for_leave`

@@ -6,6 +6,6 @@ Found by the `clients10` tester (a model).
 
 **Cause.** aiohttp does not check the end of a gzip stream.
 
-**Fix.** Both APIs decompress with zlib, and refuse a stream that lacks its end.
+**Fix.** Both APIs decompress with zlib, and refuse a stream that lacks its end. A first version also refused several gzip members and raw deflate, as the `agent1` tester (a model) showed.
 
 **Test.** `tests/product/test_malformed_bodies.py::test_agent_refuses_a_truncated_gzip_body`

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from chanmesh.coordinator.policy_copies import StoredPolicy
 from chanmesh.versions import get_build
 from tests.coordinator.helpers import reserve_address
 from tests.coordinator.shell import Shell
@@ -21,3 +22,9 @@ def test_copied_directory_starts_at_the_highest_feature_level(tmp_path, source):
         )
         status = shell.read_json("cooperative", "status", "--data-dir=copy")
         assert status["feature_level"] == get_build().max_level
+
+
+def test_init_does_not_raise_the_level_of_a_registry_that_an_earlier_release_has_used(tmp_path):
+    with Shell(tmp_path) as shell:
+        shell.run("cooperative", "init", "--data-dir=first", "--address=127.0.0.1:1")
+    assert StoredPolicy([tmp_path / "first"]).latest.feature_level == 0

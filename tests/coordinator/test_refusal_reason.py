@@ -1,9 +1,12 @@
 """A replica tells a revocation from a replaced key without a current directory."""
 
+import asyncio
+
 import pytest
 
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.coordinator.enrolment import join_cooperative
+from chanmesh.coordinator.replica_dialler import ReplicaDialler
 from chanmesh.coordinator.router import Router
 from chanmesh.model.connectivity import REPLACED_KEY_REASON
 from chanmesh.model.parsing import parse_document
@@ -132,3 +135,27 @@ async def test_replaced_key_uses_no_session_of_a_registry_that_has_lost_the_repl
         await wait_until(lambda: host.client.rejections or host.sessions)
         assert not host.sessions and len(host.messages) == message_count
         assert host.client.get_state("alder") == ("revoked", REPLACED_KEY_REASON)
+
+
+@run_async
+async def test_new_key_does_not_inherit_the_refusal_of_a_dial_in_progress(tmp_path, monkeypatch):
+    connect, is_released = ReplicaDialler.connect_next_replica, asyncio.Event()
+
+    async def connect_slowly(dialler):
+        connection = await connect(dialler)
+        try:
+            await is_released.wait()
+        except asyncio.CancelledError:
+            connection.close()
+            raise
+        return connection
+
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await cooperative.join_operator("alder")
+        old = pki.Credentials.load(tmp_path / "alder")
+        monkeypatch.setattr(ReplicaDialler, "connect_next_replica", connect_slowly)
+        host = cooperative.start_host(old)
+        await cooperative.join_operator("alder", is_replacement=True)
+        await wait_until(lambda: host.client.files.credentials["alder"] is not old)
+        is_released.set()
+        await wait_until(lambda: host.sessions, timeout_s=20)

@@ -303,5 +303,6 @@ async def test_agent_with_its_own_addresses_saves_the_published_ones_for_leave(t
         host = await cooperative.connect_host(alder, coordinators=cooperative.addresses)
         addresses = [cooperative.addresses[0].replace("127.0.0.1", "localhost")]
         await cooperative.client.change_settings({"addresses": addresses})
-        await wait_until(lambda: pki.read_coordinators(alder.directory) == addresses, timeout_s=20)
+        expected = cooperative.addresses + addresses
+        await wait_until(lambda: pki.read_coordinators(alder.directory) == expected, timeout_s=20)
         assert host.client.files.coordinators == tuple(cooperative.addresses)

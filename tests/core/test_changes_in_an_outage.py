@@ -41,3 +41,20 @@ def test_acceptance_in_an_outage_moves_the_declarer():
     hold.release()
     assert cooperative.wait_for_commit("b", 30)
     assert [cooperative.read_latest(name).assignment for name in "ab"] == [{"x": 2}, {"x": 1}]
+
+
+def test_change_from_before_the_session_timed_out_is_undone_too():
+    cooperative = Cooperative(create_document("a", [1, 2], "b"), create_document("b", [1, 2], (), "a"))
+    before = {name: cooperative.read_latest(name).assignment for name in "ab"}
+    votes = cooperative.hold_messages("b", LEADER)
+    cooperative.set_channels("b", [before["a"]["x"]])
+    cooperative.run_for(1)
+    hold = end_session(cooperative, "b")
+    cooperative.set_channels("b", [1, 2])
+    cooperative.run_for(3)
+    assert not cooperative.agents["b"].agent.attempts.open
+    votes.discard()
+    hold.release()
+    assert cooperative.wait_for_commit("b", 30)
+    assert {name: cooperative.read_latest(name).assignment for name in "ab"} == before
+    cooperative.check_promises()

@@ -66,3 +66,23 @@ def test_withdrawal_behind_a_blocked_replacement_says_that_the_consent_still_hol
     alder.apply_document("--force", cells=cells, constraints=constraints)
     poll_until(lambda: alder.read_json("status")["waiting_for"] == ["cedar"])
     assert "still holds" in alder.run_command(f"{line} --force", exit_code=4)
+
+
+def test_unsharing_from_an_offline_neighbour_after_a_lost_disk_is_not_in_force(live):
+    cells = {
+        "x": {"channels": [1], "shared_with": ["birch"]},
+        "w": {"channels": [5], "shared_with": ["cedar"]},
+    }
+    alder = live.add_operator("alder", cells=cells)
+    for name, channels, cell in (("birch", [2], "x"), ("cedar", [6, 7], "w")):
+        constraints = {"k": create_separation("y", f"alder/{cell}")}
+        live.add_operator(
+            name, cells={"y": {"channels": channels, "current": channels[0]}}, constraints=constraints
+        ).stop_agent()
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    poll_until(lambda: alder.read_json("status")["lost_revisions"])
+    cells["w"]["channels"] = [6]
+    alder.apply_document("--force", cells=cells)
+    poll_until(lambda: alder.read_json("status")["waiting_for"])
+    assert "still holds" in alder.run_command("unshare x birch --force", exit_code=4)

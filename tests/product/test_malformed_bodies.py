@@ -3,6 +3,7 @@
 import gzip
 import json
 import urllib.request
+import zlib
 from urllib.error import HTTPError
 
 import pytest
@@ -65,3 +66,21 @@ def test_real_agent_saves_a_gzip_body_only_if_it_is_complete(live):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     opener.open(urllib.request.Request(url, body, headers, method="PATCH")).close()
     assert alder.read_json("get document")["cells"].keys() == {"x", "east", "west"}
+
+
+@pytest.mark.parametrize("encoding", ["gzip", "deflate"])
+def test_agent_takes_gzip_members_and_raw_deflate(url, encoding):
+    parts = b'{"cells": {"east": ', b'{"channels": [1]}}}'
+    body = (
+        b"".join(map(gzip.compress, parts))
+        if encoding == "gzip"
+        else zlib.compress(b"".join(parts), wbits=-15)
+    )
+    headers = {
+        "Authorization": "Bearer token-of-alder",
+        "Content-Encoding": encoding,
+        "Content-Type": "application/json",
+    }
+    request = urllib.request.Request(f"{url}/v1/operators/alder/document", body, headers, method="PATCH")
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        assert response.status == 200

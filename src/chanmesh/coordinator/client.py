@@ -221,8 +221,9 @@ class ControlClient:
             self._last_rejections.pop(operator, None)
             if self._connection is not None:
                 self._connection.close(f"{operator!r} has a new key")
-            if self._task is not None and self._task.done():
-                self._task = self._loop.create_task(self._maintain_connection())
+            if self._task is not None:
+                self._task.cancel()  # A dial with the old key would get a refusal that the new one inherits.
+                self._task, self.replica_address = self._loop.create_task(self._maintain_connection()), None
         self._ask_for_revocation()
 
     def _has_replaced_key(self, operator: str) -> bool:

@@ -89,6 +89,11 @@ class CooperativeDirectory:
         return self.path / "never-started"
 
     @property
+    def level_marker_path(self) -> Path:
+        """Written by `init` since 0.6.0. An empty registry then starts at the highest feature level."""
+        return self.path / "highest-level"
+
+    @property
     def etcd_marker_path(self) -> Path:
         """Exists once the directory was used with etcd."""
         return self.path / "uses-etcd"
@@ -115,6 +120,8 @@ class CooperativeDirectory:
         copy._create_directory()
         for name in (self.token_path.name, COORDINATORS_FILE):
             write_private_file(path / name, (self.path / name).read_bytes())
+        if self.level_marker_path.exists():
+            write_private_file(copy.level_marker_path, b"")
         if self.first_start_path.exists():
             is_original = self.read_origin() is Origin.NEW
             write_private_file(

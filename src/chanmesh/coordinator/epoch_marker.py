@@ -48,6 +48,10 @@ class EpochMarker:
     def is_first_start(self, cooperative_age_s: float) -> bool:
         return self._origin is Origin.NEW and cooperative_age_s <= _MAX_NEW_REGISTRY_AGE_S
 
+    @property
+    def has_level_marker(self) -> bool:
+        return self._directory.level_marker_path.exists()
+
     def may_start_at_first_epoch(self, cooperative_age_s: float) -> bool:
         """Return whether an empty registry may number its epochs from 1."""
         return self._origin is Origin.NEW and cooperative_age_s <= _MAX_FIRST_EPOCH_AGE_S

@@ -105,7 +105,7 @@ class Leadership:
             self._core.delay_updates()
         for operator in removed:
             self._core.remove_member(operator)
-        is_new = not stored and epoch_marker.is_first_start(age_s)
+        is_new = epoch_marker.has_level_marker or (not stored and epoch_marker.is_first_start(age_s))
         self._administration = administration = Administration(stored, self._writes, authority, is_new)
         self._membership, self._schedule = administration.membership, administration.schedule
         self._membership.get_epoch = lambda: self._core.epoch

@@ -198,8 +198,8 @@ class MemberFiles:
                 write_private_file(authority_path, policy.authority_pem)
             if save_band_plan(directory, policy.band_plan):
                 logger.info("band plan changed", extra={"operator": operator})
-            if policy.addresses:  # Also under an override, because `leave` reads them.
-                _save_coordinators(directory, policy.addresses)
+            if policy.addresses:
+                _save_coordinators(directory, policy.addresses, keeps_saved=self.is_overridden)
         except (OSError, InputError) as error:
             logger.error(
                 "cannot save the cooperative's policy", extra={"operator": operator, "error": str(error)}
@@ -219,9 +219,13 @@ class MemberFiles:
             logger.error("cannot load the revocations", extra={"error": str(error)})
 
 
-def _save_coordinators(directory: Path, addresses: tuple[str, ...]) -> None:
-    """Replace the file if it differs from `addresses`, or is malformed."""
+def _save_coordinators(directory: Path, addresses: tuple[str, ...], keeps_saved: bool) -> None:
+    """Replace the file if it differs from `addresses`, or is malformed.
+
+    `leave` reads it. An agent with its own addresses cannot tell which ones work, so it `keeps_saved`.
+    """
     with contextlib.suppress(InputError):
-        if tuple(pki.read_coordinators(directory)) == addresses:
+        saved = tuple(pki.read_coordinators(directory))
+        if saved == (addresses := tuple(dict.fromkeys(saved + addresses)) if keeps_saved else addresses):
             return
     pki.write_coordinators(directory, addresses)

@@ -80,11 +80,6 @@ class StoredPolicy:
             self._is_unsaved = self._has_failed_save = False
 
 
-def save_feature_level(directory: Path, feature_level: int) -> None:
-    """Give a new replica's `directory` the level with which it starts on an empty registry."""
-    write_private_file(directory / POLICY_COPY_FILE, msgspec.json.encode(PolicyCopy(feature_level)) + b"\n")
-
-
 class ReplicaPolicy:
     """A replica's copy. The band plan has a file of its own, which earlier releases read too."""
 

@@ -16,13 +16,11 @@ from chanmesh.cli.settings import ADDRESS
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.coordinator.backup import read_backup, restore_backup, write_backup
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
-from chanmesh.coordinator.policy_copies import StoredPolicy, save_feature_level
 from chanmesh.coordinator.registry.etcd_certificates import create_etcd_certificates
 from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.wire import validate_addresses
 from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
-from chanmesh.versions import get_build
 
 
 @click.command()
@@ -38,8 +36,8 @@ from chanmesh.versions import get_build
 def init_command(data_directory: Path, addresses: tuple[str, ...]) -> None:
     """Create the certificate authority and the API token."""
     validate_addresses(addresses)
-    CooperativeDirectory(data_directory).create(addresses)
-    save_feature_level(data_directory, get_build().max_level)
+    (directory := CooperativeDirectory(data_directory)).create(addresses)
+    write_private_file(directory.level_marker_path, b"")
     print_line(f"Created the cooperative in {data_directory}. Keep a copy of that directory offline.")
     print_line("Next, start `chanmesh coordinator`.")
 
@@ -51,7 +49,6 @@ def add_replica_command(data_directory: Path, output_directory: Path) -> None:
     """Create OUTPUT_DIRECTORY for another replica, which must run with --etcd."""
     copy = CooperativeDirectory(data_directory).copy_to(output_directory)
     write_private_file(copy.etcd_marker_path, b"")
-    save_feature_level(copy.path, StoredPolicy([data_directory]).latest.feature_level)
     print_line(f"Created {output_directory}. It holds the authority's key: move it over a private channel.")
 
 

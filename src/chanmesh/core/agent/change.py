@@ -211,7 +211,10 @@ class ChangeScheduler:
         return min(self._schedule_repair(now), self._schedule_change(now))
 
     def _leave_withdrawn_grants(self) -> None:
-        """Leave the attempts that would share a cell or give consent after a later save has withdrawn it."""
+        """Leave the attempts that would share a cell or give consent after a later save has withdrawn it.
+
+        Without a session, also leave those of a change that a later save has undone.
+        """
         committed, saved = self._context.committed, self._context.revisions.saved
         for attempt in list(self._attempts.open.values()):
             if attempt.revision.number < saved.number and attempt.revision.is_newer_than(
@@ -221,7 +224,10 @@ class ChangeScheduler:
                 peers = list(attempt.index.find_changed_peers(indexes[-1]))
                 if attempt.id.number == self._repair_number:  # Its vote skips a name without a state.
                     peers = [peer for peer in peers if not self._context.peers.is_absent(peer)]
-                if any(has_withdrawn_grant(peer, committed.links.get(peer), *indexes) for peer in peers):
+                is_undone = not self._has_session and indexes[1].document == indexes[2].document
+                if (is_undone and attempt.id.number != self._repair_number) or any(
+                    has_withdrawn_grant(peer, committed.links.get(peer), *indexes) for peer in peers
+                ):
                     self._attempts.leave_attempt(attempt.id.number)
 
     def _schedule_change(self, now: float) -> float:

@@ -224,9 +224,18 @@ class Agent:
 
     @property
     def lost_state_withdrawals(self) -> list[tuple[str, str, str]]:
-        """(peer, cell, name) of each acceptance that was withdrawn while a lost state is in force."""
+        """(peer, cell, name) of each acceptance that was withdrawn while a lost state is in force.
+
+        Standing consent is listed only for a neighbour that has sent no copy, which would show it.
+        """
         withdrawals = self._recovery.lost_entries.list_withdrawals() if self.in_force is None else []
-        return [each for each in withdrawals if each[2]]
+        decided = self._recovery.lost_entries.decisions.list_withdrawals() if self.in_force is None else []
+        uncopied, cells = self.list_uncopied_peers() if decided else (), self.document.cells
+        return [each for each in withdrawals if each[2]] + [
+            (peer, cell, name)
+            for peer, cell, name in decided
+            if not name and peer in uncopied and not (cell in cells and peer in cells[cell].shared_with)
+        ]
 
     @property
     def state_epoch(self) -> int:
