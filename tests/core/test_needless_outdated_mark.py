@@ -31,3 +31,35 @@ def test_confirmed_removal_leaves_no_link_unverified_beside_a_refuted_edit(patch
     if cooperative.list_refuted() != "a":
         pytest.fail("the edit of a is not refuted")
     assert cooperative.read_latest("b").unverified == ()
+
+
+@mark_open_bug("a copy from before the revision in force marks its end as outdated")
+def test_copy_from_before_a_withdrawal_leaves_no_link_unverified():
+    """As in loss seed 15440000266."""
+    accepted = {"accepted": {"b/a": create_separation("x", "b/x")}}
+    document = create_document("a", [1]) | NEW_CONSTRAINT | accepted
+    cooperative = Cooperative(document, create_document("b", [9], differs_from="a"))
+    backup = cooperative.agents["a"].store.rows | {RESTORED_KEY: b""}
+    cooperative.patch_document("a", {"cells": {"x": {"retune_cost": 2}}})
+    cooperative.run_for(10)
+    cooperative.stop_agent("b")
+    cooperative.stop_agent("a", backup)
+    cooperative.start_agent("a")
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(30)
+    cooperative.patch_document("a", {"accepted": None})
+    cooperative.run_for(30)
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    cooperative.replace_registry({RESTORED_KEY: b""})
+    cooperative.patch_document("a", CONTRADICTION | accepted)
+    cooperative.run_for(30)
+    cooperative.stop_agent("a", old_disk)
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(30)
+    cooperative.start_agent("b")
+    cooperative.run_for(120)
+    if cooperative.list_refuted() != "a":
+        pytest.fail("the replacement of a is not refuted")
+    assert cooperative.read_latest("b").unverified == ()
