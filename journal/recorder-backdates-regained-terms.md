@@ -11,6 +11,9 @@ The neighbour's copy returns the later terms, and the earlier revision adopts th
 **Fix.** The history keeps each save's earlier terms as of each disk loss. `check_regained_terms` no longer counts against an epoch the terms that its revision lacked until a later loss,
 if the last revision in force before that loss had them, and the registry was lost too. Terms that were removed, or never in force, are still reported.
 
+**After a rollback.** Loss seed 15440000040 at 813cf779 gave the same false report. A silently rolled-back registry had named the earlier revision again before the disk was lost, so that one counted as the last in force.
+The last revision is now the one that most recently came into force for the first time. Later commits change that seed's faults, so the tests have a scripted case.
+
 **Limit.** The other checkers still read the one record of a revision.
 
 **Tests.** `test_checker_accepts_later_terms_that_a_restored_revision_regains` and `test_checker_reports_other_terms_that_a_restored_revision_regains` in `tests/simulator/test_regained_terms.py`.

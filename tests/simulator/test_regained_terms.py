@@ -79,7 +79,7 @@ def test_checker_accepts_unremoved_terms_that_a_late_copy_returns():
     assert run_seed(12773000009, has_faults=True, has_losses=True).violations == []
 
 
-def restore_earlier_revision(later_patch=None):
+def restore_earlier_revision(later_patch=None, has_rollback=False):
     """As in loss seed 14000001929. The backup has revision 2 in force and revision 3 saved."""
     cooperative = Cooperative(create_document("a", [1]), create_document("b", [9], "a"))
     commit_patch(cooperative, "a", {"constraints": {"k": create_separation("x", "b/x", 1)}})
@@ -94,6 +94,14 @@ def restore_earlier_revision(later_patch=None):
         commit_patch(cooperative, "a", later_patch)
     cooperative.check_promises()
 
+    if has_rollback:  # As in loss seed 15440000040 at 813cf779: an epoch names revision 2 again.
+        for operator in "ab":
+            cooperative.stop_agent(operator)
+        cooperative.replace_registry({key: row for key, row in registry.items() if key != RESTORED_KEY})
+        cooperative.add_member(create_document("c", [7]))
+        assert cooperative.wait_for_commit("c", 30)
+        assert cooperative.history.epochs[-1].in_force["a"].number == 2
+        cooperative.start_agent("b")
     cooperative.stop_agent("a", store)
     cooperative.replace_registry(registry)
     cooperative.run_for(20)
@@ -102,8 +110,9 @@ def restore_earlier_revision(later_patch=None):
     return cooperative
 
 
-def test_checker_accepts_later_terms_that_a_restored_revision_regains():
-    cooperative = restore_earlier_revision()
+@pytest.mark.parametrize("has_rollback", [False, True])
+def test_checker_accepts_later_terms_that_a_restored_revision_regains(has_rollback):
+    cooperative = restore_earlier_revision(has_rollback=has_rollback)
     result = cooperative.read_latest("a")
     assert (result.status, result.revision) == ("solved", 3)
     assert cooperative.list_violations() == []
@@ -114,8 +123,9 @@ def test_checker_accepts_later_terms_that_a_restored_revision_regains():
     [({"constraints": {"k": None}}, 2), (None, 3)],
     ids=["removed before the loss", "never in force"],
 )
-def test_checker_reports_other_terms_that_a_restored_revision_regains(later_patch, distance):
-    cooperative = restore_earlier_revision(later_patch)
+@pytest.mark.parametrize("has_rollback", [False, True])
+def test_checker_reports_other_terms_that_a_restored_revision_regains(later_patch, distance, has_rollback):
+    cooperative = restore_earlier_revision(later_patch, has_rollback)
     cooperative.check_promises()
     revision = next(each for _, each in cooperative.recorder.history.saves["a"] if each.number == 2)
     revision.document[SUPERSEDED]["k"] = [create_separation("x", "b/x", distance)]

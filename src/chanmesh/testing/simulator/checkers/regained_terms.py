@@ -109,6 +109,12 @@ def _collect_terms_at(
     return _collect_terms(revision.document | {SUPERSEDED: terms}, neighbour, has_history=True)
 
 
+def _get_first_epoch_time(history: History, operator: str, epoch: Epoch) -> float:
+    """Return when the revision of `operator` in `epoch` first came into force."""
+    revision = epoch.in_force[operator]
+    return next(each.time for each in history.epochs if each.in_force.get(operator) is revision)
+
+
 def _iterate_backdated_terms(
     history: History, operator: str, neighbour: str, epoch: Epoch
 ) -> Iterator[tuple[str, Hashable]]:
@@ -117,9 +123,12 @@ def _iterate_backdated_terms(
     If the registry is lost too, that revision can come into force again, and regains them from `neighbour`.
     """
     for lost_at in history.lost_disks[operator]:
-        later = [each for each in history.epochs if epoch.time < each.time < lost_at]
-        last = next((each for each in reversed(later) if operator in each.in_force), None)
-        if last and history.was_registry_lost(epoch.time, inf):
+        later = [
+            each for each in history.epochs if epoch.time < each.time < lost_at and operator in each.in_force
+        ]
+        if later and history.was_registry_lost(epoch.time, inf):
+            # A rolled-back registry names an earlier revision, which replaces no neighbour's copy.
+            last = max(later, key=lambda each: _get_first_epoch_time(history, operator, each))
             old, new = (
                 _collect_terms_at(history, each.in_force[operator], neighbour, lost_at)
                 for each in (epoch, last)
