@@ -16,15 +16,18 @@ import pytest
 from chanmesh.agent import backup as agent_backup
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.agent.store import _COOPERATIVE_KEY
+from chanmesh.agent.store import _COOPERATIVE_KEY, read_cooperative_id
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.checkers.verify import verify_results
 from chanmesh.coordinator import backup as registry_backup
 from chanmesh.coordinator.enrolment import hash_authority
-from chanmesh.coordinator.tables import CORE_PREFIX
+from chanmesh.coordinator.registry.sqlite import SqliteRegistry
+from chanmesh.coordinator.rotation import Rotation
+from chanmesh.coordinator.tables import CORE_PREFIX, Table
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.result import Result
+from chanmesh.net import pki
 from tests.compatibility.identities import issue_identity
 from tests.coordinator.helpers import Cooperative, wait_until
 from tests.net.helpers import run_async
@@ -55,6 +58,13 @@ def get_verdict(name):
     return "partial" if name in ("refuted", "unapplied-refutation") else "solved"
 
 
+def extract_fixture(path, release, name):
+    with tarfile.open(FIXTURE_DIRECTORY / release / f"{name}.tar.xz") as archive:
+        for member in filter(tarfile.TarInfo.isfile, archive):
+            (path / member.name).parent.mkdir(parents=True, exist_ok=True)
+            (path / member.name).write_bytes(archive.extractfile(member).read())
+
+
 def delete_registry_authority(path):
     """The child process exits without a checkpoint, so the coordinator still replays the WAL file."""
     statements = (
@@ -71,10 +81,7 @@ class StoredCooperative(Cooperative):
     """One fixture, with new credentials. Entering the context starts the coordinator and the agents."""
 
     def __init__(self, path, release, name):
-        with tarfile.open(FIXTURE_DIRECTORY / release / f"{name}.tar.xz") as archive:
-            for member in filter(tarfile.TarInfo.isfile, archive):
-                (path / member.name).parent.mkdir(parents=True, exist_ok=True)
-                (path / member.name).write_bytes(archive.extractfile(member).read())
+        extract_fixture(path, release, name)
         for store_path in (*path.glob("agents/*/store.sqlite"), *path.glob("a.backup")):
             # The store names the certificate authority of the fixture, which the new credentials replace.
             with contextlib.closing(sqlite3.connect(store_path, isolation_level=None)) as store:
@@ -416,3 +423,14 @@ async def test_unsatisfiable_epoch_that_a_killed_agent_had_not_stored_stays_unsa
     async with cooperative:
         for service in cooperative.services.values():
             assert (await service.read_assignment(epoch=epoch + 1)).status == "unsatisfiable"
+
+
+@run_async
+async def test_released_registry_names_the_cooperative_of_its_stores(tmp_path):
+    """`StoredCooperative` deletes both rows. A leader stops if the registry's names another cooperative."""
+    extract_fixture(tmp_path, "4406ac5", "refuted")
+    registry = SqliteRegistry(tmp_path / "replica0" / "registry.sqlite")
+    row = Table("rotation", Rotation, await registry.read_rows(), {})["latest"]
+    await registry.close()
+    with contextlib.closing(sqlite3.connect(tmp_path / "agents" / "a" / "store.sqlite")) as store:
+        assert read_cooperative_id(store) == pki.parse_cooperative_id(row.certificate_pem) != b""
