@@ -197,6 +197,8 @@ The `reviewer6` reader (a model) wrote none of these. Its own five corrections, 
 | 31f5576b | Looser, justified | The fixtures get a new authority, so their registries were another cooperative's. No test then read the deleted row, which `test_released_registry_names_the_cooperative_of_its_stores` now does. A real coordinator of 0.5.0 upgraded before, during and after a rotation. |
 | ea7afd92 | Equal | The saved addresses are still compared exactly, with the earlier ones kept. |
 | a8873010, e7deb6a9, c9d535b3, c7dd9617, ccbab64e | Equal | They only add tests. None adds a wire or registry field: `Header.undated_accepted` stays in the agent's store. |
+| 612d4df0 | Looser, justified | It extends b08019e2 to a rolled-back registry that names the earlier revision again. With that rollback, terms that were removed or never in force are still reported. |
+| 67338e5d, 448ec2cd | Equal | They only add tests, and no wire or registry field. |
 
 | Commit | New field | What it discloses |
 | --- | --- | --- |
