@@ -6,6 +6,6 @@ Found by the `tools9` tester (a model).
 
 **Cause.** A dangling symbolic link counted as no file.
 
-**Fix.** The agent refuses to start, and names the remedies.
+**Fix.** The agent refuses to start, and names the remedies. `restore` follows the link too, so the link of a lost disk is deleted first.
 
 **Test.** `tests/product/test_replaced_directory.py::test_link_to_a_missing_store_is_kept`

@@ -6,6 +6,6 @@ Found by the `history6` tester (a model).
 
 **Cause.** Pending withdrawals were found by comparing with the document in force, which was lost.
 
-**Fix.** The standing and mirrored consent in the neighbours' copies is compared too. The `agent1` tester (a model) showed that an offline neighbour has sent no copy, so for such a one the recorded `unshare` counts.
+**Fix.** The standing and mirrored consent in the neighbours' copies is compared too. The `agent1` tester (a model) showed that an offline neighbour has sent no copy, so for such a one the recorded `unshare` counts. That needs a lost document: the `agent2` tester (a model) showed that an intact store reported its old withdrawals.
 
 **Test.** `tests/product/test_cut_off_writes.py::test_withdrawal_behind_a_blocked_replacement_says_that_the_consent_still_holds`

@@ -8,6 +8,7 @@ from chanmesh.coordinator.policy_copies import StoredPolicy
 from chanmesh.versions import get_build
 from tests.coordinator.helpers import reserve_address
 from tests.coordinator.shell import Shell
+from tests.product.live import poll_until
 
 
 @pytest.mark.parametrize("source", ["first", "second"])
@@ -22,6 +23,7 @@ def test_copied_directory_starts_at_the_highest_feature_level(tmp_path, source):
         )
         status = shell.read_json("cooperative", "status", "--data-dir=copy")
         assert status["feature_level"] == get_build().max_level
+        poll_until(lambda: not (tmp_path / "copy/highest-level").exists(), timeout_s=20)
 
 
 def test_init_does_not_raise_the_level_of_a_registry_that_an_earlier_release_has_used(tmp_path):

@@ -206,3 +206,25 @@ def test_revert_keeps_a_deferred_constraint_that_only_a_reverted_lock_contradict
     alder.run_command("revert --wait")
     assert "k" in alder.read_json("get document").get("constraints", {})
     poll_until(lambda: alder.get_result().assignment == {"x": 2})
+
+
+def test_revert_drops_a_deferred_constraint_that_is_refuted_without_the_lock_too(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    alder.stop_agent()
+    birch = live.add_operator("birch")
+    birch.apply_document(exit_code=5, cells={"y": {"channels": [1], "shared_with": ["alder"]}})
+    birch.stop_agent()
+    alder.start_agent()
+    alder.run_command("add constraint k x birch/y --distance 1 --wait", exit_code=5)
+    alder.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(CONTRADICTION))
+    alder.run_command("lock x", exit_code=None)
+    birch.start_agent()
+    core = alder.host.runners["alder"].core
+    poll_until(
+        lambda: (
+            core._completions._paused
+            or core._auditor.list_cores_against(core._committed.header.in_force.whole)
+        )
+    )
+    alder.run_command("revert --wait")
+    assert "k" not in alder.read_json("get document").get("constraints", {})

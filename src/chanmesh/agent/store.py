@@ -172,7 +172,7 @@ class Store:
             if path.is_symlink() and not path.exists():
                 raise StorageError(
                     f"{path} links to {path.resolve()}, which does not exist; mount its disk, or if "
-                    "that is lost, restore a backup or delete the link"
+                    "that is lost, delete the link and restore a backup"
                 )
             if not path.exists():
                 _create_store(path, operator, cooperative_id)

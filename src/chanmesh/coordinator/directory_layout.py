@@ -90,7 +90,7 @@ class CooperativeDirectory:
 
     @property
     def level_marker_path(self) -> Path:
-        """Written by `init` since 0.6.0. An empty registry then starts at the highest feature level."""
+        """The highest feature level of the release that ran `init`, until the replica has used a registry."""
         return self.path / "highest-level"
 
     @property
@@ -121,7 +121,7 @@ class CooperativeDirectory:
         for name in (self.token_path.name, COORDINATORS_FILE):
             write_private_file(path / name, (self.path / name).read_bytes())
         if self.level_marker_path.exists():
-            write_private_file(copy.level_marker_path, b"")
+            write_private_file(copy.level_marker_path, self.level_marker_path.read_bytes())
         if self.first_start_path.exists():
             is_original = self.read_origin() is Origin.NEW
             write_private_file(

@@ -8,6 +8,7 @@ set. A copied or renamed directory therefore counts as behind. Only a snapshot o
 disk that returns after another has replaced it, goes unnoticed.
 """
 
+import contextlib
 import logging
 import os
 
@@ -15,6 +16,7 @@ from chanmesh.coordinator.directory_layout import CooperativeDirectory, Origin
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.files import write_private_file
 from chanmesh.migration.registry import read_stored_epoch
+from chanmesh.versions import get_build
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +52,10 @@ class EpochMarker:
 
     @property
     def has_level_marker(self) -> bool:
-        return self._directory.level_marker_path.exists()
+        """Whether `init` ran at this build's highest feature level, and this replica has used no registry."""
+        with contextlib.suppress(OSError):
+            return self._directory.level_marker_path.read_bytes() == b"%d" % get_build().max_level
+        return False
 
     def may_start_at_first_epoch(self, cooperative_age_s: float) -> bool:
         """Return whether an empty registry may number its epochs from 1."""
@@ -95,6 +100,7 @@ class EpochMarker:
             with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
                 file.write(b"%020d %020d\n" % (self._epoch, self._change_time))
             self._first_start_path.unlink(missing_ok=True)
+            self._directory.level_marker_path.unlink(missing_ok=True)
         except OSError as error:
             logger.error("cannot save the epoch marker", extra={"error": str(error)})
         else:

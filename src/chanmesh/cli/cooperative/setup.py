@@ -21,6 +21,7 @@ from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.wire import validate_addresses
 from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
+from chanmesh.versions import get_build
 
 
 @click.command()
@@ -37,7 +38,7 @@ def init_command(data_directory: Path, addresses: tuple[str, ...]) -> None:
     """Create the certificate authority and the API token."""
     validate_addresses(addresses)
     (directory := CooperativeDirectory(data_directory)).create(addresses)
-    write_private_file(directory.level_marker_path, b"")
+    write_private_file(directory.level_marker_path, b"%d" % get_build().max_level)
     print_line(f"Created the cooperative in {data_directory}. Keep a copy of that directory offline.")
     print_line("Next, start `chanmesh coordinator`.")
 

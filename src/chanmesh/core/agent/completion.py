@@ -53,7 +53,7 @@ class CompletionSelector:
         document = self._context.revisions.find_document(self._context.committed.header.in_force.whole)
         cells = {} if document is None else document.cells
         return any(
-            name in cells and cell.locked not in (None, cells[name].locked)
+            name in cells and not set(cell.domain).issuperset(cells[name].domain)
             for name, cell in core.cells.items()
         )
 

@@ -229,7 +229,8 @@ class Agent:
         Standing consent is listed only for a neighbour that has sent no copy, which would show it.
         """
         withdrawals = self._recovery.lost_entries.list_withdrawals() if self.in_force is None else []
-        decided = self._recovery.lost_entries.decisions.list_withdrawals() if self.in_force is None else []
+        is_lost = self.in_force is None and self._committed.header.has_lost_document
+        decided = self._recovery.lost_entries.decisions.list_withdrawals() if is_lost else []
         uncopied, cells = self.list_uncopied_peers() if decided else (), self.document.cells
         return [each for each in withdrawals if each[2]] + [
             (peer, cell, name)
