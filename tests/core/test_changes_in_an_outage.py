@@ -1,7 +1,7 @@
 """A change that is saved without a session is searched once the session returns."""
 
 from chanmesh.wire.control import Presence
-from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
+from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
 
 
 def end_session(cooperative, operator):
@@ -58,22 +58,3 @@ def test_change_from_before_the_session_timed_out_is_undone_too():
     assert cooperative.wait_for_commit("b", 30)
     assert {name: cooperative.read_latest(name).assignment for name in "ab"} == before
     cooperative.check_promises()
-
-
-def test_intact_store_lists_no_withdrawal_that_was_in_force_before_its_readmission():
-    document = create_document("b", [1], "a")
-    document["cells"]["d"] = {"channels": [1], "shared_with": ["a"]}
-    cooperative = Cooperative(create_document("a", [1, 2], (), "b"), document)
-    for patch in ({"cells": {"d": {"shared_with": []}}}, CONTRADICTION):
-        cooperative.patch_document("b", patch)
-        cooperative.run_for(5)
-    for name in "ab":
-        cooperative.stop_agent(name)
-    cooperative.cluster.revoke_member("b")
-    cooperative.run_for(5)
-    cooperative.cluster.removed_operators.remove("b")
-    cooperative.start_agent("b")
-    cooperative.run_for(10)
-    cooperative.replace_registry({})
-    cooperative.run_for(20)
-    assert not cooperative.agents["b"].agent.lost_state_withdrawals

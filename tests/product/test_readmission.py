@@ -76,3 +76,25 @@ def test_member_without_channels_is_not_outside_the_band_plan(live):
     poll_until(lambda: alder.read_json("status")["state"] == "refuted")
     alder.get_result()
     assert not alder.host.runners["alder"]._last_sync.is_outside_band_plan
+
+
+def test_intact_store_lists_no_withdrawal_that_was_in_force_before_its_readmission(live):
+    birch = live.add_operator(
+        "birch", cells={name: {"channels": [1], "shared_with": ["alder"]} for name in "yz"}
+    )
+    constraints = {"k": create_separation("x", "birch/y")}
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 2]}}, constraints=constraints)
+    birch.run_command("unshare z alder --force --wait")
+    birch.run_command("add rule never z --type forbidden --tuples 1 --force --wait", exit_code=3)
+    alder.stop_agent()
+    revoke_member(live, birch)
+    wait_for_revocation(birch)
+    birch.stop_agent()
+    join_again(live, birch, is_replacement=True)
+    live.run_coroutine(live.cooperative.stop_replica())
+    for path in live.cooperative.path.glob("replica0/registry.sqlite*"):
+        path.unlink()
+    live.run_coroutine(live.cooperative.start_replica())
+    birch.start_agent()
+    poll_until(birch.host.runners["birch"].core.list_uncopied_peers)
+    assert not birch.read_json("status")["pending_withdrawals"]
