@@ -1,5 +1,7 @@
 """A change that is saved without a session is searched once the session returns."""
 
+import pytest
+
 from chanmesh.wire.control import Presence
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
 
@@ -58,3 +60,20 @@ def test_change_from_before_the_session_timed_out_is_undone_too():
     assert cooperative.wait_for_commit("b", 30)
     assert {name: cooperative.read_latest(name).assignment for name in "ab"} == before
     cooperative.check_promises()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only an exact undo ends older attempts")
+def test_change_that_is_undone_beside_another_edit_retunes_nothing():
+    cooperative = Cooperative(create_document("a", [1, 2], "b"), create_document("b", [1, 2], (), "a"))
+    before = cooperative.read_latest("a").assignment
+    votes = cooperative.hold_messages("b", LEADER)
+    cooperative.set_channels("b", [before["x"]])
+    cooperative.run_for(1)
+    hold = end_session(cooperative, "b")
+    cooperative.patch_document("b", {"cells": {"x": {"channels": [1, 2]}, "z": {"channels": [9]}}})
+    cooperative.run_for(3)
+    votes.release()
+    hold.release()
+    assert cooperative.wait_for_commit("b", 30)
+    if (after := cooperative.read_latest("a").assignment) != before:
+        pytest.fail(f"a has moved from {before} to {after}")

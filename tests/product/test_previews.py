@@ -97,3 +97,29 @@ def test_preview_names_the_neighbour_whose_deferred_constraint_it_releases(live)
     poll_until(lambda: not b.host.runners["b"].core.list_released_neighbours(WIDER_DOCUMENT))
     answer = ask_what_if(b, patch={"cells": {"y": {"channels": [1, 5]}}})
     assert answer.released_neighbours == ("a",)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a pending result has no exclusions")
+def test_preview_behind_a_blocked_revision_names_a_released_deferral(live):
+    a = live.add_operator("a", cells={"x": {"channels": [1]}, "p": {"channels": [8]}, "q": {"channels": [8]}})
+    c = live.add_operator("c", cells={"z": {"channels": [6, 7], "current": 6, "shared_with": ["b"]}})
+    a.stop_agent()
+    b = live.add_operator("b")
+    cells = {"y": {"channels": [1], "shared_with": ["a"]}, "w": {"channels": [5]}}
+    constraints = {"m": create_separation("w", "c/z")}
+    b.apply_document(exit_code=5, cells=cells, constraints=constraints)
+    b.stop_agent()
+    c.stop_agent()
+    a.start_agent()
+    a.run_command("add constraint k x b/y --distance 1 --wait", exit_code=5)
+    patch = {"rules": {"r": create_separation("p", "q")}, "cells": {"x": {"channels": [1, 2]}}}
+    a.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(patch))
+    b.start_agent()
+    poll_until(lambda: b.get_result().excluded and not b.host.runners["b"].core.is_in_attempt)
+    b.run_command("add cell w --channels 6 --replace")
+    poll_until(lambda: b.read_json("status")["state"] == "blocked")
+    patch = {"cells": {"y": {"channels": [1, 5]}, "w": {"channels": [5]}}}
+    answer = ask_what_if(b, patch=patch)
+    assert answer.status == "fits"
+    if answer.released_neighbours != ("a",):
+        pytest.fail(f"released_neighbours={answer.released_neighbours}")
