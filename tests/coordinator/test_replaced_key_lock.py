@@ -1,5 +1,7 @@
 """After a key replacement, another agent decides the operator's channels, so the old one confirms no lock."""
 
+import contextlib
+
 import pytest
 
 from chanmesh.coordinator.enrolment import join_cooperative
@@ -27,3 +29,24 @@ async def test_agent_with_a_replaced_key_confirms_no_lock(tmp_path):
         with pytest.raises(UndecidedError, match="revision 3 is saved"):
             await alder.patch_document({"cells": {"north": {"locked": channel}}})
         assert alder.get_status().has_unconfirmed_lock
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the refusal is not stored")
+@run_async
+async def test_restarted_agent_with_a_replaced_key_confirms_no_lock(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await cooperative.join_operator("alder")
+        alder = await cooperative.restart_agent("alder")
+        document = parse_document({"operator": "alder", "cells": {"north": {"channels": [1, 2]}}})
+        await alder.replace_document(document)
+        _, (channel,) = await wait_for_solution([alder])
+        token = await create_token(cooperative, "alder", is_replacement=True)
+        await join_cooperative(token, tmp_path / "new")
+        await wait_until(lambda: alder.get_status().connectivity.reason == REPLACED_KEY_REASON)
+        await cooperative.stop_replica()
+        await cooperative.stop_agent("alder")
+        alder = await cooperative.restart_agent("alder")
+        await alder._runner.wait_for_core()
+        with contextlib.suppress(UndecidedError):
+            await alder.patch_document({"cells": {"north": {"locked": channel}}})
+            pytest.fail("the lock is confirmed, although another agent decides the channels")
