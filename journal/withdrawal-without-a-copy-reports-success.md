@@ -9,5 +9,5 @@ Found by the `agent2` tester (a model). **Open.** No fix was tried.
 **Test.** `tests/product/test_unlisted_withdrawals.py` is expected to fail.
 In `scripts/reproductions/history/`, `unshare-after-restore-reports-success.py` and `apply-unshare-after-lost-disk-reports-success.py` show it on real processes.
 
-**Variants.** The `last2` tester (a model) showed the same for `unshare` after a lost store and registry, after a recovery that 0.5.0 began, and after a readmission and a lost registry.
-In those, the agent does not know that its document in force is lost. They have the scripts `unshare-after-*-reports-success.py`, and no test of their own.
+**Variants.** The `last2` tester (a model) showed the same for `unshare` after one lost disk, if another neighbour was online during the recovery (`unshare-after-partial-copy-reports-success.py`).
+After a readmission and a lost registry, it also exits with 0 while the owner lists the constraint as bound (`unshare-after-readmission-reports-success.py`). Neither has a test of its own.
