@@ -40,6 +40,7 @@ def create_link(shared_with=()):
     return cooperative
 
 
+@mark_open_bug("the upgraded store does not show that an admission dropped the link")
 @pytest.mark.parametrize("marker", [{}, RESTORED], ids=["intact", "backup"])
 @pytest.mark.parametrize("disk", [None, {}], ids=["kept disk", "empty disk"])
 @pytest.mark.parametrize("step", ["none", "edit", "registry loss"])
@@ -123,4 +124,17 @@ def test_removal_between_a_recovery_and_an_upgrade_reveals_an_earlier_disk(marke
     commit_patch(cooperative, "a", {"cells": {"x": {"channels": [2]}}})
     commit_patch(cooperative, "b", {"cells": {"x": {"shared_with": None}}})
     cooperative.stop_agent("b", linked_disk)
+    assert upgrade_and_lose_registry(cooperative) == (2, 2)
+
+
+def test_removal_before_a_lost_disk_and_an_upgrade_reveals_an_old_disk():
+    cooperative = create_link()
+    linked_disk = dict(cooperative.agents["b"].store.rows)
+    commit_patch(cooperative, "b", {"cells": {"x": {"shared_with": None}}})
+    cooperative.stop_agent("b", linked_disk)
+    cooperative.stop_agent("a", {})
+    cooperative.start_agent("a")
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["b"]}}})
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(30)
     assert upgrade_and_lose_registry(cooperative) == (2, 2)

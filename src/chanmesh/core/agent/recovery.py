@@ -80,9 +80,6 @@ class StoreRecovery:
         self._skipped = SkippedEpochs(context.transaction, context.history.has_verdict)
         if self._committed.unlinked_epochs.is_first_start:
             convert_recovery(self._committed, context.revisions)
-            # Releases before 0.6.0 record no admission. It defers the links to offline members.
-            peers = context.history.select_unverified_since_gap(self._header.in_force.deferred)
-            self._committed.unlinked_epochs.clear_epochs(peers)
         self.lost_entries = LostEntries(context)
         self.copier = LinkCopier(context)
 

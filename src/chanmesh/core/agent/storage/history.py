@@ -94,17 +94,6 @@ class History:
             first = replace(first, epoch=epoch, moves=(), time=None, refuted_count=None)
         return [first, *self._entries[index:]]
 
-    def select_unverified_since_gap(self, peers: Iterable[str]) -> set[str]:
-        """Return those of `peers` whose present listing began right after epochs without channels."""
-        candidates, previous, selected, is_after_gap = set(peers), set[str](), set[str](), True
-        for entry in self._entries:
-            if entry.values is not None:
-                listed = candidates.intersection(entry.unverified)
-                selected = (selected & listed) | (listed - previous if is_after_gap else set())
-                previous = listed
-            is_after_gap = entry.values is None
-        return selected
-
     def add_verdicts(self, changes: Iterable[tuple[int, int]]) -> None:
         self._verdicts.add_changes(changes, self._entries[0].epoch if self._entries else None)
 

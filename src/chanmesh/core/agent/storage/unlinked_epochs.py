@@ -4,7 +4,7 @@ Applying later epochs does not date it: a store that is old or lost may lack a l
 offline. An absence is known when the store drops the link, or when the registry lists every neighbour.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.transaction import Table, Transaction
@@ -27,11 +27,6 @@ class UnlinkedEpochs:
 
     def get_epoch(self, peer: str) -> int:
         return self._rows.get(peer, self._default_epoch)
-
-    def clear_epochs(self, peers: Iterable[str]) -> None:
-        """Leave the absence of a link to each of `peers` undated, until the store drops one."""
-        for peer in sorted(peers):
-            self._rows.put(peer, 0)
 
     def on_link_dropped(self, peer: str, link: Link) -> None:
         if peer in self._rows or not link.is_assumed:
