@@ -26,9 +26,9 @@ import click
 import psutil
 import uvloop
 
+from chanmesh.control_client.client import ControlClient, ControlListener
 from chanmesh.coordinator.admin import CooperativeStatus
-from chanmesh.coordinator.api_client import CooperativeClient
-from chanmesh.coordinator.client import ControlClient, ControlListener
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError

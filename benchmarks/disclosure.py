@@ -111,7 +111,7 @@ def measure_workload(seed_count: int, cpu_limit_s: float, name: str) -> tuple[st
 
 def measure_correlation(name: str) -> str:
     """Return the table row of `name`. The decoder and its network are shared with the tests."""
-    network, correlation = map(import_module, ("tests.search.network", "tests.search.correlation"))
+    network, correlation = map(import_module, ("tests.support.search_network", "tests.support.correlation"))
     columns = []
     for search in (SearchOptions(), network.BACKTRACKING_ONLY):
         observer = correlation.Observer(network.SearchNetwork(load_documents(name), search).start())

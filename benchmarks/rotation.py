@@ -13,7 +13,7 @@ import uvloop
 
 from benchmarks.cases import REFERENCE_WAN
 from benchmarks.session import CHANGE_RATE, open_local_session, summarize_changes
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.errors import ChanmeshError
 from chanmesh.testing.launcher.layout import ClusterOptions
 

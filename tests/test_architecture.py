@@ -33,17 +33,17 @@ ALLOWED_IMPORTS = {
     "net": FOUNDATION | {"wire"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
-    "coordinator": CORE | {"core.leader", "migration.registry", "net"},
+    "control_protocol": CORE | {"coordinator.directory_layout", "net"},
+    "control_client": CORE | {"control_protocol", "net"},
+    "coordinator": CORE | {"control_client", "control_protocol", "core.leader", "migration.registry", "net"},
     "agent": CORE
     | {
         "core.agent",
         "migration.consent",
         "migration.store",
         "net",
-        "coordinator.band_plan_file",
-        "coordinator.client",
-        "coordinator.policy",
-        "coordinator.wire",
+        "control_client",
+        "control_protocol",
     },
     "testing.held_leader": {"core.leader", "model.result", "wire.control"},
     "testing.simulator": CORE
@@ -53,6 +53,8 @@ ALLOWED_IMPORTS = {
         "agent.directory",
         "checkers",
         "client",
+        "control_client",
+        "control_protocol",
         "coordinator",
         "core.leader.status",
         "net",
@@ -174,5 +176,5 @@ assert all(main.get_command(None, name) for name in COMMANDS.keys() - TEST_COMMA
 print(*sys.modules)
 """
     modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
-    assert "chanmesh.coordinator.replica" in modules
+    assert "chanmesh.coordinator.replica.server" in modules
     assert [name for name in modules if is_within(name, ["chanmesh.testing"])] == []

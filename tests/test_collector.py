@@ -6,7 +6,7 @@ import pytest
 
 from chanmesh import collector
 from chanmesh.collector import GarbageCollector, is_full_collection_due
-from tests.net.helpers import run_async, wait_until
+from tests.support.transport import run_async, wait_until
 
 
 class Cycle:

@@ -17,7 +17,7 @@ from chanmesh.errors import InputError
 from chanmesh.net import pki
 from chanmesh.testing.launcher.keys import provision_operator
 from tests.agent.test_backup import AUTHORITY, provision_directory, run_command
-from tests.core.cooperative import Cooperative, create_document, create_pair
+from tests.support.cooperative import Cooperative, create_document, create_pair
 
 CHANNEL = 32_780
 

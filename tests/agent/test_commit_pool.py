@@ -4,7 +4,7 @@ from collections import Counter
 
 from chanmesh.agent.commit_pool import MAX_BACKGROUND_DEPTH, CommitPool
 from chanmesh.agent.scheduler import Job, Scheduler
-from tests.net.helpers import run_async, wait_until
+from tests.support.transport import run_async, wait_until
 
 
 @run_async

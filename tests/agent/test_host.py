@@ -20,8 +20,8 @@ from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
 from chanmesh.net import pki
 from chanmesh.testing.launcher.keys import provision_operator
 from chanmesh.wire.control import Vote
-from tests.coordinator.helpers import Cooperative, create_document, wait_for_solution, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, create_document, wait_for_solution, wait_until
+from tests.support.transport import run_async
 
 
 def create_patch(cell):

@@ -8,8 +8,8 @@ from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host
 from chanmesh.errors import InputError
 from tests.agent.test_host import provision_operators
-from tests.coordinator.helpers import wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import wait_until
+from tests.support.transport import run_async
 
 
 @run_async

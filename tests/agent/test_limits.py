@@ -17,11 +17,11 @@ import pytest
 from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.client import AgentClient
 from chanmesh.errors import UndecidedError
-from tests.agent.limit_cases import CASES, build_cells
-from tests.coordinator.helpers import wait_until
-from tests.coordinator.shell import Shell
-from tests.net.helpers import run_async
-from tests.product.live import LiveCooperative
+from tests.support.control_plane import wait_until
+from tests.support.limit_cases import CASES, build_cells
+from tests.support.live import LiveCooperative
+from tests.support.shell import Shell
+from tests.support.transport import run_async
 
 MEMORY_BYTES = 2 * 2**30
 MAX_STALL_CPU_S = 8

@@ -2,7 +2,7 @@ import asyncio
 import time
 
 from chanmesh.agent.scheduler import LOAD_WINDOW_S, TIME_SLICE_S, Job, Scheduler
-from tests.net.helpers import run_async, wait_until
+from tests.support.transport import run_async, wait_until
 
 
 @run_async

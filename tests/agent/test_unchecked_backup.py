@@ -8,7 +8,7 @@ import pytest
 
 from tests.agent.test_backup import run_command
 from tests.agent.test_backup_verification import CHANNEL, create_directory, remove_checksum
-from tests.core.cooperative import Cooperative
+from tests.support.cooperative import Cooperative
 
 
 @pytest.mark.parametrize(

@@ -2,8 +2,8 @@ from msgspec import msgpack
 
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
-from tests.coordinator.helpers import Cooperative, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.transport import run_async
 
 
 @run_async

@@ -7,8 +7,8 @@ from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.options import AgentOptions
 from chanmesh.search.spaces.variable_table import VariableTable
 from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
-from tests.search.network import EAGER_SPACES
-from tests.search.scenarios import build_mycielski_graph
+from tests.support.search_network import EAGER_SPACES
+from tests.support.search_scenarios import build_mycielski_graph
 
 
 @pytest.mark.parametrize(("is_misread", "is_compared"), [(False, True), (True, False), (True, True)])

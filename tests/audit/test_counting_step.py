@@ -19,8 +19,8 @@ from chanmesh.search.local_solver.lemmas import LocalCounting
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem
 from chanmesh.wire.fields import Nogood
-from tests.search.network import ATTEMPT_TAG, SearchNetwork
-from tests.search.overfull_instances import (
+from tests.search.test_counting import EAGER, assume_lists_are_sent
+from tests.support.overfull_instances import (
     COUNTABLE_BUILDERS,
     OVERFULL_BUILDERS,
     TRANSLATABLE_BUILDERS,
@@ -28,8 +28,8 @@ from tests.search.overfull_instances import (
     build_unequal_lists,
     relax_instance,
 )
-from tests.search.random_instances import DIFFERENT, build_clique, build_documents, solve_centrally
-from tests.search.test_counting import EAGER, assume_lists_are_sent
+from tests.support.random_instances import DIFFERENT, build_clique, build_documents, solve_centrally
+from tests.support.search_network import ATTEMPT_TAG, SearchNetwork
 
 
 @pytest.fixture(autouse=True)

@@ -26,17 +26,17 @@ from chanmesh.agent.backup import create_backup
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.checkers.problem import merge_patch
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
-from chanmesh.coordinator.replica import ReplicaOptions
+from chanmesh.coordinator.replica.server import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.held_leader import HeldLeader
 from chanmesh.wire.control import Vote
-from tests.compatibility.identities import UNCONNECTABLE_ADDRESS, issue_identity
+from tests.support.fixture_identities import UNCONNECTABLE_ADDRESS, issue_identity
 
 OPERATORS = "abcde"
 DATA_FILE_PATTERNS = ("*.sqlite", "*.sqlite-wal", "last-epoch", "revocations.json")

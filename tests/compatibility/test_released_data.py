@@ -19,18 +19,18 @@ from chanmesh.agent.host import Host, HostSettings
 from chanmesh.agent.store import _COOPERATIVE_KEY, read_cooperative_id
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.checkers.verify import verify_results
+from chanmesh.control_client.enrolment import hash_authority
 from chanmesh.coordinator import backup as registry_backup
-from chanmesh.coordinator.enrolment import hash_authority
+from chanmesh.coordinator.leadership.rotation import Rotation
+from chanmesh.coordinator.leadership.tables import CORE_PREFIX, Table
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
-from chanmesh.coordinator.rotation import Rotation
-from chanmesh.coordinator.tables import CORE_PREFIX, Table
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.result import Result
 from chanmesh.net import pki
-from tests.compatibility.identities import issue_identity
-from tests.coordinator.helpers import Cooperative, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.fixture_identities import issue_identity
+from tests.support.transport import run_async
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 RECOVERY_METRICS = (

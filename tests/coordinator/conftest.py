@@ -2,7 +2,7 @@ import pytest
 import uvloop
 
 from chanmesh.testing.launcher.etcd import LocalEtcdCluster
-from tests.coordinator.shell import Shell
+from tests.support.shell import Shell
 
 
 def run_etcd(directory):

@@ -8,12 +8,12 @@ import aiohttp
 from prometheus_client.parser import text_string_to_metric_families
 
 from chanmesh.agent.host import Host
-from chanmesh.coordinator import router
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
+from chanmesh.coordinator.replica import router
 from chanmesh.wire.control import Vote
-from tests.coordinator.helpers import Cooperative, wait_for_solution, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, wait_for_solution, wait_until
+from tests.support.transport import run_async
 
 PROTECTED_ROUTES = [
     ("GET", "/v1/status"),

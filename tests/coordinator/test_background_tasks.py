@@ -3,16 +3,17 @@
 import pytest
 
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.coordinator import replica, replica_dialler
-from chanmesh.coordinator.hosts import HostSession
-from chanmesh.coordinator.member_files import MemberFiles
-from chanmesh.coordinator.policy import Policy
-from chanmesh.coordinator.schedule import Schedule
+from chanmesh.control_client import replica_dialler
+from chanmesh.control_client.member_files import MemberFiles
+from chanmesh.control_protocol.policy import Policy
+from chanmesh.coordinator.leadership.schedule import Schedule
+from chanmesh.coordinator.replica import server as replica
+from chanmesh.coordinator.replica.hosts import HostSession
 from chanmesh.errors import InputError
 from chanmesh.net import peer_connector, pki
-from tests.coordinator.helpers import Cooperative, wait_until
-from tests.net.helpers import run_async
-from tests.net.network import Network
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.mesh_network import Network
+from tests.support.transport import run_async
 
 
 def fail_first_call(monkeypatch, owner, name):

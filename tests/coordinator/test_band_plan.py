@@ -4,12 +4,12 @@ import shutil
 
 import pytest
 
-from chanmesh.coordinator.band_plan_file import read_band_plan
-from chanmesh.coordinator.enrolment import join_cooperative
+from chanmesh.control_client.enrolment import join_cooperative
+from chanmesh.control_protocol.band_plan_file import read_band_plan
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.model.band_plan import Band, BandPlan
-from tests.coordinator.helpers import Cooperative, create_token, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, create_token, wait_until
+from tests.support.transport import run_async
 
 NARROW_PLAN = BandPlan(12_500, (Band(1, 8),))
 WIDE_PLAN = BandPlan(12_500, (Band(1, 16),))

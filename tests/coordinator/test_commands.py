@@ -6,7 +6,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
-from tests.coordinator.shell import stop_process
+from tests.support.shell import stop_process
 
 
 def test_backup_replaces_only_a_backup_that_it_supersedes(shell, tmp_path):

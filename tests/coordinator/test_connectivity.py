@@ -5,13 +5,14 @@ import asyncio
 from msgspec.structs import replace
 
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.coordinator import uplink, wire
-from chanmesh.coordinator.replica_links import LeaderAddress
+from chanmesh.control_protocol import wire
+from chanmesh.coordinator import uplink
+from chanmesh.coordinator.replica.replica_links import LeaderAddress
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
 from chanmesh.net.revocations import Revocation, encode_statement
 from chanmesh.versions import get_build
-from tests.coordinator.helpers import (
+from tests.support.control_plane import (
     Cooperative,
     create_document,
     receive_frame,
@@ -19,7 +20,7 @@ from tests.coordinator.helpers import (
     wait_for_solution,
     wait_until,
 )
-from tests.net.helpers import run_async
+from tests.support.transport import run_async
 
 
 async def start_agent_host(cooperative, credentials, **settings):

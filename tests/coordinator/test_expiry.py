@@ -3,11 +3,11 @@
 import time
 from types import SimpleNamespace
 
-from chanmesh.coordinator import replica
+from chanmesh.coordinator.replica import server as replica
 from chanmesh.net import connection as connection_module
-from tests.coordinator.helpers import Cooperative, wait_until
-from tests.net.helpers import run_async
-from tests.net.network import Network
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.mesh_network import Network
+from tests.support.transport import run_async
 
 
 def set_clock(monkeypatch, module, now):

@@ -4,11 +4,11 @@ import shutil
 
 import pytest
 
-from chanmesh.coordinator.policy_copies import StoredPolicy
+from chanmesh.control_protocol.policy_copies import StoredPolicy
 from chanmesh.versions import get_build
-from tests.coordinator.helpers import reserve_address
-from tests.coordinator.shell import Shell
-from tests.product.live import poll_until
+from tests.support.control_plane import reserve_address
+from tests.support.live import poll_until
+from tests.support.shell import Shell
 
 
 @pytest.mark.parametrize("source", ["first", "second"])

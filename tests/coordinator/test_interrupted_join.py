@@ -2,13 +2,13 @@
 
 import pytest
 
-from chanmesh.coordinator import rotation
-from chanmesh.coordinator.enrolment import join_cooperative
+from chanmesh.control_client.enrolment import join_cooperative
+from chanmesh.coordinator.leadership import rotation
 from chanmesh.errors import ChanmeshError
 from chanmesh.net import pki
-from tests.coordinator.helpers import Cooperative, create_token
 from tests.coordinator.test_rotation import connect_from_disk, wait_for_renewals
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, create_token
+from tests.support.transport import run_async
 
 
 async def interrupt_join(token, path):

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from chanmesh.coordinator import isolation, replica_links
-from tests.coordinator.helpers import Cooperative, wait_until
-from tests.net.helpers import run_async
+from chanmesh.coordinator.replica import isolation, replica_links
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.transport import run_async
 
 
 @run_async

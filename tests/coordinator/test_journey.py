@@ -3,8 +3,8 @@
 import json
 import signal
 
-from tests.coordinator.helpers import reserve_address
-from tests.coordinator.shell import stop_process
+from tests.support.control_plane import reserve_address
+from tests.support.shell import stop_process
 
 
 def test_single_coordinator(shell):

@@ -2,13 +2,14 @@
 
 import pytest
 
-from chanmesh.coordinator import backup, replica_links
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator import backup
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.coordinator.registry.etcd_gateway import EtcdRefusalError
-from tests.coordinator.helpers import Cooperative, wait_until
+from chanmesh.coordinator.replica import replica_links
 from tests.coordinator.test_registry import create_rows, open_etcd
-from tests.net.helpers import run_async
-from tests.net.slow_link import SlowLink
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.slow_link import SlowLink
+from tests.support.transport import run_async
 
 
 @pytest.mark.parametrize("size_mib", [2, 17])

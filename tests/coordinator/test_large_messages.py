@@ -6,18 +6,19 @@ import pytest
 from msgspec.structs import replace
 
 from chanmesh import limits, versions
-from chanmesh.coordinator import uplink, wire
+from chanmesh.control_protocol import wire
+from chanmesh.coordinator import uplink
 from chanmesh.coordinator.registry import etcd as etcd_module
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.interface import RegistryError
-from chanmesh.coordinator.replica_links import serve_follower
+from chanmesh.coordinator.replica.replica_links import serve_follower
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.control import LinkVote, LogEntry, Revision, Update, Vote
 from chanmesh.wire.peer import AttemptId, AttemptKind
-from tests.coordinator.helpers import Cooperative, create_sync, wait_until
 from tests.coordinator.test_registry import acquire_lease
-from tests.net.helpers import run_async
-from tests.net.slow_link import SlowLink
+from tests.support.control_plane import Cooperative, create_sync, wait_until
+from tests.support.slow_link import SlowLink
+from tests.support.transport import run_async
 
 SEALED = {f"n{index}": bytes([index]) * (4 << 20) for index in range(10)}
 LARGE_SYNC = replace(create_sync(2), exclusions=SEALED)

@@ -3,11 +3,11 @@
 import pytest
 
 from chanmesh.agent.api.backend import Edit
-from chanmesh.coordinator.client import ControlClient
+from chanmesh.control_client.client import ControlClient
 from chanmesh.wire.control import Sync
-from tests.coordinator.helpers import create_document, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative
-from tests.net.helpers import run_async
+from tests.support.control_plane import create_document, wait_until
+from tests.support.transport import run_async
 
 
 @pytest.mark.parametrize("neighbour", ["birch", "cedar"])

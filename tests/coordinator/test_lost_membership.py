@@ -10,15 +10,16 @@ import time
 import msgspec
 import pytest
 
-from chanmesh.coordinator import member_files, replica_revocations
+from chanmesh.control_client import member_files
+from chanmesh.control_client.enrolment import join_cooperative, leave_cooperative
 from chanmesh.coordinator.backup import read_backup, restore_backup
-from chanmesh.coordinator.enrolment import join_cooperative, leave_cooperative
+from chanmesh.coordinator.replica import replica_revocations
 from chanmesh.errors import ChanmeshError, ConflictError
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
-from tests.coordinator.helpers import Cooperative, create_token, wait_for_solution, wait_until
 from tests.coordinator.test_rollback import PAIRS, solve_channels
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, create_token, wait_for_solution, wait_until
+from tests.support.transport import run_async
 
 
 class RestorableCooperative(Cooperative):

@@ -2,14 +2,14 @@
 
 import pytest
 
-from chanmesh.coordinator.administration import Administration
-from chanmesh.coordinator.enrolment import join_cooperative
-from chanmesh.coordinator.policy_copies import POLICY_COPY_FILE
+from chanmesh.control_client.enrolment import join_cooperative
+from chanmesh.control_protocol.policy_copies import POLICY_COPY_FILE
+from chanmesh.coordinator.leadership.administration import Administration
 from chanmesh.model.band_plan import Band, BandPlan
-from tests.coordinator.helpers import create_token, wait_for_solution, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative
 from tests.core.test_lost_histories import mark_open_bug
-from tests.net.helpers import run_async
+from tests.support.control_plane import create_token, wait_for_solution, wait_until
+from tests.support.transport import run_async
 
 PLAN = BandPlan(25_000, (Band(1, 9),))
 

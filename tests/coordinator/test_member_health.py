@@ -6,13 +6,13 @@ import time
 import pytest
 
 from chanmesh import versions
-from chanmesh.coordinator import administration
-from chanmesh.coordinator.enrolment import join_cooperative
-from chanmesh.coordinator.metrics import render_metrics
+from chanmesh.control_client.enrolment import join_cooperative
+from chanmesh.coordinator.api.metrics import render_metrics
+from chanmesh.coordinator.leadership import administration
 from chanmesh.errors import ConflictError, IncompatibleReplicaError
 from chanmesh.net import pki
-from tests.coordinator.helpers import Cooperative, create_token, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, create_token, wait_until
+from tests.support.transport import run_async
 
 BUILD = versions.get_build()
 NEXT_BUILD = versions.Build("next", BUILD.min_level, BUILD.max_level + 1)

@@ -5,15 +5,15 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from chanmesh.coordinator import wire
-from chanmesh.coordinator.enrolment import Token, join_cooperative, leave_cooperative
+from chanmesh.control_client.enrolment import Token, join_cooperative, leave_cooperative
+from chanmesh.control_protocol import wire
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedError
 from chanmesh.net import pki
 from chanmesh.net.connection import Listener, connect
 from chanmesh.net.tls import TlsContext
 from chanmesh.testing.launcher.keys import provision_operator
 from chanmesh.wire.control import Presence
-from tests.coordinator.helpers import (
+from tests.support.control_plane import (
     Cooperative,
     create_sync,
     create_token,
@@ -22,7 +22,7 @@ from tests.coordinator.helpers import (
     wait_for_solution,
     wait_until,
 )
-from tests.net.helpers import run_async
+from tests.support.transport import run_async
 
 
 @run_async

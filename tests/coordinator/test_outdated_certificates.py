@@ -5,15 +5,15 @@ import time
 
 import pytest
 
-from chanmesh.coordinator import rotation
-from chanmesh.coordinator.enrolment import leave_cooperative
-from chanmesh.coordinator.member_files import MemberFiles
+from chanmesh.control_client.enrolment import leave_cooperative
+from chanmesh.control_client.member_files import MemberFiles
+from chanmesh.coordinator.leadership import rotation
 from chanmesh.errors import IncompatibleReplicaError
 from chanmesh.net import pki
-from tests.coordinator.helpers import Cooperative, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, shift_clock
 from tests.coordinator.test_rotation import rotate_authority
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.transport import run_async
 
 
 @pytest.fixture(autouse=True)

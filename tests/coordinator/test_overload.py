@@ -7,10 +7,14 @@ import pytest
 
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.threaded import ThreadedRegistry
-from chanmesh.coordinator.relay_queue import MAX_RELAY_MESSAGE_COUNT, MAX_UNACKNOWLEDGED_COUNT, RelayQueue
+from chanmesh.coordinator.replica.relay_queue import (
+    MAX_RELAY_MESSAGE_COUNT,
+    MAX_UNACKNOWLEDGED_COUNT,
+    RelayQueue,
+)
 from chanmesh.errors import InputError
 from chanmesh.wire.control import Rechecked, Sync
-from tests.net.helpers import run_async
+from tests.support.transport import run_async
 
 
 class MockRegistry:

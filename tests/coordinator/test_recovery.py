@@ -1,10 +1,10 @@
 """What shortens the recovery from a failed or restarted replica."""
 
-from chanmesh.coordinator import balancing
+from chanmesh.coordinator.leadership import balancing
 from chanmesh.coordinator.registry.etcd import EtcdLease, EtcdRegistry
 from chanmesh.wire.control import Presence
-from tests.coordinator.helpers import Cooperative, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.transport import run_async
 
 
 class LongLeaseCooperative(Cooperative):

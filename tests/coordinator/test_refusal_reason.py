@@ -5,15 +5,15 @@ import asyncio
 import pytest
 
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.coordinator.enrolment import join_cooperative
-from chanmesh.coordinator.replica_dialler import ReplicaDialler
-from chanmesh.coordinator.router import Router
+from chanmesh.control_client.enrolment import join_cooperative
+from chanmesh.control_client.replica_dialler import ReplicaDialler
+from chanmesh.coordinator.replica.router import Router
 from chanmesh.model.connectivity import REPLACED_KEY_REASON
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
-from tests.coordinator.helpers import create_token, wait_for_solution, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative
-from tests.net.helpers import run_async
+from tests.support.control_plane import create_token, wait_for_solution, wait_until
+from tests.support.transport import run_async
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])

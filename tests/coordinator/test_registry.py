@@ -18,8 +18,8 @@ from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.errors import ChanmeshError, InputError
 from chanmesh.net import pki
-from tests.coordinator.helpers import wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import wait_until
+from tests.support.transport import run_async
 
 
 @contextlib.asynccontextmanager

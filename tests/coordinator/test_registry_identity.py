@@ -5,13 +5,13 @@ import shutil
 
 import pytest
 
-from chanmesh.coordinator import rotation
+from chanmesh.coordinator.leadership import rotation
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.errors import ChanmeshError, IncompatibleReplicaError
 from chanmesh.net import pki
-from tests.coordinator.helpers import Cooperative, wait_until
 from tests.core.test_documented_limits import parametrize_trigger
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.transport import run_async
 
 
 async def read_stored_rows(path):

@@ -1,9 +1,9 @@
 """A dedicated relay in the cooperative's status."""
 
-from chanmesh.coordinator.client import ControlClient, ControlListener
+from chanmesh.control_client.client import ControlClient, ControlListener
 from chanmesh.model.band_plan import Band, BandPlan
-from tests.coordinator.helpers import Cooperative, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.transport import run_async
 
 
 class SilentListener(ControlListener):

@@ -5,15 +5,15 @@ import shutil
 import pytest
 
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
-from chanmesh.coordinator.epoch_floor import EpochFloor
+from chanmesh.coordinator.leadership.epoch_floor import EpochFloor
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.registry_state import MAX_EPOCH_LEAD
 from chanmesh.net import pki
-from tests.coordinator.helpers import wait_for_solution, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, request_channel, shift_clock
 from tests.coordinator.test_rollback import solve_channels
 from tests.core.test_lost_histories import mark_open_bug
-from tests.net.helpers import run_async
+from tests.support.control_plane import wait_for_solution, wait_until
+from tests.support.transport import run_async
 
 YEAR_S = 365 * pki.DAY_S
 

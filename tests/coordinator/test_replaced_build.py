@@ -7,7 +7,7 @@ from chanmesh.errors import ConflictError
 from chanmesh.net import pki
 from tests.coordinator.test_lost_membership import RestorableCooperative
 from tests.coordinator.test_member_health import NEXT_BUILD
-from tests.net.helpers import run_async
+from tests.support.transport import run_async
 
 
 @pytest.mark.parametrize("loss", ["nothing", "registry"])

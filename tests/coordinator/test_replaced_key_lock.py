@@ -4,13 +4,13 @@ import contextlib
 
 import pytest
 
-from chanmesh.coordinator.enrolment import join_cooperative
+from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.errors import UndecidedError
 from chanmesh.model.connectivity import REPLACED_KEY_REASON
 from chanmesh.model.parsing import parse_document
-from tests.coordinator.helpers import create_token, wait_for_solution, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative
-from tests.net.helpers import run_async
+from tests.support.control_plane import create_token, wait_for_solution, wait_until
+from tests.support.transport import run_async
 
 
 @run_async

@@ -7,22 +7,24 @@ import time
 import pytest
 
 from chanmesh import limits
-from chanmesh.coordinator import client, leadership, wire
+from chanmesh.control_client import client
+from chanmesh.control_protocol import wire
 from chanmesh.coordinator.backup import read_backup, restore_backup
+from chanmesh.coordinator.leadership import term as leadership
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net import pki
 from chanmesh.wire.control import Presence
-from tests.coordinator.helpers import (
+from tests.support.control_plane import (
     Cooperative,
     create_sync,
     receive_frame,
     wait_for_solution,
     wait_until,
 )
-from tests.net.helpers import run_async
+from tests.support.transport import run_async
 
 
 async def register_operator(cooperative, operator):

@@ -7,10 +7,10 @@ from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.coordinator.relay_service import RelayService
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.parsing import parse_document
-from tests.coordinator.helpers import wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative
 from tests.coordinator.test_rollback import solve_channels
-from tests.net.helpers import run_async
+from tests.support.control_plane import wait_until
+from tests.support.transport import run_async
 
 
 async def start_member(cooperative, operator):

@@ -5,13 +5,13 @@ import shutil
 import pytest
 
 from chanmesh.agent.api.backend import Edit
+from chanmesh.coordinator.leadership.tables import CORE_PREFIX
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
-from chanmesh.coordinator.tables import CORE_PREFIX
 from chanmesh.wire.control import Standing
-from tests.coordinator.helpers import create_document, wait_for_solution, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, request_channel
 from tests.coordinator.test_rollback import solve_channels
-from tests.net.helpers import run_async
+from tests.support.control_plane import create_document, wait_for_solution, wait_until
+from tests.support.transport import run_async
 
 
 async def start_with_later_revision(cooperative, is_in_backup, is_refuted):

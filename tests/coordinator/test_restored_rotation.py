@@ -3,12 +3,11 @@
 import pytest
 
 from chanmesh.cli.cooperative.policy import describe_authority
-from chanmesh.coordinator import member_files
-from chanmesh.coordinator.membership import Membership
+from chanmesh.control_client import member_files
+from chanmesh.coordinator.leadership.membership import Membership
 from chanmesh.errors import ConflictError
 from chanmesh.net.revocations import RemovalRecord
 from chanmesh.versions import get_build
-from tests.coordinator.helpers import Cooperative, create_token, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, fail_write
 from tests.coordinator.test_member_health import NEXT_BUILD
 from tests.coordinator.test_rotation import (
@@ -16,7 +15,8 @@ from tests.coordinator.test_rotation import (
     shorten_announcement,  # noqa: F401
     wait_for_renewals,
 )
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, create_token, wait_until
+from tests.support.transport import run_async
 
 
 async def assert_rotation_waits_for(cooperative, operator):

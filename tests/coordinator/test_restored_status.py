@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.coordinator.helpers import wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative
-from tests.net.helpers import run_async
+from tests.support.control_plane import wait_until
+from tests.support.transport import run_async
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a stateless member counts as lost")

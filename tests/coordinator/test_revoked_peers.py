@@ -3,8 +3,8 @@ import pytest
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
-from tests.coordinator.helpers import Cooperative, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.transport import run_async
 
 
 async def is_refused(host, credentials):

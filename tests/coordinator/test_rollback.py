@@ -5,19 +5,19 @@ import time
 
 import pytest
 
+from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.coordinator.backup import read_backup, restore_backup
-from chanmesh.coordinator.enrolment import join_cooperative
-from chanmesh.coordinator.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
+from chanmesh.coordinator.leadership.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.net.pki import DAY_S
-from tests.coordinator.helpers import (
+from tests.support.control_plane import (
     Cooperative,
     create_document,
     create_token,
     wait_for_solution,
     wait_until,
 )
-from tests.net.helpers import run_async
+from tests.support.transport import run_async
 
 PAIRS = (("alder", "birch"), ("birch", "alder"))
 

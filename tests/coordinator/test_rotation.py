@@ -8,12 +8,13 @@ from pathlib import Path
 
 import pytest
 
-from chanmesh.coordinator import backup, rotation
-from chanmesh.coordinator.enrolment import join_cooperative
+from chanmesh.control_client.enrolment import join_cooperative
+from chanmesh.coordinator import backup
+from chanmesh.coordinator.leadership import rotation
 from chanmesh.errors import ConflictError, IncompatibleReplicaError
 from chanmesh.net import pki
-from tests.coordinator.helpers import Cooperative, create_token, wait_until
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, create_token, wait_until
+from tests.support.transport import run_async
 
 
 @pytest.fixture(autouse=True)

@@ -7,11 +7,11 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 import pytest
 
 from chanmesh.coordinator.admin import Settings
-from chanmesh.coordinator.schedule import Schedule, find_next_run
+from chanmesh.coordinator.leadership.schedule import Schedule, find_next_run
 from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import InputError
-from tests.coordinator.helpers import Cooperative, wait_for_solution
-from tests.net.helpers import run_async
+from tests.support.control_plane import Cooperative, wait_for_solution
+from tests.support.transport import run_async
 
 DAY_S = 86_400
 
@@ -57,7 +57,7 @@ def test_missing_timezone_data_falls_back_to_utc(monkeypatch):
 
     stored = {}
     Schedule({}, stored, now=0).change_settings({"timezone": "Europe/Oslo"}, now=0)
-    monkeypatch.setattr("chanmesh.coordinator.schedule.ZoneInfo", fail_lookup)
+    monkeypatch.setattr("chanmesh.coordinator.leadership.schedule.ZoneInfo", fail_lookup)
     schedule = Schedule(stored, {}, now=0)
     assert schedule.next_run_at == 2 * 3600
     schedule.change_settings({"nightly_time": "03:00"}, now=0)

@@ -3,10 +3,10 @@
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.core.options import LeaderOptions
 from chanmesh.model.parsing import parse_document
-from tests.coordinator import helpers
-from tests.coordinator.helpers import Cooperative, reserve_address, wait_until
-from tests.net.helpers import run_async
-from tests.net.slow_link import SlowLink
+from tests.support import control_plane as helpers
+from tests.support.control_plane import Cooperative, reserve_address, wait_until
+from tests.support.slow_link import SlowLink
+from tests.support.transport import run_async
 
 
 @run_async

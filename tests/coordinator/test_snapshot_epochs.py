@@ -9,12 +9,12 @@ import pytest
 from chanmesh.core.options import LeaderOptions
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
-from tests.coordinator import helpers
-from tests.coordinator.helpers import wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, request_channel, shift_clock
 from tests.coordinator.test_rollback import solve_channels
 from tests.core.test_lost_histories import mark_open_bug
-from tests.net.helpers import run_async
+from tests.support import control_plane as helpers
+from tests.support.control_plane import wait_until
+from tests.support.transport import run_async
 
 
 async def get_epoch(cooperative):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from chanmesh.coordinator.trends import MAX_SAMPLE_COUNT, TrendTable
+from chanmesh.coordinator.leadership.trends import MAX_SAMPLE_COUNT, TrendTable
 from chanmesh.core.leader.status import AttemptStatus
 
 

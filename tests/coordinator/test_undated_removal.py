@@ -6,11 +6,11 @@ import shutil
 import pytest
 
 from chanmesh.core.leader.recovery import QUIET_INTERVAL_S
-from tests.coordinator.helpers import wait_for_solution, wait_until
 from tests.coordinator.test_lost_membership import RestorableCooperative, request_channel
 from tests.coordinator.test_rollback import solve_channels
 from tests.core.test_lost_histories import mark_open_bug
-from tests.net.helpers import run_async
+from tests.support.control_plane import wait_for_solution, wait_until
+from tests.support.transport import run_async
 
 
 async def restore_beside_old_copies(cooperative, revocations=None):

@@ -5,7 +5,7 @@ from msgspec import convert
 
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.wire.control import Sync
-from tests.core.cooperative import Cooperative
+from tests.support.cooperative import Cooperative
 
 
 def get_reported_flag(channel):

@@ -8,8 +8,14 @@ from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import AttemptKind
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation, wrap_method
 from tests.core.test_diverged_histories import remove_link_epochs
+from tests.support.cooperative import (
+    CONTRADICTION,
+    Cooperative,
+    create_document,
+    create_separation,
+    wrap_method,
+)
 
 FAULTS = ["offline", "lost disk", "lost disk and registry"]
 

@@ -7,8 +7,8 @@ import pytest
 
 from chanmesh.core.leader.joint import find_cycles, iterate_rotations
 from chanmesh.core.leader.subgroups import SubgroupScheduler, iterate_subgroups
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_histories import mark_open_bug
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 HUB_CHANNEL = 100
 

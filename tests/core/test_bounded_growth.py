@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from chanmesh.wire.control import Closure, Outcome
 from chanmesh.wire.peer import AttemptId
-from tests.core.cooperative import create_pair, create_star
+from tests.support.cooperative import create_pair, create_star
 
 
 def test_logs_of_offline_members_are_bounded_together():

@@ -3,9 +3,9 @@
 import pytest
 
 from chanmesh.core.agent.storage import superseded_log
-from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 from tests.core.test_lost_entries import commit_patch, get_status, restore_backups
 from tests.core.test_retained_terms import CORRECTION
+from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 
 NAMES = [f"k{index}" for index in range(5)]
 ACCEPTANCE = {"accepted": {f"a/{name}": create_separation("x", "a/x", 3) for name in NAMES}}

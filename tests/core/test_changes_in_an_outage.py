@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.wire.control import Presence
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation
 
 
 def end_session(cooperative, operator):

@@ -8,7 +8,7 @@ from chanmesh.core.agent.attempt import search_pool
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import LEADER, Cooperative, SlowSearch, create_document
+from tests.support.cooperative import LEADER, Cooperative, SlowSearch, create_document
 
 NAMES = [f"m{index:02}" for index in range(40)]
 

@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.wire.control import Vote
-from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
+from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 
 NEEDS_HUB = {"cells": {"u": {"channels": [6]}}}
 

@@ -8,7 +8,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator import recorder
 from chanmesh.wire.control import Vote
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation
 
 
 def test_concurrent_searches_stay_within_the_memory_estimate_of_the_document(monkeypatch):

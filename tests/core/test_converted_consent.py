@@ -11,9 +11,9 @@ from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator import agent_driver
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.control import NO_REVISION
-from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import commit_patch
+from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 
 DOCUMENT = create_document("a", [1], differs_from="b")
 FAR = {"b/far": create_separation("x", "b/x", 3)}

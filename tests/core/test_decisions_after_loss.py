@@ -4,7 +4,6 @@ import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import apply_patch
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import (
     STANDING,
@@ -13,6 +12,7 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
 
 RESTORED = {RESTORED_KEY: b""}
 for_both_stores = pytest.mark.parametrize("marker", [{}, RESTORED], ids=["old disk", "backup"])

@@ -4,7 +4,7 @@ from itertools import product
 
 import pytest
 
-from tests.core.cooperative import Cooperative, create_separation
+from tests.support.cooperative import Cooperative, create_separation
 
 
 def create_network(declarer, acceptor, channels, retune_cost, hub):

@@ -4,7 +4,7 @@ import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Presence, Vote
-from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
+from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 
 
 def declare_on_an_offline_member(channels, is_first_document=True):

@@ -4,7 +4,6 @@ import pytest
 
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader.rows import RESTORED_KEY
-from tests.core.cooperative import Cooperative, create_document
 from tests.core.test_lost_consent import (
     ACCEPTED,
     NAMING_DOCUMENT,
@@ -13,6 +12,7 @@ from tests.core.test_lost_consent import (
     save_document,
 )
 from tests.core.test_lost_histories import mark_open_bug
+from tests.support.cooperative import Cooperative, create_document
 
 
 def restore_registry(cooperative):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.core.cooperative import Cooperative, create_document
+from tests.support.cooperative import Cooperative, create_document
 
 
 def create_offset(reference, direction):

@@ -1,11 +1,11 @@
-"""journal/disk-from-before-the-first-commit-drops-consent.md"""
+"""journal/bugs/recovery/disk-from-before-the-first-commit-drops-consent.md"""
 
 import pytest
 
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader.rows import RESTORED_KEY
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_entries import STANDING, commit_patch, get_status, restore_backups
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 UNNOTICED = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="a store without a state compares no copy"

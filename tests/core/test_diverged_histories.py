@@ -9,7 +9,7 @@ from chanmesh.core.agent.link.state import LinkState
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Presence, Vote
 from chanmesh.wire.peer import AttemptId, AttemptKind, CopyReply, Frame, LinkHandshake, NonceMessage
-from tests.core.cooperative import (
+from tests.support.cooperative import (
     CONTRADICTION,
     LEADER,
     Cooperative,

@@ -4,10 +4,10 @@ import pytest
 
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_entries import commit_patch, create_backups
 from tests.core.test_lost_histories import mark_open_bug
 from tests.core.test_silent_rollback import create_cooperative
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 def parametrize_trigger(name, reason):

@@ -4,8 +4,8 @@ import pytest
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.model.parsing import apply_patch, parse_document
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_entries import commit_patch, create_backups, get_status, restore_backups
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 ADDITION = {"constraints": {"c": create_separation("x", "c/x")}}
 REMOVAL = {"constraints": {"c": None}}

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.core.cooperative import create_pair
+from tests.support.cooperative import create_pair
 
 UNVERIFIED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a restart of both looks like a rollback of both"

@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.wire.control import Sync, Vote
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_pair
 
 
 def deliver_read_to_the_next_leader(cooperative, operator):

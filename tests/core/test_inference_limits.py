@@ -12,12 +12,12 @@ from chanmesh.model.rules import Separation
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.peer import CopyReply
-from tests.core.cooperative import Cooperative, create_document, create_separation, create_star
 from tests.core.test_lost_consent import NAMING_DOCUMENT, replace_disk
 from tests.core.test_recovery_key import get_key
-from tests.search.correlation import Observer
-from tests.search.network import SearchNetwork
-from tests.search.scenarios import build_mycielski_graph
+from tests.support.cooperative import Cooperative, create_document, create_separation, create_star
+from tests.support.correlation import Observer
+from tests.support.search_network import SearchNetwork
+from tests.support.search_scenarios import build_mycielski_graph
 
 CROWDED_LISTS = {
     "a": [3, 4, 5, 7, 8, 9, 11, 13, 14, 15],

@@ -3,8 +3,8 @@
 import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
-from tests.core.cooperative import Cooperative, create_document
 from tests.core.test_replaced_stores import fill_disk
+from tests.support.cooperative import Cooperative, create_document
 
 
 @pytest.mark.parametrize("is_registry_lost", [False, True])

@@ -6,7 +6,6 @@ from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Standing
 from tests.core import test_superseded_terms
-from tests.core.cooperative import CONTRADICTION, create_document, create_separation
 from tests.core.test_decisions_after_loss import save_patch
 from tests.core.test_lost_consent import ACCEPTED, NAMING_DOCUMENT, OTHER_DOCUMENT, save_document
 from tests.core.test_lost_entries import (
@@ -17,6 +16,7 @@ from tests.core.test_lost_entries import (
     restore_backups,
 )
 from tests.core.test_outdated_exports import replace_store
+from tests.support.cooperative import CONTRADICTION, create_document, create_separation
 
 
 @pytest.mark.parametrize("has_backup", [False, True])

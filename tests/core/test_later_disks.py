@@ -4,7 +4,7 @@ import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import parse_document
-from tests.core.cooperative import create_document, create_pair
+from tests.support.cooperative import create_document, create_pair
 
 RESTORED = {RESTORED_KEY: b""}
 

@@ -5,7 +5,7 @@ import pytest
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.model.parsing import parse_document
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import (
+from tests.support.cooperative import (
     CONTRADICTION,
     LEADER,
     Cooperative,

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from chanmesh.core.leader.link_comparison import LinkComparison
 from chanmesh.core.leader.rows import MemberRecord
 from chanmesh.wire.control import Vote
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
 
 
 def replace_row(cooperative, operator, key, row):

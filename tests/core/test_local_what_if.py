@@ -5,7 +5,7 @@ import pytest
 from chanmesh.agent.what_if import answer_locally
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.model.parsing import parse_document
-from tests.core.cooperative import Cooperative, create_document, create_separation
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 @pytest.mark.parametrize(("neighbour_count", "retune_cost"), [(4, 1), (4, 3), (30, 1)])

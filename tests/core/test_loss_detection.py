@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import OTHER_DOCUMENT, save_document
 from tests.core.test_lost_entries import (
     LOST_PATCHES,
@@ -12,6 +11,7 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 def readmit_member(cooperative, operator):

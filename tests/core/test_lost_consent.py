@@ -4,7 +4,7 @@ import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import parse_document
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation
 
 ACCEPTED = {"b/a": create_separation("x", "b/x")}
 NAMING_DOCUMENT = {

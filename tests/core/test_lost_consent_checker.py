@@ -3,9 +3,9 @@
 import pytest
 
 from chanmesh.core.agent.lost_entries import LostEntries
-from tests.core.cooperative import create_separation
 from tests.core.test_lost_consent import ACCEPTED
 from tests.core.test_lost_entries import commit_patch, create_backups, create_cooperative, restore_backups
+from tests.support.cooperative import create_separation
 
 PRIVATE_CELLS = {"cells": {"y": {"channels": [7]}, "z": {"channels": [7, 8], "current": 7}}}
 PRIVATE_RULE = {"rules": {"r": create_separation("y", "z")}}

@@ -5,8 +5,8 @@ import pytest
 from chanmesh.core.agent.lost_entries import LostEntries
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader import rows as registry_rows
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation
 
 MAST = {"mast": {"channels": [7], "shared_with": ["b"]}}
 STANDING = {"cells": {"x": {"shared_with": ["b"]}}}

@@ -6,10 +6,10 @@ import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
 from tests.core.test_diverged_histories import create_contradiction
 from tests.core.test_replaced_stores import fill_disk
 from tests.core.test_silent_rollback import create_cooperative, retune_and_stop
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_pair
 
 RESTORED = {RESTORED_KEY: b""}
 

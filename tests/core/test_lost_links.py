@@ -6,7 +6,6 @@ import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.core import test_lost_consent
-from tests.core.cooperative import create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import get_status
 from tests.core.test_superseded_terms import (
@@ -15,6 +14,7 @@ from tests.core.test_superseded_terms import (
     create_cooperative,
     declare_distance,
 )
+from tests.support.cooperative import create_separation
 
 
 def replace_disks(cooperative, order, delay_s=0, restarts=False):

@@ -6,7 +6,7 @@ import pytest
 from msgspec import ValidationError, msgpack
 
 from chanmesh.wire.peer import AttemptKind, Frame
-from tests.core.cooperative import create_star
+from tests.support.cooperative import create_star
 
 
 @pytest.mark.parametrize("kind", AttemptKind)

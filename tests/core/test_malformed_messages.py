@@ -10,8 +10,8 @@ from chanmesh.core.agent.attempt import vote_builder
 from chanmesh.core.leader import Leader
 from chanmesh.wire.control import Abort, AgentMessage, AuditResult, ProofReport, Revision, Sync
 from chanmesh.wire.peer import AttemptId, AttemptKind, PeerMessage
-from tests.core.cooperative import LEADER, create_document, create_pair, create_star, wrap_method
-from tests.core.mutation import Mutator
+from tests.support.cooperative import LEADER, create_document, create_pair, create_star, wrap_method
+from tests.support.mutation import Mutator
 
 
 @pytest.mark.parametrize("seed", range(30))

@@ -13,7 +13,13 @@ from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from chanmesh.wire.peer import AttemptId, AttemptKind
-from tests.core.cooperative import CONTRADICTION, Cooperative, SlowSearch, create_document, create_separation
+from tests.support.cooperative import (
+    CONTRADICTION,
+    Cooperative,
+    SlowSearch,
+    create_document,
+    create_separation,
+)
 
 
 class SlowHubSearch(SlowSearch):
@@ -49,7 +55,7 @@ def create_cooperative(monkeypatch):
     def create(**durations_s):
         monkeypatch.setattr(search_pool, "SearchEngine", partial(SlowHubSearch, durations_s))
         options = partial(SimulatedLeaderOptions, min_merge_overlap=1)
-        monkeypatch.setattr("tests.core.cooperative.SimulatedLeaderOptions", options)
+        monkeypatch.setattr("tests.support.cooperative.SimulatedLeaderOptions", options)
         cells = {name: {"channels": [2, 3], "shared_with": [name], "current": 2} for name in durations_s}
         leaves = [
             create_document(name, [1]) | {"constraints": {"h": create_separation("x", f"h/{name}")}}

@@ -8,7 +8,7 @@ from chanmesh.core.leader import rows as registry_rows
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from chanmesh.wire.control import Vote
-from tests.core.cooperative import LEADER, create_pair
+from tests.support.cooperative import LEADER, create_pair
 
 LATER_CHANNELS = {"in force": [4], "refuted": [2], "pending": [5]}
 

@@ -3,8 +3,8 @@
 import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 from tests.core.test_lost_histories import mark_open_bug
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 
 NEW_CONSTRAINT = {"constraints": {"new": create_separation("x", "b/x", 3)}}
 

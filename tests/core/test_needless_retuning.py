@@ -4,9 +4,9 @@ from random import Random
 
 import pytest
 
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_declarer_moves_first import create_network, give_consent
 from tests.core.test_missed_epochs import revoke_and_enrol
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 MOVED = {"x": 9, "y": 9, "z": 9}
 

@@ -5,7 +5,7 @@ from itertools import combinations
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
-from tests.core.cooperative import Cooperative, create_separation, wrap_method
+from tests.support.cooperative import Cooperative, create_separation, wrap_method
 
 CLIQUE_SIZE = 9
 

@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.model.band_plan import Band, BandPlan
-from tests.core.cooperative import Cooperative, create_document, create_separation
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 def publish_band_plan(cooperative, last_channel):

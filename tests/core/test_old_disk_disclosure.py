@@ -6,8 +6,8 @@ from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE, col
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.core.transaction import MemoryRows
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
-from tests.core.cooperative import Cooperative, create_document
 from tests.core.test_lost_entries import commit_patch
+from tests.support.cooperative import Cooperative, create_document
 
 
 def create_cooperative():

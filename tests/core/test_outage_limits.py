@@ -9,11 +9,17 @@ from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, AgentOptions
 from chanmesh.search.options import SearchOptions
 from chanmesh.wire.control import Sync
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_pair, create_separation
 from tests.core.test_blocked_changes import fix_member
 from tests.core.test_cold_solve import create_ring
 from tests.core.test_completion import NEEDS_HUB, defer_members
 from tests.core.test_declarer_moves_first import create_network
+from tests.support.cooperative import (
+    CONTRADICTION,
+    Cooperative,
+    create_document,
+    create_pair,
+    create_separation,
+)
 
 
 def test_acceptance_commits_beside_an_offline_declarer_with_one_retuning():

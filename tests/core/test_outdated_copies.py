@@ -3,9 +3,9 @@
 import pytest
 
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import ACCEPTED, NAMING_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import commit_patch, get_status
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 for_both_stores = pytest.mark.parametrize("marker", [{}, {RESTORED_KEY: b""}], ids=["old disk", "backup"])
 ABSENT = {"constraints": {"absent": create_separation("x", "z/x")}}

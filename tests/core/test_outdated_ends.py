@@ -5,7 +5,6 @@ from itertools import permutations
 import pytest
 
 from chanmesh.checkers.problem import merge_patch
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, lose_disk_and_registry, save_document
 from tests.core.test_lost_entries import (
     LOST_PATCHES,
@@ -14,6 +13,7 @@ from tests.core.test_lost_entries import (
     create_cooperative,
     restore_backups,
 )
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 
 NEEDS_OFFLINE_MEMBER = {"cells": {"z": {"channels": [7]}}}
 PATCHES = {kind: LOST_PATCHES[kind] for kind in ("accepted", "standing")} | {

@@ -3,7 +3,6 @@
 import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
-from tests.core.cooperative import Cooperative, create_document, create_pair, create_separation
 from tests.core.test_decisions_after_loss import save_patch
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, save_document
 from tests.core.test_lost_entries import (
@@ -13,6 +12,7 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
+from tests.support.cooperative import Cooperative, create_document, create_pair, create_separation
 
 
 def replace_store(cooperative, store, registry, *documents, keeps_consent=False):

@@ -6,8 +6,8 @@ import pytest
 from msgspec import msgpack
 
 from chanmesh.core.leader.band_plans import contains_channels
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_offline_owner_band_plan import publish_band_plan
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 @pytest.mark.parametrize("has_failover", [False, True])

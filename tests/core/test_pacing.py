@@ -3,7 +3,7 @@ from chanmesh.core.agent.attempt.stream import PACE_BURST_FRAMES, ReliableStream
 from chanmesh.core.options import AgentOptions
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
-from tests.core.cooperative import Cooperative, create_document, create_pair
+from tests.support.cooperative import Cooperative, create_document, create_pair
 
 
 def receive_pace(stream, pace_ms, now):

@@ -1,6 +1,6 @@
 """A returning member lists a neighbour only in the epochs that give a reason for it."""
 
-from tests.core.cooperative import Cooperative, create_document
+from tests.support.cooperative import Cooperative, create_document
 
 
 def test_neighbour_is_not_listed_before_the_epoch_in_which_it_deferred_the_member():

@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
-from tests.core.cooperative import Cooperative, create_document, create_separation
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 @pytest.mark.parametrize("cell", ["y", "(unknown)"])

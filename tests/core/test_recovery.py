@@ -8,7 +8,7 @@ from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import parse_document
 from chanmesh.wire.control import Sync, Vote
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import (
+from tests.support.cooperative import (
     LEADER,
     Cooperative,
     create_document,

@@ -3,7 +3,6 @@
 import pytest
 
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT
 from tests.core.test_lost_entries import (
     LOST_PATCHES,
@@ -14,6 +13,7 @@ from tests.core.test_lost_entries import (
 )
 from tests.core.test_lost_histories import mark_open_bug
 from tests.core.test_unmarked_disks import RESTORED
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 
 
 def test_old_disk_is_detected_after_a_failover():

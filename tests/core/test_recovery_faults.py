@@ -8,7 +8,7 @@ from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import parse_document
 from chanmesh.wire.control import Presence
-from tests.core.cooperative import (
+from tests.support.cooperative import (
     CONTRADICTION,
     LEADER,
     Cooperative,

@@ -1,6 +1,6 @@
 """A lost disk's ends are guessed again when the presence of a name without a link arrives."""
 
-from tests.core.cooperative import Cooperative, create_document
+from tests.support.cooperative import Cooperative, create_document
 
 
 def test_late_presence_of_an_unjoined_name_does_not_block_the_recovery():

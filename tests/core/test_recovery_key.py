@@ -11,7 +11,7 @@ from chanmesh.core.agent.storage import committed
 from chanmesh.core.agent.storage.rows import HEADER_KEY, Header
 from chanmesh.core.leader.rows import RESTORED_KEY, MemberRecord
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import Cooperative, create_document, create_pair
+from tests.support.cooperative import Cooperative, create_document, create_pair
 
 
 def confirms_channel(cooperative, key, channel):

@@ -11,10 +11,10 @@ from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.storage import committed
 from chanmesh.core.agent.storage.rows import HEADER_KEY, LINK_PREFIX, RESTORED_KEY, Header
 from chanmesh.wire.peer import CopyRequest
-from tests.core.cooperative import Cooperative, create_document, create_pair, create_separation
 from tests.core.test_lost_consent import save_document
 from tests.core.test_lost_entries import get_status
 from tests.core.test_recovery_key import confirms_channel, get_key
+from tests.support.cooperative import Cooperative, create_document, create_pair, create_separation
 
 
 def create_declarers(peers):

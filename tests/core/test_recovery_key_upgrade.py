@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt import vote_builder
 from chanmesh.wire.peer import CopyRequest
-from tests.core.cooperative import Cooperative, create_document
 from tests.core.test_recovery_key import confirms_channel, get_key
+from tests.support.cooperative import Cooperative, create_document
 
 
 def replace_key_unnoticed(monkeypatch):

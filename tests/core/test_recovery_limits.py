@@ -7,7 +7,6 @@ from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
 from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.key_delivery import KeyDelivery
 from chanmesh.wire.peer import CopyReply
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 from tests.core.test_documented_limits import parametrize_trigger
 from tests.core.test_lost_entries import (
     LOST_PATCHES,
@@ -26,6 +25,7 @@ from tests.core.test_unlinked_copies import (
     recover_neighbour,
     return_after_registry_losses,
 )
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 
 
 def send_copies_as_0_5_0(monkeypatch, operators):

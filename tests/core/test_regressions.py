@@ -7,7 +7,7 @@ from msgspec import msgpack, structs
 
 from chanmesh.wire.control import Presence, Progress, Sync, Vote
 from chanmesh.wire.peer import Frame, TraceReply
-from tests.core.cooperative import (
+from tests.support.cooperative import (
     CONTRADICTION,
     LEADER,
     Cooperative,

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.core.cooperative import create_pair
 from tests.core.test_lost_histories import mark_open_bug
+from tests.support.cooperative import create_pair
 
 
 @pytest.mark.parametrize(

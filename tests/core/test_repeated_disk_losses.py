@@ -5,8 +5,8 @@ import pytest
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader import rows as registry_rows
 from chanmesh.model.parsing import parse_document
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_entries import commit_patch
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 def create_constraint(distance):

@@ -2,10 +2,10 @@
 
 import pytest
 
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_consent import OTHER_DOCUMENT
 from tests.core.test_lost_entries import LOST_PATCHES, commit_patch, get_status, restore_backups
 from tests.core.test_unmarked_disks import RESTORED
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 @pytest.mark.parametrize("kind", LOST_PATCHES)

@@ -5,7 +5,7 @@ from msgspec.msgpack import decode, encode
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Sync, Vote
-from tests.core.cooperative import (
+from tests.support.cooperative import (
     CONTRADICTION,
     LEADER,
     Cooperative,

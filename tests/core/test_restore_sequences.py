@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.core.cooperative import create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import commit_patch, create_backups, create_cooperative, restore_backups
+from tests.support.cooperative import create_separation
 
 
 @pytest.mark.parametrize("is_applied_first", [False, True])

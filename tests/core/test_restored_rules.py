@@ -3,8 +3,8 @@
 import pytest
 
 from chanmesh.model.band_plan import Band, BandPlan
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_lost_entries import commit_patch, create_backups, restore_backups
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 IS_UNKNOWN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="nobody knows which withdrawn channel a private cell holds"

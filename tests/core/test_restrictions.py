@@ -5,7 +5,7 @@ import pytest
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.wire.control import Vote
-from tests.core.cooperative import LEADER, Cooperative, SlowSearch, create_document
+from tests.support.cooperative import LEADER, Cooperative, SlowSearch, create_document
 
 LOCK = {"cells": {"x": {"locked": 1}}}
 

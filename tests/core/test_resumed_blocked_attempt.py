@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from chanmesh.model.parsing import apply_patch
 from chanmesh.wire.control import Outcome
 from chanmesh.wire.peer import AttemptKind
-from tests.core.cooperative import Cooperative, create_document
+from tests.support.cooperative import Cooperative, create_document
 
 
 def test_blocked_change_outlasts_an_attempt_without_active_peers():

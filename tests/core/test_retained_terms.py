@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent import state_machine
 from chanmesh.core.agent.link.copies import build_copy
-from tests.core.cooperative import create_separation
 from tests.core.test_superseded_terms import (
     assert_earlier_distance,
     commit_patch,
@@ -14,6 +13,7 @@ from tests.core.test_superseded_terms import (
     run_as_0_5_0,
     upgrade_agent,
 )
+from tests.support.cooperative import create_separation
 
 CORRECTION = {"cells": {"p": None, "q": None}, "rules": None}
 

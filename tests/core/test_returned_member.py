@@ -3,7 +3,7 @@
 from chanmesh.core.agent.attempt import state
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
-from tests.core.cooperative import Cooperative, create_document
+from tests.support.cooperative import Cooperative, create_document
 
 
 def test_endless_local_solve_restarts_when_a_fixed_member_returns(monkeypatch):

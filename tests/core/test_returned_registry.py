@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.model.parsing import apply_patch
-from tests.core.cooperative import CONTRADICTION, LEADER, create_pair
+from tests.support.cooperative import CONTRADICTION, LEADER, create_pair
 
 
 def return_earlier_registry(save_delay_s):

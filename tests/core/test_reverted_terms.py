@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.core.cooperative import create_separation
 from tests.core.test_retained_terms import CORRECTION, save_refuted_revision
 from tests.core.test_superseded_terms import (
     assert_earlier_distance,
@@ -10,6 +9,7 @@ from tests.core.test_superseded_terms import (
     create_cooperative,
     declare_distance,
 )
+from tests.support.cooperative import create_separation
 
 
 @pytest.mark.parametrize("refuted_terms", [create_separation("x", "c/x", 2), create_separation("x", "b/x")])

@@ -27,7 +27,7 @@ from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.wire.control import UNSEALED_WITHOUT_CONSTRAINTS, LinkVote, Presence, Sync, Vote
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import (
+from tests.support.cooperative import (
     LEADER,
     Cooperative,
     ScriptedSearch,

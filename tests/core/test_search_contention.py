@@ -10,8 +10,8 @@ from chanmesh.core.options import AgentOptions
 from chanmesh.model.parsing import parse_document
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import AttemptKind
-from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_merges import SlowHubSearch
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 def create_slow_star(monkeypatch, durations_s, *others, **options):

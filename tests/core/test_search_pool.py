@@ -2,7 +2,7 @@
 
 from chanmesh.core.options import AgentOptions
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import Cooperative, create_document, create_separation
+from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
 def create_hub_and_leaves(hub, other, leaves):

@@ -43,7 +43,7 @@ REPEATS_SEARCHES = pytest.mark.xfail(
 def test_changes_that_need_100_cpu_seconds_commit_within_the_recovery_timeout(monkeypatch, are_concurrent):
     monkeypatch.setattr("tests.core.test_search_contention.SlowHubSearch", partial(SharedCpuSearch, {}))
     options = partial(SimulatedLeaderOptions, min_merge_overlap=1)
-    monkeypatch.setattr("tests.core.cooperative.SimulatedLeaderOptions", options)
+    monkeypatch.setattr("tests.support.cooperative.SimulatedLeaderOptions", options)
     durations_s = {"a": 60} | dict.fromkeys("bcde", 10)
     cooperative = create_slow_star(monkeypatch, durations_s)
     cooperative.agents["h"].agent.load.inbox_delay_s = 0.5

@@ -9,7 +9,7 @@ from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.control import Sync, Vote
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_star
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_star
 
 
 def create_cooperative():

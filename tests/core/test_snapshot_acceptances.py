@@ -4,9 +4,9 @@ import pytest
 
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader.rows import RESTORED_KEY
-from tests.core.cooperative import LEADER, Cooperative, create_document
 from tests.core.test_lost_consent import ACCEPTED, NAMING_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import commit_patch, get_status, restore_backups
+from tests.support.cooperative import LEADER, Cooperative, create_document
 
 DECLARER_DOCUMENT = create_document("b", [1], differs_from="a")
 
@@ -48,7 +48,7 @@ def accept_while_cut_off(cooperative, disk=None):
 
 @parametrize_trigger("is_cut_off", "the snapshot's acceptance looks like one from after the loss")
 def test_snapshot_returns_no_withdrawn_acceptance_saved_without_a_coordinator(is_cut_off):
-    """journal/offline-acceptance-returns-from-snapshot.md"""
+    """journal/bugs/recovery/offline-acceptance-returns-from-snapshot.md"""
     cooperative = Cooperative(NAMING_DOCUMENT, DECLARER_DOCUMENT)
     if is_cut_off:
         accept_while_cut_off(cooperative)
@@ -84,7 +84,7 @@ def test_acceptance_saved_on_a_snapshot_without_a_coordinator_is_kept():
 
 @parametrize_trigger("is_unmarked", "a store without a state compares no copy")
 def test_disk_from_before_the_first_commit_drops_no_withdrawal(is_unmarked):
-    """journal/disk-from-before-the-first-commit-drops-consent.md"""
+    """journal/bugs/recovery/disk-from-before-the-first-commit-drops-consent.md"""
     cooperative = Cooperative(NAMING_DOCUMENT | {"accepted": ACCEPTED}, DECLARER_DOCUMENT, is_solved=False)
     snapshot = copy_disk(cooperative) | ({} if is_unmarked else {agent_rows.RESTORED_KEY: b""})
     cooperative.cluster.leader.request_solve(is_cold=True)
@@ -100,7 +100,7 @@ def test_disk_from_before_the_first_commit_drops_no_withdrawal(is_unmarked):
 
 @parametrize_trigger("is_declarer_offline", "no remaining disk has the acceptance")
 def test_file_without_the_section_drops_no_acceptance_of_a_lost_epoch(is_declarer_offline):
-    """journal/withdrawn-consent-returns-after-double-loss.md"""
+    """journal/bugs/recovery/withdrawn-consent-returns-after-double-loss.md"""
     cooperative = Cooperative(NAMING_DOCUMENT, DECLARER_DOCUMENT)
     cooperative.read_statuses()
     snapshot = copy_disk(cooperative)

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 from chanmesh.wire.control import Sync, Vote
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import LEADER, create_pair, create_star
+from tests.support.cooperative import LEADER, create_pair, create_star
 
 
 def test_quiet_cold_solve_takes_no_step_until_its_acknowledgements_are_due():

@@ -9,7 +9,7 @@ from chanmesh.core.agent import Agent
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.store import SimulatedStore
-from tests.core.cooperative import Cooperative, create_document, create_separation, create_star
+from tests.support.cooperative import Cooperative, create_document, create_separation, create_star
 
 
 def test_only_the_last_1000_idempotency_keys_are_kept_across_restarts():

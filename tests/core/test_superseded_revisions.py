@@ -5,7 +5,7 @@ import pytest
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.store import SimulatedStore
-from tests.core.cooperative import CONTRADICTION, LEADER, create_document, create_pair
+from tests.support.cooperative import CONTRADICTION, LEADER, create_document, create_pair
 
 
 def test_pruned_revision_that_an_old_registry_names_after_a_readmission_is_not_lost():

@@ -8,7 +8,7 @@ from chanmesh.core.agent.storage import superseded_log
 from chanmesh.migration.store import convert_store
 from chanmesh.model.rules import Separation
 from chanmesh.wire.declaration import Declaration
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation
 
 
 def create_cooperative():

@@ -4,9 +4,9 @@ from random import Random
 
 import pytest
 
-from tests.core.cooperative import CONTRADICTION, create_separation
 from tests.core.test_retained_terms import CORRECTION
 from tests.core.test_superseded_terms import create_cooperative
+from tests.support.cooperative import CONTRADICTION, create_separation
 
 DISTANCES = (1, 2, 3, 4)
 """The channels of `create_cooperative` satisfy each."""

@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.model.parsing import apply_patch
-from tests.core.cooperative import Cooperative, create_document
+from tests.support.cooperative import Cooperative, create_document
 
 
 @pytest.mark.parametrize("has_restart", [False, True])

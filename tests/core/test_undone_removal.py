@@ -3,9 +3,9 @@
 import pytest
 
 from chanmesh.wire.control import NO_REVISION
-from tests.core.cooperative import create_document, create_separation
 from tests.core.test_retained_terms import save_refuted_revision
 from tests.core.test_superseded_terms import assert_earlier_distance, create_cooperative
+from tests.support.cooperative import create_document, create_separation
 
 
 def test_undone_removal_of_a_pending_edit_keeps_the_accepted_terms():

@@ -6,9 +6,9 @@ from chanmesh.core.leader import Leader
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.testing.simulator.recorder import Recorder
 from chanmesh.testing.simulator.seeds import run_seeds
-from tests.core.cooperative import Cooperative, create_document, wrap_method
 from tests.core.test_lost_entries import commit_patch, get_status
 from tests.core.test_lost_histories import mark_open_bug
+from tests.support.cooperative import Cooperative, create_document, wrap_method
 
 RESTORED = {RESTORED_KEY: b""}
 

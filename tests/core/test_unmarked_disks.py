@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Update
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import (
     LOST_PATCHES,
@@ -15,6 +14,7 @@ from tests.core.test_lost_entries import (
     get_status,
     restore_backups,
 )
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
 
 RESTORED = {RESTORED_KEY: b""}
 

@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.core.cooperative import Cooperative, create_document
 from tests.core.test_lost_entries import commit_patch
 from tests.core.test_lost_histories import mark_open_bug
 from tests.core.test_unlinked_copies import RESTORED
 from tests.core.test_upgraded_recovery import restart_agent
+from tests.support.cooperative import Cooperative, create_document
 
 
 def readmit_member(cooperative, disk=None):

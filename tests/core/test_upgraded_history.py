@@ -2,7 +2,7 @@
 
 from msgspec.msgpack import decode, encode
 
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document
 
 ENTRY_FIELD_COUNT_0_5_0 = 9
 

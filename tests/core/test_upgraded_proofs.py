@@ -3,8 +3,8 @@
 import pytest
 from msgspec import msgpack
 
-from tests.core.cooperative import Cooperative, create_document
 from tests.core.test_offline_owner_band_plan import publish_band_plan
+from tests.support.cooperative import Cooperative, create_document
 
 
 @pytest.mark.parametrize("is_published_before_upgrade", [False, True])

@@ -13,9 +13,9 @@ from chanmesh.core.agent.upgraded_recovery import convert_recovery
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.control import NO_REVISION
-from tests.core.cooperative import create_separation
 from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
 from tests.core.test_lost_entries import commit_patch, create_backups, create_cooperative, restore_backups
+from tests.support.cooperative import create_separation
 
 HEADER_FIELDS_0_5_0 = {
     *("format_version", "secret", "cluster_id", "applied_epoch", "state_epoch", "in_force", "values"),

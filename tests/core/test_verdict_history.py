@@ -5,7 +5,7 @@ import pytest
 from chanmesh.core.agent.storage.history import Entry, History
 from chanmesh.core.timeline import MAX_CHANGE_COUNT, UNKNOWN
 from chanmesh.core.transaction import MemoryRows, Transaction
-from tests.core.cooperative import CONTRADICTION, Cooperative
+from tests.support.cooperative import CONTRADICTION, Cooperative
 
 
 def test_every_epoch_keeps_its_result_through_many_refutations_and_a_restart():

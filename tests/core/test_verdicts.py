@@ -17,7 +17,7 @@ from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.control import Sync, Vote
 from chanmesh.wire.peer import Frame, NonceMessage, TraceReply, TraceRequest
-from tests.core.cooperative import (
+from tests.support.cooperative import (
     CONTRADICTION,
     LEADER,
     Cooperative,

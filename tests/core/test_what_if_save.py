@@ -1,6 +1,6 @@
 """The save of a document agrees with the what-if that asked the neighbours about it."""
 
-from tests.core.cooperative import Cooperative, create_document
+from tests.support.cooperative import Cooperative, create_document
 
 
 def test_save_takes_the_channels_with_which_its_what_if_fits():

@@ -11,7 +11,7 @@ from chanmesh.net.conditions import NetworkConditions
 from chanmesh.testing.workloads.central import flatten_documents, solve_centrally
 from chanmesh.testing.workloads.changes import apply_changes
 from chanmesh.testing.workloads.generate import generate_scenario
-from tests.launcher.commands import REPOSITORY
+from tests.support.commands import REPOSITORY
 
 
 @pytest.mark.parametrize("name", sorted(path.stem for path in (REPOSITORY / "benchmarks").glob("*.py")))

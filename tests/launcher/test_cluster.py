@@ -17,7 +17,7 @@ from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.machine import Machine
 from chanmesh.testing.launcher.static_ports import find_static_ports, read_ephemeral_ports
 from chanmesh.testing.workloads.generate import generate_workload
-from tests.launcher.commands import REPOSITORY, VALLEY, list_processes, run_chanmesh
+from tests.support.commands import REPOSITORY, VALLEY, list_processes, run_chanmesh
 
 SCRIPTS_ENVIRONMENT = {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
 

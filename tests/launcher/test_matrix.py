@@ -17,7 +17,7 @@ from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.static_ports import find_static_ports
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.regions import kinds
-from tests.launcher.commands import REPOSITORY
+from tests.support.commands import REPOSITORY
 
 CASES = {case.name: case for case in rows.list_cases()}
 

@@ -4,7 +4,7 @@ import json
 import subprocess
 import sys
 
-from tests.launcher.commands import REPOSITORY
+from tests.support.commands import REPOSITORY
 
 
 def run_benchmark(name, arguments):

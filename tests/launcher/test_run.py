@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.instances import DATA_DIRECTORY, INSTANCES
 from chanmesh.testing.workloads.files import write_scenario
-from tests.launcher.commands import (
+from tests.support.commands import (
     CHANMESH,
     VALLEY,
     list_processes,

@@ -11,7 +11,7 @@ import pytest
 
 from chanmesh.net import pki
 from chanmesh.net.connection import Listener, connect, parse_address
-from tests.net.helpers import create_identity, run_async, wait_until
+from tests.support.transport import create_identity, run_async, wait_until
 
 EXIT_SCRIPT = """
 import asyncio, socket, threading

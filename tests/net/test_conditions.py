@@ -7,7 +7,7 @@ import pytest
 from chanmesh.errors import InputError
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.testing.injection import DelayQueue
-from tests.net.helpers import run_async, wait_until
+from tests.support.transport import run_async, wait_until
 
 
 def draw_delays(conditions):

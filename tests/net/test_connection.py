@@ -19,7 +19,7 @@ from chanmesh.net.framing import FrameDecoder
 from chanmesh.net.monitor import ConnectionMonitor
 from chanmesh.net.preface import encode_preface
 from chanmesh.net.tls import TlsContext
-from tests.net.helpers import create_identity, run_async, wait_until
+from tests.support.transport import create_identity, run_async, wait_until
 
 
 def encode_frames(frames):

@@ -3,8 +3,8 @@ import asyncio
 from chanmesh.net import dialling
 from chanmesh.net.dialling import DialLimiter
 from chanmesh.net.mesh_options import MeshOptions
-from tests.net.helpers import run_async, wait_until
-from tests.net.network import Network
+from tests.support.mesh_network import Network
+from tests.support.transport import run_async, wait_until
 
 
 async def start_dial(limiter):

@@ -8,9 +8,9 @@ from chanmesh import versions
 from chanmesh.net import pki
 from chanmesh.net.connection import ConnectionOptions, Listener, connect
 from chanmesh.net.monitor import ConnectionMonitor
-from tests.net.helpers import create_identity, run_async, wait_until
-from tests.net.network import Network
-from tests.net.slow_link import SlowLink
+from tests.support.mesh_network import Network
+from tests.support.slow_link import SlowLink
+from tests.support.transport import create_identity, run_async, wait_until
 
 OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_s=3, is_deferrable=True)
 

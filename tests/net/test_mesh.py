@@ -9,8 +9,8 @@ from chanmesh.net.mesh_options import MeshOptions
 from chanmesh.testing.launcher.etcd import reserve_loopback_port
 from chanmesh.versions import get_build
 from chanmesh.wire.control import Presence
-from tests.net.helpers import create_identity, run_async, wait_until
-from tests.net.network import Network
+from tests.support.mesh_network import Network
+from tests.support.transport import create_identity, run_async, wait_until
 
 
 @pytest.fixture

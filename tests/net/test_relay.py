@@ -15,8 +15,8 @@ from chanmesh.net.revocations import Revocation
 from chanmesh.testing.launcher.etcd import reserve_loopback_port
 from chanmesh.testing.launcher.nat import open_silent_port
 from chanmesh.wire.control import Presence
-from tests.net.helpers import create_identity, run_async, wait_until
-from tests.net.network import OPTIONS, Network
+from tests.support.mesh_network import OPTIONS, Network
+from tests.support.transport import create_identity, run_async, wait_until
 
 
 @pytest.fixture

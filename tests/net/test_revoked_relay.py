@@ -1,7 +1,7 @@
 from chanmesh.net.revocations import Revocation
-from tests.net.helpers import run_async, wait_until
-from tests.net.network import Network
 from tests.net.test_relay import add_relay, connect_nat_pair
+from tests.support.mesh_network import Network
+from tests.support.transport import run_async, wait_until
 
 
 @run_async

@@ -3,8 +3,8 @@ import os
 import pytest
 
 from chanmesh.model.parsing import parse_document
-from tests.product.backend import DOCUMENT, MemoryBackend, serve_backends
-from tests.product.live import LiveCooperative
+from tests.support.api_backend import DOCUMENT, MemoryBackend, serve_backends
+from tests.support.live import LiveCooperative
 
 
 @pytest.fixture(autouse=True)

@@ -1,7 +1,7 @@
 """An acceptance retunes only the declarer if it can move alone, or else only the acceptor if that can."""
 
-from tests.core.cooperative import create_separation
 from tests.product.test_disclosure_records import save_patch
+from tests.support.cooperative import create_separation
 
 
 def test_acceptor_moves_alone_before_a_third_operator(live):

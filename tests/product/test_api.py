@@ -28,7 +28,7 @@ from chanmesh.model.consent import CellDisclosure
 from chanmesh.model.explanation import Explanation, NeighbourConstraint
 from chanmesh.model.result import ConsentRequest, Retuning
 from chanmesh.model.rules import Offset
-from tests.product.backend import DOCUMENT, serve_backends
+from tests.support.api_backend import DOCUMENT, serve_backends
 
 BASE = "/v1/operators/alder"
 DESCRIPTION = json.loads(json.dumps(build_description()))

@@ -2,8 +2,8 @@
 
 import json
 
-from tests.core.cooperative import CONTRADICTION, create_separation
-from tests.product.live import LiveCooperative
+from tests.support.cooperative import CONTRADICTION, create_separation
+from tests.support.live import LiveCooperative
 
 
 def test_both_ends_list_the_terms_that_bind_behind_a_refuted_acceptance(tmp_path):

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.core.cooperative import create_separation
-from tests.product.live import poll_until
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 
 @pytest.mark.parametrize("line", ["unshare x birch", "remove cell x"])

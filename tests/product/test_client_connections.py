@@ -11,8 +11,8 @@ from aiohttp import web
 from chanmesh.agent.api import create_application
 from chanmesh.client import AgentClient, AgentUnreachableError
 from chanmesh.net.http_client import create_session
-from tests.net.helpers import run_async
-from tests.product.backend import DOCUMENT
+from tests.support.api_backend import DOCUMENT
+from tests.support.transport import run_async
 
 
 async def start_server(application, port=0):

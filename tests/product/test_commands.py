@@ -22,8 +22,8 @@ from chanmesh.model.result import ConsentRequest, Retuning
 from chanmesh.model.rules import Forbidden, MaxDistinct, Offset
 from chanmesh.net import pki
 from chanmesh.testing.launcher.keys import provision_operator
-from tests.product.backend import DOCUMENT
-from tests.product.live import poll_until
+from tests.support.api_backend import DOCUMENT
+from tests.support.live import poll_until
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from chanmesh.model.consent import ConsentChangeError
-from tests.product.live import poll_until
+from tests.support.live import poll_until
 
 BIRCH_CELLS = {"east": {"channels": [5, 6, 8, 20]}}
 SHARED_CELLS = {"east": {"channels": [5, 6, 8, 20], "shared_with": ["alder"]}}

@@ -9,10 +9,10 @@ from selenium.webdriver.common.by import By
 
 from chanmesh.agent.host import Host
 from chanmesh.cli.main import main
-from chanmesh.coordinator import trends
+from chanmesh.coordinator.leadership import trends
 from chanmesh.wire.control import Progress, Vote
 from tests.coordinator.conftest import etcd  # noqa: F401
-from tests.product.browser import (  # noqa: F401
+from tests.support.browser import (  # noqa: F401
     Tunnel,
     answer_dialog,
     browser,
@@ -24,7 +24,7 @@ from tests.product.browser import (  # noqa: F401
     type_text,
     wait_for_text,
 )
-from tests.product.live import LiveCooperative, poll_until
+from tests.support.live import LiveCooperative, poll_until
 
 
 def run_command(live, line):

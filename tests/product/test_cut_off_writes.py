@@ -4,9 +4,9 @@ import pytest
 
 from chanmesh.agent.host import Host
 from chanmesh.model.consent import ConsentChangeError
-from tests.core.cooperative import create_separation
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 
 def patch_document(operator, patch):

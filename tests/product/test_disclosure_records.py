@@ -14,10 +14,10 @@ from chanmesh.model.consent import CellDisclosure
 from chanmesh.model.parsing import apply_patch
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import CONTRADICTION, Cooperative
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
 from tests.product.test_previews import ask_what_if
+from tests.support.cooperative import CONTRADICTION, Cooperative
+from tests.support.live import poll_until
 
 CELLS = {"x": {"channels": list(range(1, 9)), "current": 1, "shared_with": ["b"]}}
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from chanmesh.errors import UndecidedError
-from tests.product.live import poll_until
+from tests.support.live import poll_until
 
 
 @pytest.fixture

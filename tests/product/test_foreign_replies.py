@@ -6,8 +6,8 @@ from aiohttp import web
 from chanmesh.agent.api import create_application
 from chanmesh.client import AgentClient, AuthenticationError
 from chanmesh.net.http_auth import INSTANCE_HEADER
-from tests.net.helpers import run_async
 from tests.product.test_client_connections import start_server
+from tests.support.transport import run_async
 
 
 @run_async

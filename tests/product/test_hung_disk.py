@@ -6,9 +6,9 @@ import pytest
 
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.errors import ChanmeshError
-from tests.core.cooperative import create_separation
-from tests.product.live import poll_until
 from tests.product.test_withdrawal import WITH_NINE, WITHOUT_NINE, publish_plan
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 
 def test_wider_band_plan_ends_a_refutation_beside_a_hung_disk(live, monkeypatch):

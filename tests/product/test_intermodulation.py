@@ -1,6 +1,6 @@
 import pytest
 
-from tests.product.live import poll_until
+from tests.support.live import poll_until
 
 
 @pytest.mark.parametrize(("length", "exit_code"), [(11, 0), (10, 3)])

@@ -11,7 +11,7 @@ from chanmesh.errors import InputError
 from chanmesh.model import patch_notation
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.patch_notation import apply_text_patch
-from tests.net.helpers import run_async
+from tests.support.transport import run_async
 
 DOCUMENT = Document("alder", {"north": Cell((1,)), "south": Cell((2,))})
 

@@ -8,8 +8,8 @@ from pathlib import Path
 
 from chanmesh.client import RETRY_INTERVAL_S
 from chanmesh.model.band_plan import Band, BandPlan
-from tests.core.cooperative import create_separation
-from tests.product.live import poll_until
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 
 def delete_store(operator):

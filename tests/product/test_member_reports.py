@@ -4,8 +4,8 @@ import pytest
 
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.net.pki import Credentials
-from tests.product.live import poll_until
 from tests.product.test_watch import join_again
+from tests.support.live import poll_until
 
 
 def test_member_outside_the_band_plan_is_also_listed_under_the_old_authority(live):

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from chanmesh.agent.api import documents
 from chanmesh.agent.service import AgentService
 from chanmesh.cli.operator import changes
-from tests.core.cooperative import create_separation
+from tests.support.cooperative import create_separation
 
 
 def test_restored_agent_without_a_coordinator_confirms_nothing(live, tmp_path):

@@ -17,8 +17,8 @@ from chanmesh.model.parsing import apply_patch
 from chanmesh.model.result import ConsentRequest, Retuning
 from chanmesh.model.rules import Offset, Separation
 from chanmesh.model.what_if import WhatIfResult
-from tests.product.backend import serve_backends
-from tests.product.browser import (  # noqa: F401
+from tests.support.api_backend import serve_backends
+from tests.support.browser import (  # noqa: F401
     Tunnel,
     answer_dialog,
     browser,
@@ -31,7 +31,7 @@ from tests.product.browser import (  # noqa: F401
     type_text,
     wait_for_text,
 )
-from tests.product.live import poll_until
+from tests.support.live import poll_until
 
 LONG_NAME = "harbour_water_tower_north_east_sector_uhf_0"
 CHINESE_NAME = "金海港集装箱码头三号泊位水塔东北方向第一扇区专网基站"

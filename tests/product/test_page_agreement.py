@@ -20,7 +20,7 @@ from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.consent import ConsentState
 from chanmesh.model.glossary import UNBOUND_CAUSES, UNVERIFIED_ADVICE
 from chanmesh.model.result import AgentState, RetuningCause, UnboundCause
-from tests.product.browser import (  # noqa: F401
+from tests.support.browser import (  # noqa: F401
     Tunnel,
     browser,
     press_button,
@@ -29,7 +29,7 @@ from tests.product.browser import (  # noqa: F401
     type_text,
     wait_for_text,
 )
-from tests.product.live import poll_until
+from tests.support.live import poll_until
 
 PLAN = BandPlan(12_500, (Band(0, 19),), 409_750_000)
 

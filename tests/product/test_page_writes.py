@@ -3,7 +3,8 @@
 # ruff: noqa: F811
 from selenium.webdriver.common.by import By
 
-from tests.product.browser import (  # noqa: F401
+from tests.product.test_page import click_point, create_request, open_page
+from tests.support.browser import (  # noqa: F401
     browser,
     find_button,
     press_button,
@@ -12,8 +13,7 @@ from tests.product.browser import (  # noqa: F401
     type_text,
     wait_for_text,
 )
-from tests.product.live import poll_until
-from tests.product.test_page import click_point, create_request, open_page
+from tests.support.live import poll_until
 
 WRAP_FETCH = "const send = fetch; window.fetch = async (url, options) => { %s; return send(url, options) }"
 FAIL_WHILE_OFFLINE = WRAP_FETCH % "if (window.isOffline) throw new Error('offline')"

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.core.cooperative import create_separation
+from tests.support.cooperative import create_separation
 
 
 @pytest.mark.parametrize("fixed_channel", [22, 20])

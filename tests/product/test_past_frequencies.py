@@ -2,8 +2,8 @@
 
 import json
 
-from tests.product.live import poll_until
 from tests.product.test_withdrawal import WITH_NINE, publish_plan
+from tests.support.live import poll_until
 
 
 def test_past_epoch_has_no_frequencies_of_a_later_origin(live):

@@ -4,7 +4,7 @@ from contextlib import closing
 
 from chanmesh.agent.store import Store
 from tests.agent.test_log_deletion import start_deletion
-from tests.product.live import poll_until
+from tests.support.live import poll_until
 
 
 def test_idle_agent_resumes_a_deletion_after_a_restart(live, monkeypatch):

@@ -7,9 +7,9 @@ import pytest
 from chanmesh.agent import service
 from chanmesh.errors import ConflictError
 from chanmesh.model.parsing import parse_document
-from tests.core.cooperative import create_separation
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 DECLARATION = {"constraints": {"k": create_separation("x", "b/y")}}
 WIDER_DOCUMENT = parse_document({"operator": "b", "cells": {"y": {"channels": [1, 5], "shared_with": ["a"]}}})

@@ -5,8 +5,8 @@ import json
 import pytest
 
 from chanmesh.cli.operator import changes
-from tests.core.cooperative import CONTRADICTION
-from tests.product.live import poll_until
+from tests.support.cooperative import CONTRADICTION
+from tests.support.live import poll_until
 
 
 @pytest.fixture

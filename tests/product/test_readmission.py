@@ -3,11 +3,11 @@
 import pytest
 
 from chanmesh.agent.host import Host
-from tests.core.cooperative import create_separation
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
 from tests.product.test_watch import join_again, run_watch, wait_for_event
 from tests.product.test_withdrawal import WITHOUT_NINE, publish_plan
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 
 def revoke_member(live, operator):

@@ -2,9 +2,9 @@
 
 import json
 
-from tests.core.cooperative import create_separation
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 
 def test_withdrawal_needs_confirmation_while_the_replacement_is_refuted(live):

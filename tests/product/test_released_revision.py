@@ -1,7 +1,7 @@
 """A preview names the refuted or blocked change that its save would release."""
 
-from tests.core.cooperative import create_separation
-from tests.product.live import poll_until
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 
 def test_preview_names_the_neighbour_whose_refutation_it_ends(live):

@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from chanmesh.agent.store import StorageError, Store
-from chanmesh.coordinator.member_files import MemberFiles
+from chanmesh.control_client.member_files import MemberFiles
 from chanmesh.net import pki
 from chanmesh.testing.launcher.keys import provision_operator
 

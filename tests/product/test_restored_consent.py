@@ -4,9 +4,9 @@ import json
 
 import pytest
 
-from tests.core.cooperative import create_separation
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 CELLS = {"y": {"channels": [2, 3]}}
 

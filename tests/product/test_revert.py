@@ -11,12 +11,12 @@ from chanmesh.agent import service
 from chanmesh.agent.service import AgentService
 from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.errors import ConflictError, UndecidedError
-from tests.core.cooperative import create_separation
-from tests.product.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
 from tests.product.test_page import open_page
 from tests.product.test_withdrawal import WITHOUT_NINE, operators, publish_plan  # noqa: F401
+from tests.support.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
 
 
 def test_page_refuses_to_revert_once_the_pending_revision_has_committed(browser, live):

@@ -15,8 +15,8 @@ from click.testing import CliRunner
 
 from chanmesh import limits
 from chanmesh.cli.main import main
-from tests.product.live import poll_until
 from tests.product.test_journey import ROOT, shell  # noqa: F401
+from tests.support.live import poll_until
 
 PLAN_OPTION = "--band-plan band-plan.toml"
 PLANNER_OPTIONS = (

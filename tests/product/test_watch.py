@@ -15,14 +15,14 @@ from pathlib import Path
 import pytest
 
 from chanmesh.agent.store import StorageError, Store
-from chanmesh.coordinator import band_plan_file
-from chanmesh.coordinator.enrolment import join_cooperative
+from chanmesh.control_client.enrolment import join_cooperative
+from chanmesh.control_protocol import band_plan_file
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
-from tests.coordinator.helpers import create_token
 from tests.coordinator.test_rotation import rotate_authority
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
+from tests.support.control_plane import create_token
+from tests.support.live import poll_until
 
 TIMEOUT_S = 20
 """Below a long poll's 30 s."""

@@ -3,7 +3,6 @@
 import json
 from pathlib import Path
 
-from tests.product.live import poll_until
 from tests.product.test_watch import (
     publish_plan,
     read_events,
@@ -12,6 +11,7 @@ from tests.product.test_watch import (
     set_channel,
     wait_for_event,
 )
+from tests.support.live import poll_until
 
 
 def test_replay_never_gets_the_frequencies_of_a_later_plan(live):

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from chanmesh.errors import InputError
-from tests.product.live import poll_until
+from tests.support.live import poll_until
 
 CONTRADICTION = {
     "cells": {"p": {"channels": [1, 2], "locked": 1}, "q": {"channels": [1]}},

@@ -7,8 +7,8 @@ import pytest
 from click.testing import CliRunner
 
 from chanmesh.cli.main import main
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
+from tests.support.live import poll_until
 
 WITHOUT_NINE = [{"first": 1, "last": 8}]
 WITH_NINE = [{"first": 1, "last": 9}]

@@ -9,11 +9,11 @@ from chanmesh.agent.consent import find_consent_changes
 from chanmesh.errors import UndecidedError
 from chanmesh.model.consent import ConsentChangeError
 from chanmesh.model.parsing import apply_patch
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 from tests.core.test_lost_entries import create_backups, restore_backups
 from tests.core.test_lost_histories import mark_open_bug
-from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+from tests.support.live import poll_until
 
 CELLS = {"x": {"channels": [1, 2], "current": 1}}
 CONSENT = {

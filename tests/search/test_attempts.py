@@ -4,8 +4,8 @@ import pytest
 
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.options import SearchOptions
-from tests.search.network import SearchNetwork
-from tests.search.scenarios import assert_solution, build_documents, build_planted_colouring
+from tests.support.search_network import SearchNetwork
+from tests.support.search_scenarios import assert_solution, build_documents, build_planted_colouring
 
 
 def build_odd_wheel(rim_size):

@@ -5,8 +5,8 @@ import pytest
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.outbox import Outbox
 from chanmesh.search.priority import compute_level
-from tests.search.network import SearchNetwork
-from tests.search.scenarios import assert_solution, build_documents
+from tests.support.search_network import SearchNetwork
+from tests.support.search_scenarios import assert_solution, build_documents
 
 LEAF_COUNT = 40
 

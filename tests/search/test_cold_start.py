@@ -2,8 +2,8 @@
 
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.workloads.generate import generate_scenario
-from tests.search.network import SearchNetwork
-from tests.search.scenarios import assert_solution, build_documents
+from tests.support.search_network import SearchNetwork
+from tests.support.search_scenarios import assert_solution, build_documents
 
 PAIR = build_documents({"first/c": [1, 2], "second/c": [1, 2]}, [("first/c", "second/c")])
 

@@ -18,9 +18,9 @@ from chanmesh.search.priority import MAX_GENERATION, MAX_HOP_COUNT, Generation, 
 from chanmesh.search.sealing import LiteralCipher
 from chanmesh.wire.fields import Nogood
 from chanmesh.wire.search.abt import Backtrack, PriorityUpdate
-from tests.search.network import ATTEMPT_TAG, BACKTRACKING_ONLY, SearchNetwork
-from tests.search.random_instances import build_clique, build_cycle, build_near_clique, solve_centrally
-from tests.search.scenarios import start_engine
+from tests.support.random_instances import build_clique, build_cycle, build_near_clique, solve_centrally
+from tests.support.search_network import ATTEMPT_TAG, BACKTRACKING_ONLY, SearchNetwork
+from tests.support.search_scenarios import start_engine
 
 SEED_COUNT = 150
 

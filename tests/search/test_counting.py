@@ -21,8 +21,7 @@ from chanmesh.testing.simulator.checkers.counting_claims import index_variables_
 from chanmesh.wire.fields import BlockClaim
 from chanmesh.wire.search import SearchItem
 from chanmesh.wire.search.counting import CountingReply, CountingRequest
-from tests.search.network import ATTEMPT_TAG, SearchNetwork
-from tests.search.overfull_instances import (
+from tests.support.overfull_instances import (
     COUNTABLE_BUILDERS,
     OVERFULL_BUILDERS,
     TRANSLATABLE_BUILDERS,
@@ -31,13 +30,14 @@ from tests.search.overfull_instances import (
     build_unequal_lists,
     relax_instance,
 )
-from tests.search.random_instances import (
+from tests.support.random_instances import (
     DIFFERENT,
     build_clique,
     build_documents,
     check_derivations,
     solve_centrally,
 )
+from tests.support.search_network import ATTEMPT_TAG, SearchNetwork
 
 COUNTING_ONLY = SchedulerOptions(stall_dead_end_count=1, global_stall_level=inf)
 EAGER = replace(SearchOptions.textbook(), has_counting=True, scheduler=COUNTING_ONLY)

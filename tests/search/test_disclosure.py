@@ -7,7 +7,7 @@ from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Offset, Separation
 from chanmesh.search.derivation import open_literal
 from chanmesh.wire.search.abt import Backtrack
-from tests.search.network import ATTEMPT_TAG, SearchNetwork
+from tests.support.search_network import ATTEMPT_TAG, SearchNetwork
 
 SECRET_CHANNELS = (203, 217, 228, 240, 251, 266)
 ABSENT_OPERATORS = tuple(f"absent{index}" for index in range(20))

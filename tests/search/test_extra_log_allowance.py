@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
-from tests.search.random_instances import build_clique, check_derivations
 from tests.search.test_step_bounds import measure_log_bytes
+from tests.support.random_instances import build_clique, check_derivations
+from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 
 
 def start_overfull_clique(cell_count, options, has_spare_disk_space):

@@ -4,8 +4,8 @@ import pytest
 
 from chanmesh.model.parsing import parse_document
 from chanmesh.wire.search import Backtrack
-from tests.core.cooperative import create_document
-from tests.search.network import SearchNetwork
+from tests.support.cooperative import create_document
+from tests.support.search_network import SearchNetwork
 
 COMMITTED = {"mover": {"x": 1}, "sender": {"x": 2}, "receiver": {"x": 1}}
 

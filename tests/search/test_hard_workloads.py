@@ -1,10 +1,11 @@
-"""The hardest solvable workloads miss the ten minutes (journal/hard-workloads-miss-ten-minutes.md)."""
+"""The hardest solvable workloads miss the ten minutes
+(journal/bugs/search/hard-workloads-miss-ten-minutes.md)."""
 
 import pytest
 
 from chanmesh.testing.workloads.regions.kinds import generate_embedding
-from tests.search.network import SearchNetwork
-from tests.search.scenarios import assert_solution
+from tests.support.search_network import SearchNetwork
+from tests.support.search_scenarios import assert_solution
 
 TIMEOUT_S = 4
 """In simulated time. It is only a proxy: the promise is 600 s for a network with ten cities."""

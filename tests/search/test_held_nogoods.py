@@ -9,7 +9,7 @@ from chanmesh.search.options import SearchOptions
 from chanmesh.search.sealing import LiteralCipher
 from chanmesh.wire.fields import Nogood
 from chanmesh.wire.search.abt import Backtrack, LiteralValues, Subscribe
-from tests.search.network import ATTEMPT_TAG, create_context
+from tests.support.search_network import ATTEMPT_TAG, create_context
 
 LINK_KEY = bytes(32)
 PRIORITY = (0, 1)

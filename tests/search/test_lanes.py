@@ -21,8 +21,8 @@ from chanmesh.search.options import LaneOptions, SearchOptions
 from chanmesh.wire.search import SearchItem
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
-from tests.search.network import SearchNetwork
-from tests.search.random_instances import DIFFERENT, build_documents
+from tests.support.random_instances import DIFFERENT, build_documents
+from tests.support.search_network import SearchNetwork
 
 OPTIONS = LaneOptions()
 

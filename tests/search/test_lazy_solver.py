@@ -12,8 +12,8 @@ from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, MaxDistinct, Offset, Separation
 from chanmesh.search.local_solver import lazy_solver
 from chanmesh.search.options import SearchOptions, SolverOptions
-from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
-from tests.search.random_instances import assert_central_verdict, check_derivations
+from tests.support.random_instances import assert_central_verdict, check_derivations
+from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 
 NAMES = ("a", "b", "c", "d", "e")
 CHANNELS = range(12)

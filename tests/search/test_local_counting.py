@@ -15,10 +15,10 @@ from chanmesh.search.derivation import Footprint
 from chanmesh.search.local_solver.lemmas import LocalCounting
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem
-from tests.search.network import SearchNetwork
-from tests.search.overfull_instances import OVERFULL_BUILDERS, relax_instance
-from tests.search.random_instances import DIFFERENT, build_documents, check_derivations
-from tests.search.scenarios import assert_solution
+from tests.support.overfull_instances import OVERFULL_BUILDERS, relax_instance
+from tests.support.random_instances import DIFFERENT, build_documents, check_derivations
+from tests.support.search_network import SearchNetwork
+from tests.support.search_scenarios import assert_solution
 
 pytestmark = pytest.mark.timeout(60)  # Without counting, the solver's slices never end.
 

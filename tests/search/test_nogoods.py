@@ -9,14 +9,14 @@ from chanmesh.search.abt.subscriptions import Subscriber
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Peer
 from chanmesh.wire.search.abt import LiteralValues
-from tests.search.network import SearchNetwork
-from tests.search.random_instances import (
+from tests.support.random_instances import (
     assert_central_verdict,
     build_clique,
     build_cycle,
     build_near_clique,
     check_derivations,
 )
+from tests.support.search_network import SearchNetwork
 
 
 @pytest.mark.parametrize("build_instance", [build_near_clique, build_cycle])

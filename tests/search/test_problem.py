@@ -13,8 +13,8 @@ from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import BoundConstraint
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem, Peer
-from tests.search.network import EAGER_SPACES, SearchNetwork, create_context
-from tests.search.scenarios import build_mycielski_graph
+from tests.support.search_network import EAGER_SPACES, SearchNetwork, create_context
+from tests.support.search_scenarios import build_mycielski_graph
 
 
 def describe_cells(problem):

@@ -10,9 +10,9 @@ from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.workloads.generate import generate_workload
-from tests.search.network import EAGER_SPACES, SearchNetwork
-from tests.search.random_instances import assert_central_verdict, build_cycle, build_near_clique
-from tests.search.scenarios import start_engine
+from tests.support.random_instances import assert_central_verdict, build_cycle, build_near_clique
+from tests.support.search_network import EAGER_SPACES, SearchNetwork
+from tests.support.search_scenarios import start_engine
 
 SEPARATED = {"r": Separation(("x", "y"), 1)}
 

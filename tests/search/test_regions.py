@@ -19,8 +19,7 @@ from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions
 from chanmesh.wire.search import RegionItem
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Phase, Probe
-from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
-from tests.search.random_instances import (
+from tests.support.random_instances import (
     DIFFERENT,
     assert_central_verdict,
     build_clique,
@@ -29,7 +28,8 @@ from tests.search.random_instances import (
     build_near_clique,
     solve_centrally,
 )
-from tests.search.scenarios import assert_solution
+from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
+from tests.support.search_scenarios import assert_solution
 
 BOARD_SIZE, CHANNEL_COUNT = 6, 7
 SQUARE_COUNT = BOARD_SIZE**2
@@ -329,7 +329,7 @@ def test_an_easy_search_does_not_import_numpy():
     program = (
         "import sys\n"
         "from chanmesh.model.document import Cell, Document\n"
-        "from tests.search.network import SearchNetwork\n"
+        "from tests.support.search_network import SearchNetwork\n"
         "assert SearchNetwork([Document('op', {'x': Cell((1, 2))})]).start().run() == 'solved'\n"
         "assert 'numpy' not in sys.modules\n"
     )

@@ -9,7 +9,7 @@ from chanmesh.limits import MAX_CHANNEL
 from chanmesh.model import channel_sets
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, MaxDistinct, Offset, Separation
-from tests.search.network import SearchNetwork
+from tests.support.search_network import SearchNetwork
 
 RULE_TYPES = (Separation, Offset, Forbidden, Allowed, MaxDistinct, Intermodulation)
 

@@ -23,16 +23,16 @@ from chanmesh.wire.search.spaces import (
     SpaceSubscription,
     SpaceValues,
 )
-from tests.search.correlation import Observer
-from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
-from tests.search.random_instances import (
+from tests.support.correlation import Observer
+from tests.support.random_instances import (
     assert_central_verdict,
     build_clique,
     build_cycle,
     build_near_clique,
     check_derivations,
 )
-from tests.search.scenarios import assert_solution, build_mycielski_graph, build_planted_colouring
+from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
+from tests.support.search_scenarios import assert_solution, build_mycielski_graph, build_planted_colouring
 
 SPACES = SearchOptions(has_counting=False, scheduler=EAGER_SPACES.scheduler)
 SPACES_ALONE = replace(

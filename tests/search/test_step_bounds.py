@@ -10,8 +10,8 @@ from msgspec import structs
 from chanmesh.model.document import Cell
 from chanmesh.model.rules import Intermodulation
 from chanmesh.search.derivation import LOG_PREFIX
-from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
-from tests.search.random_instances import DIFFERENT, build_clique, build_documents, check_derivations
+from tests.support.random_instances import DIFFERENT, build_clique, build_documents, check_derivations
+from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 
 OWNERS = [f"op{index}" for index in range(7)]
 

@@ -15,8 +15,8 @@ from chanmesh.search.local_solver import lazy_solver, sat
 from chanmesh.search.local_solver.restrictions import RankedClause, Restrictions
 from chanmesh.search.options import SearchOptions, SolverOptions
 from chanmesh.search.problem import LocalProblem, find_connected_cells
-from tests.search.network import SearchNetwork
-from tests.search.random_instances import check_derivations
+from tests.support.random_instances import check_derivations
+from tests.support.search_network import SearchNetwork
 
 
 def edit_unrelated_cells(engine, document, index):

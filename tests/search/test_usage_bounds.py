@@ -27,9 +27,9 @@ from chanmesh.search.local_solver.usage_bounds import encode_usage_bound
 from chanmesh.search.options import SearchOptions, SolverOptions
 from chanmesh.search.problem import LocalProblem
 from chanmesh.wire.fields import Nogood
-from tests.search.network import ATTEMPT_TAG, create_context
-from tests.search.random_instances import solve_centrally
-from tests.search.scenarios import assert_solution
+from tests.support.random_instances import solve_centrally
+from tests.support.search_network import ATTEMPT_TAG, create_context
+from tests.support.search_scenarios import assert_solution
 
 MAX_SLICE_COUNT = 1_000
 SOLVER_OPTIONS = {

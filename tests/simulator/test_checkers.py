@@ -15,7 +15,7 @@ from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.testing.simulator.seeds import run_seed
 from chanmesh.wire.control import LinkVote
-from tests.core.cooperative import search_with_wider_separations, wrap_method
+from tests.support.cooperative import search_with_wider_separations, wrap_method
 
 
 def commit_without_needed_votes(monkeypatch):

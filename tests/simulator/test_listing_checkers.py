@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from chanmesh.testing.simulator.checkers.completeness import check_completeness
 from chanmesh.testing.simulator.checkers.validity import check_validity
 from chanmesh.testing.simulator.snapshots import build_snapshot
-from tests.core.cooperative import Cooperative, create_document
+from tests.support.cooperative import Cooperative, create_document
 
 
 @pytest.mark.parametrize("is_restart_recorded", [False, True])

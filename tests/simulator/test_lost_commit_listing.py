@@ -8,8 +8,8 @@ from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.checkers.completeness import check_completeness
 from chanmesh.testing.simulator.seeds import run_seed
 from chanmesh.testing.simulator.snapshots import build_snapshot
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 from tests.core.test_lost_entries import commit_patch
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 
 
 def lose_commit(is_applied):

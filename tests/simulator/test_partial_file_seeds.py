@@ -13,8 +13,8 @@ from chanmesh.testing.simulator import seed_run
 from chanmesh.testing.simulator.checkers import check_history
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.recorder import convert_document
-from tests.core.cooperative import LEADER
 from tests.core.test_lost_consent import NAMING_DOCUMENT, create_cooperative, replace_disk
+from tests.support.cooperative import LEADER
 
 NO_CONSENT = {"accepted": {}, "declined": {}}
 
@@ -192,7 +192,7 @@ def test_old_disk_returns_no_acceptance_that_was_withdrawn_on_a_deferred_link():
 
 @pytest.mark.parametrize("is_requested", [False, True])
 def test_checker_allows_only_a_requested_withdrawal_from_before_the_loss(is_requested):
-    """journal/seed-check-reports-a-pending-withdrawal.md"""
+    """journal/bugs/consent/seed-check-reports-a-pending-withdrawal.md"""
     cooperative = create_cooperative(NAMING_DOCUMENT)
     cooperative.read_statuses()
     hold = cooperative.hold_messages("a", LEADER)

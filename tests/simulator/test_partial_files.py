@@ -13,7 +13,7 @@ from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.oracle import is_satisfiable
-from tests.core.cooperative import Cooperative
+from tests.support.cooperative import Cooperative
 
 
 def iterate_acceptors():

@@ -18,7 +18,7 @@ from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from chanmesh.testing.simulator.events import EventPlan
 from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
 from chanmesh.testing.simulator.seeds import run_seed
-from tests.core.cooperative import wrap_method
+from tests.support.cooperative import wrap_method
 
 SCENARIOS = [json.loads(line) for line in Path(__file__).with_name("pinned_seeds.jsonl").open()]
 TIMED_SCENARIOS = [json.loads(line) for line in Path(__file__).with_name("timed_seeds.jsonl").open()]

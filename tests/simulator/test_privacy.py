@@ -22,7 +22,7 @@ from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.testing.workloads.files import Change
 from chanmesh.wire.peer import Frame
 from chanmesh.wire.search import Backtrack
-from tests.core.cooperative import LEADER, Cooperative, create_separation
+from tests.support.cooperative import LEADER, Cooperative, create_separation
 
 SEEDS = range(1, 31)
 CANARY_NAME = "canary"

@@ -18,7 +18,7 @@ from chanmesh.testing.simulator.snapshots import build_snapshot
 from chanmesh.wire.control import ChangeState, Presence, Vote
 from chanmesh.wire.peer import CopyReply
 from tests.core import test_blocked_changes, test_unlinked_copies, test_verdicts
-from tests.core.cooperative import (
+from tests.support.cooperative import (
     CONTRADICTION,
     DELAY_S,
     LEADER,

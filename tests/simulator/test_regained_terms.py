@@ -7,10 +7,10 @@ from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.testing.simulator.checkers.regained_terms import check_regained_terms
 from chanmesh.testing.simulator.seeds import run_seed
-from tests.core.cooperative import Cooperative, create_document, create_separation, wrap_method
 from tests.core.test_lost_entries import commit_patch, create_backups, restore_backups
 from tests.core.test_lost_links import replace_disks
 from tests.core.test_superseded_terms import create_cooperative, declare_distance
+from tests.support.cooperative import Cooperative, create_document, create_separation, wrap_method
 
 
 def replace_disk_after_edits(distances, has_backup):

@@ -20,10 +20,10 @@ from chanmesh.agent.runner import AgentRunner, Runtime
 from chanmesh.agent.scheduler import Scheduler
 from chanmesh.agent.service import AgentService
 from chanmesh.agent.store import Store
-from chanmesh.coordinator.band_plan_file import read_versioned_plan
-from chanmesh.coordinator.client import ControlClient
-from chanmesh.coordinator.policy import Policy
-from chanmesh.coordinator.wire import DirectoryEntry
+from chanmesh.control_client.client import ControlClient
+from chanmesh.control_protocol.band_plan_file import read_versioned_plan
+from chanmesh.control_protocol.policy import Policy
+from chanmesh.control_protocol.wire import DirectoryEntry
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.connectivity import Connectivity

@@ -1,6 +1,6 @@
 """Refuses a request that would exhaust the agent's memory, before anything is saved.
 
-The sizes below are measured peaks, rounded up. journal/operator-guards.md has the measurements.
+The sizes below are measured peaks, rounded up. journal/decisions/operator-guards.md has the measurements.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""Process-wide settings of `chanmesh agent`. journal/transport.md has what each one gains."""
+"""Process-wide settings of `chanmesh agent`. journal/decisions/transport.md has what each one gains."""
 
 import asyncio
 import contextlib

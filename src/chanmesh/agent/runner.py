@@ -23,7 +23,7 @@ from chanmesh.agent.memory import EngineLimit
 from chanmesh.agent.scheduler import Job, Scheduler
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.backoff import Backoff
-from chanmesh.coordinator.band_plan_file import VersionedBandPlan
+from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.io import AgentOutput, is_batched

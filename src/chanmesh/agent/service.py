@@ -17,7 +17,7 @@ from chanmesh.agent.memory import estimate_growth_bytes, require_memory, transla
 from chanmesh.agent.reads import add_durable_state, establish_read, list_durable_retunings, read_result
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.write_effects import load_changes, store_changes
-from chanmesh.coordinator.band_plan_file import read_band_plan
+from chanmesh.control_protocol.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model.band_plan import BandPlan, check_document

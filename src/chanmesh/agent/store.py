@@ -37,8 +37,9 @@ _TOMBSTONE_VALUE = b"\xc0"  # A backup's rows must be valid MessagePack.
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
 
 # Most commits are one INSERT into the view `changes`. `sqlite3` releases the GIL for each statement and each
-# row of `executemany`, and then waits for a busy event loop to yield it (journal/storage.md).
-# A commit logs each page that it changes, and most rows have under 300 bytes (journal/cold-solve-time.md).
+# row of `executemany`, and then waits for a busy event loop to yield it (journal/decisions/storage.md).
+# A commit logs each page that it changes, and most rows have under 300 bytes
+# (journal/decisions/cold-solve-time.md).
 _SCHEMA = f"""
 PRAGMA page_size = 1024;
 PRAGMA journal_mode = OFF;

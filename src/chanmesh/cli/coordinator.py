@@ -19,7 +19,7 @@ from chanmesh.cli.settings import (
 from chanmesh.collector import GarbageCollector
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.selection import open_registry
-from chanmesh.coordinator.replica import ReplicaOptions
+from chanmesh.coordinator.replica.server import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.net.descriptors import raise_open_file_limit
 

@@ -9,7 +9,7 @@ import click
 from chanmesh.agent.directory import find_operator_directory, refuse_parent_directory
 from chanmesh.cli.parameters import create_timeout_option, get_environment_operator
 from chanmesh.cli.settings import add_data_directory_option
-from chanmesh.coordinator.enrolment import Token, join_cooperative, leave_cooperative
+from chanmesh.control_client.enrolment import Token, join_cooperative, leave_cooperative
 from chanmesh.errors import ChanmeshError
 from chanmesh.net.pki import Credentials
 from chanmesh.net.removal_marker import save_removal_marker

@@ -4,7 +4,7 @@ from typing import Annotated, Literal, get_args, get_type_hints
 
 from msgspec import Meta, Struct
 
-from chanmesh.coordinator.rotation import Phase
+from chanmesh.coordinator.leadership.rotation import Phase
 from chanmesh.core.leader.status import ChangeStatus, EpochSummary, LeaderStatus
 from chanmesh.model.band_plan import BandPlan
 

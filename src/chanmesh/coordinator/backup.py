@@ -11,17 +11,17 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from chanmesh.coordinator.administration import Administration
-from chanmesh.coordinator.membership import Member, Membership
-from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
-from chanmesh.coordinator.rotation import Rotation
-from chanmesh.coordinator.tables import (
+from chanmesh.coordinator.leadership.administration import Administration
+from chanmesh.coordinator.leadership.membership import Member, Membership
+from chanmesh.coordinator.leadership.rotation import Rotation
+from chanmesh.coordinator.leadership.tables import (
     CORE_PREFIX,
     INVITATION_TABLE,
     MEMBER_TABLE,
     REVOCATION_TABLE,
     select_core_rows,
 )
+from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.errors import ChanmeshError, ConflictError, InputError

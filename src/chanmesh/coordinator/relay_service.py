@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import Self
 
 from chanmesh import limits
-from chanmesh.coordinator.client import ControlClient, ControlListener
-from chanmesh.coordinator.policy import Policy
+from chanmesh.control_client.client import ControlClient, ControlListener
+from chanmesh.control_protocol.policy import Policy
 from chanmesh.net import pki
 from chanmesh.net.connection import Listener, translate_bind_errors
 from chanmesh.net.relay.frames import CONNECTION_OPTIONS

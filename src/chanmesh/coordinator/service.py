@@ -6,10 +6,10 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 from aiohttp import web
 
-from chanmesh.coordinator.api import CooperativeApi
+from chanmesh.coordinator.api.application import CooperativeApi
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.interface import Registry
-from chanmesh.coordinator.replica import Replica, ReplicaOptions
+from chanmesh.coordinator.replica.server import Replica, ReplicaOptions
 from chanmesh.files import write_private_file
 from chanmesh.net.http_server import start_http_server
 

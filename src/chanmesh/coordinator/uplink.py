@@ -5,11 +5,11 @@ from typing import Protocol
 import msgspec
 from msgspec import Struct
 
+from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
+from chanmesh.control_protocol.policy import Policy
+from chanmesh.control_protocol.policy_copies import PolicyCopy
+from chanmesh.control_protocol.wire import DirectoryEntry, Rejected
 from chanmesh.coordinator.admin import AnyRequest
-from chanmesh.coordinator.band_plan_file import VersionedBandPlan
-from chanmesh.coordinator.policy import Policy
-from chanmesh.coordinator.policy_copies import PolicyCopy
-from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.core.leader.changes import DatedRevision
 from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.pki import Identity

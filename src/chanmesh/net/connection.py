@@ -2,7 +2,7 @@
 
 Each side's first frame is its preface, which names its protocol versions. Frames that are sent during one
 event loop iteration leave in one write. TLS runs over memory buffers on a plain transport, which
-lets handshakes run in time slices and costs less CPU time per small frame (journal/transport.md).
+lets handshakes run in time slices and costs less CPU time per small frame (journal/decisions/transport.md).
 """
 
 import asyncio

@@ -2,7 +2,7 @@
 
 pyOpenSSL uses the OpenSSL inside the `cryptography` wheel, so the cost of a handshake does not depend on
 the system's version. The `ssl` module on OpenSSL 3.0 has no post-quantum key exchange, and can take four
-times the CPU time (journal/transport.md).
+times the CPU time (journal/decisions/transport.md).
 """
 
 from math import inf

@@ -13,7 +13,7 @@ from dataclasses import replace
 from functools import partial
 
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.coordinator.wire import DirectoryEntry
+from chanmesh.control_protocol.wire import DirectoryEntry
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.wire.control import AgentMessage, LeaderMessage
 

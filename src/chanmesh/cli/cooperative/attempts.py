@@ -9,7 +9,7 @@ from chanmesh.cli.cooperative.connection import pass_client
 from chanmesh.cli.operator.output import format_names, format_waiting_for, print_json, print_line, print_table
 from chanmesh.cli.parameters import add_json_option
 from chanmesh.coordinator.admin import CHANGE_STATES, SearchTrend
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.core.leader.status import AttemptStatus, ChangeStatus
 
 _PRINTED_SAMPLE_COUNT = 6

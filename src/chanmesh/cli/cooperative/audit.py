@@ -7,7 +7,7 @@ import msgspec
 
 from chanmesh.cli.cooperative.connection import pass_client
 from chanmesh.cli.parameters import add_json_option, create_timeout_option
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.errors import ExitCode, UndecidedError
 
 

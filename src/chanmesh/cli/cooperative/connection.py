@@ -12,7 +12,7 @@ import click
 
 from chanmesh.cli.parameters import DIRECTORY, Command, list_overridden_parameters
 from chanmesh.cli.settings import add_setting
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.errors import InputError
 

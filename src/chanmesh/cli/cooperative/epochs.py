@@ -21,7 +21,7 @@ from chanmesh.cli.operator.output import (
 )
 from chanmesh.cli.parameters import add_json_option, create_timeout_option
 from chanmesh.coordinator.admin import CooperativeStatus
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import ExitCode, UndecidedError
 

@@ -9,7 +9,7 @@ from chanmesh.cli.cooperative.connection import format_date, pass_client
 from chanmesh.cli.operator.output import format_time, print_json, print_line, print_table
 from chanmesh.cli.parameters import NumberRange, add_json_option
 from chanmesh.coordinator.admin import DEFAULT_INVITATION_LIFETIME_S, Condition
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.net.pki import DAY_S
 
 

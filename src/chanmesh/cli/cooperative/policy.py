@@ -11,7 +11,7 @@ from chanmesh.cli.operator.output import format_count, format_names, format_time
 from chanmesh.cli.parameters import EXISTING_FILE, add_json_option
 from chanmesh.cli.settings import ADDRESS
 from chanmesh.coordinator.admin import CooperativeStatus
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.model.band_plan import describe_withdrawal, load_band_plan
 
 

@@ -13,12 +13,12 @@ from chanmesh.cli.cooperative.connection import (
 from chanmesh.cli.operator.output import format_time, print_line
 from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE, FILE
 from chanmesh.cli.settings import ADDRESS
-from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.control_protocol.wire import validate_addresses
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.coordinator.backup import read_backup, restore_backup, write_backup
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.etcd_certificates import create_etcd_certificates
 from chanmesh.coordinator.registry.selection import open_registry
-from chanmesh.coordinator.wire import validate_addresses
 from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
 from chanmesh.versions import get_build

@@ -389,7 +389,8 @@ class Agent:
     def step(self, now: float, has_backlog: bool = False) -> AgentOutput:
         """With `has_backlog`, old searches only receive, and stay due until a step without it.
 
-        Most steps have only frames and timers of open attempts, and run no other part (journal/frames.md).
+        Most steps have only frames and timers of open attempts, and run no other part
+        (journal/decisions/frames.md).
         """
         context, output, vote_count = self._context, self._context.output, self._context.vote_count
         is_due = now >= min(self._event_at, self._report_at) or self.session.is_sync_requested

@@ -13,7 +13,7 @@ import aiohttp
 from msgspec import Struct
 
 from chanmesh.client import AgentClient, AgentUnreachableError, RateLimitError
-from chanmesh.coordinator.api_client import CooperativeClient, CoordinatorUnreachableError
+from chanmesh.coordinator.api.client import CooperativeClient, CoordinatorUnreachableError
 from chanmesh.core.leader.status import EpochSummary, LeaderStatus
 from chanmesh.errors import ChanmeshError, EpochUnavailableError, RevisionMismatchError, UndecidedError
 from chanmesh.model.document import Document

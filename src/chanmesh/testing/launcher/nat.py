@@ -7,7 +7,7 @@ import sys
 from collections.abc import Sequence
 from functools import cached_property
 
-from chanmesh.coordinator.enrolment import Token, join_cooperative
+from chanmesh.control_client.enrolment import Token, join_cooperative
 from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S, retry_request
 from chanmesh.testing.launcher.local import LOOPBACK_HOST, LocalCluster
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress

@@ -2,7 +2,7 @@
 
 A window per link cannot protect a hub: its backlog would be the window times the degree. So an overloaded
 agent tells its peers the least interval between their frames. Their values coalesce meanwhile, and its view
-is stale by about that interval (journal/transport.md).
+is stale by about that interval (journal/decisions/transport.md).
 """
 
 from collections.abc import Callable

@@ -77,7 +77,7 @@ def solve_with_cp_sat(
 ) -> CentralResult:
     stopwatch = Stopwatch()
     model = Model(problem, range(len(problem.cells)), problem.relations)
-    # With the defaults, presolve takes most of the time: see journal/workloads.md.
+    # With the defaults, presolve takes most of the time: see journal/decisions/workloads.md.
     parameters = model.solver.parameters
     parameters.cp_model_presolve = False
     parameters.cp_model_probing_level = parameters.symmetry_level = parameters.linearization_level = 0

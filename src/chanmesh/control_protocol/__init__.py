@@ -1,0 +1,1 @@
+"""What agent processes and coordinator replicas both use: their frames, the policy and flow control."""

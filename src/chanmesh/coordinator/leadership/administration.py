@@ -1,0 +1,216 @@
+"""The leader's state beside the epoch protocol, and the cooperative's requests that change it."""
+
+import time
+from collections.abc import Collection, Container, Iterable, Mapping
+
+from chanmesh import limits
+from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
+from chanmesh.control_protocol.policy import Policy
+from chanmesh.control_protocol.policy_copies import PolicyCopy
+from chanmesh.coordinator import admin
+from chanmesh.coordinator.leadership.member_health import ACTIVITY_INTERVAL_S, MemberHealth, Requirements
+from chanmesh.coordinator.leadership.membership import MICROSECONDS_PER_S, Membership
+from chanmesh.coordinator.leadership.rotation import RotationRecord
+from chanmesh.coordinator.leadership.schedule import Schedule
+from chanmesh.coordinator.leadership.tables import Table
+from chanmesh.errors import ConflictError, IncompatibleReplicaError
+from chanmesh.model.band_plan import describe_withdrawal
+from chanmesh.net import pki
+from chanmesh.versions import Build, get_build
+
+_MAX_NAMED_COUNT = 10
+
+
+class Administration:
+    """Every change goes into `writes`. A request that raises has changed nothing."""
+
+    def __init__(
+        self,
+        stored: Mapping[str, bytes],
+        writes: dict[str, bytes | None],
+        authority: pki.Authority,
+        is_new: bool = False,
+    ) -> None:
+        """A cooperative that `is_new` has no member that needs an earlier feature level."""
+        self.membership = Membership(stored, writes)
+        self.health = MemberHealth(stored, writes, self.membership, time.time())
+        self.schedule = Schedule(stored, writes, time.time())
+        self.rotation = RotationRecord(stored, writes, authority, time.monotonic())
+        self.membership.assume_renewals(self.rotation.unrecorded_retirements)
+        self._band_plans = Table("band-plan", VersionedBandPlan, stored, writes)
+        self._feature_levels = Table("feature-level", int, stored, writes)
+        self._replicas: Table[float] = Table("replica", float, stored, writes)
+        """Each replica's address, and since when it is not connected, or 0."""
+        self._activity_due_at = time.monotonic() + ACTIVITY_INTERVAL_S
+        build = get_build()
+        if self._feature_levels.get("current", 0) < build.min_level:
+            self._feature_levels["current"] = build.max_level if is_new else build.min_level
+        if not build.supports_level(self.feature_level):
+            raise IncompatibleReplicaError(
+                f"the cooperative's feature level is {self.feature_level}, but release {build.release} "
+                f"supports {build.format_levels()}"
+            )
+
+    @property
+    def feature_level(self) -> int:
+        return self._feature_levels["current"]
+
+    @property
+    def band_plan(self) -> VersionedBandPlan:
+        return self._band_plans["current"] if self._band_plans else VersionedBandPlan()
+
+    def merge_policy(self, copy: PolicyCopy) -> None:
+        if copy.band_plan.version > self.band_plan.version:
+            self._band_plans["current"] = copy.band_plan
+        if copy.feature_level > self.feature_level and get_build().supports_level(copy.feature_level):
+            self._feature_levels["current"] = copy.feature_level
+
+    @property
+    def requirements(self) -> Requirements:
+        published = self.band_plan
+        return Requirements(
+            self.feature_level,
+            self.rotation.latest,
+            published.version if published.plan else 0,
+            frozenset(self.schedule.settings.relays),
+        )
+
+    def build_policy(self) -> Policy:
+        settings, rotation = self.schedule.settings, self.rotation.latest
+        return Policy(
+            addresses=settings.addresses,
+            feature_level=self.feature_level,
+            relays=settings.relays,
+            band_plan=self.band_plan,
+            authority_pem=rotation.trusted_pem,
+            issuer_number=rotation.member_issuer_number,
+        )
+
+    def get_authority_status(self) -> admin.AuthorityStatus:
+        rotation = self.rotation.latest
+        invited = self.membership.list_dependent_invitations(rotation.number - 1, time.time())
+        return admin.AuthorityStatus(
+            rotation.number, rotation.phase, rotation.expires_at, tuple(sorted(invited))
+        )
+
+    def record_replicas(self, connected: Collection[str]) -> None:
+        """A lone coordinator is not recorded, because it may return under another address."""
+        if self._replicas or len(connected) > 1:
+            for address in {*self._replicas, *connected}:
+                self._replicas[address] = (
+                    0.0 if address in connected else self._replicas[address] or time.time()
+                )
+
+    def list_down_replicas(self, connected: Container[str]) -> dict[str, float]:
+        return {
+            address: down_at or time.time()
+            for address, down_at in sorted(self._replicas.items())
+            if address not in connected
+        }
+
+    def run_maintenance(self, online: Container[str]) -> None:
+        now = time.monotonic()
+        self.rotation.advance_phase(now)
+        if now >= self._activity_due_at:
+            self._activity_due_at = now + ACTIVITY_INTERVAL_S
+            self.health.record_activity(online, time.time())
+            # The delay ensures that a clock that is briefly ahead deletes no valid one.
+            self.membership.delete_expired_invitations(time.time() - limits.MAX_INVITATION_LIFETIME_S)
+
+    def handle_request(self, request: admin.AnyRequest, replica_builds: Mapping[str, Build]) -> object:
+        """Return the reply to `request`. `replica_builds` maps connected replicas' addresses to builds."""
+        membership, now = self.membership, time.time()
+        match request:
+            case admin.Invite():
+                return membership.invite(request, self.rotation.latest.number, now)
+            case admin.Redeem():
+                return membership.redeem(request, self.rotation.latest.member_issuer_number, now)
+            case admin.Revoke():
+                membership.revoke(request, now)
+            case admin.Depart():
+                membership.depart(request, now)
+            case admin.ChangeSettings():
+                self.schedule.change_settings(request.changes, now, membership.members)
+                if "addresses" in request.changes:
+                    for address in self._replicas.keys() - {
+                        *replica_builds,
+                        *self.schedule.settings.addresses,
+                    }:
+                        del self._replicas[address]
+                return self.schedule.settings
+            case admin.PublishBandPlan():
+                self._publish_band_plan(request, now)
+            case admin.RaiseFeatureLevel():
+                self._raise_feature_level(request, replica_builds)
+            case admin.RotateAuthority():
+                self._rotate_authority(request, now)
+                return self.get_authority_status()
+            case _:
+                raise TypeError(f"{type(request).__name__} is not an administrative request")
+        return None
+
+    def _publish_band_plan(self, request: admin.PublishBandPlan, now: float) -> None:
+        old, new = self.band_plan.plan, request.plan
+        last = old or self.band_plan.removed_plan
+        if last and new and not last.has_same_frequencies(new) and not request.is_forced:
+            raise ConflictError(
+                f"every saved channel would change its frequency: {last.describe_unit()} today, and "
+                f"{new.describe_unit()} in the new plan; to publish it anyway, use --force"
+            )
+        member_count = len(self.membership.members) + len(self.membership.list_unrecorded_members())
+        warning = None if new is None else describe_withdrawal(old, new, member_count)
+        if warning and not (request.is_confirmed or request.is_forced):
+            raise ConflictError(f"{warning}; to publish it, use --yes (confirm=1 in the API)")
+        version = max(int(now * MICROSECONDS_PER_S), self.band_plan.version + 1)
+        self._band_plans["current"] = VersionedBandPlan(version, new, None if new else last)
+
+    def _raise_feature_level(
+        self, request: admin.RaiseFeatureLevel, replica_builds: Mapping[str, Build]
+    ) -> None:
+        level = request.level
+        if level == self.feature_level:
+            return
+        if level < self.feature_level:
+            raise ConflictError(
+                f"level is {level}, but the feature level {self.feature_level} cannot be lowered"
+            )
+        for address, build in replica_builds.items():
+            if not build.supports_level(level):
+                raise ConflictError(
+                    f"level is {level}, but {address} supports {build.format_levels()}; upgrade it first"
+                )
+        members = self.membership.members.items()
+        outdated = [
+            name for name, row in members if row.last_build and not row.last_build.supports_level(level)
+        ]
+        if outdated and not request.is_forced:
+            raise ConflictError(
+                f"members do not support level {level}: {_format_names(outdated)}; with --force, they keep "
+                "their channels and are offline until they upgrade"
+            )
+        if (unrecorded := self.membership.list_unrecorded_members()) and not request.is_forced:
+            raise ConflictError(
+                f"members have not connected since the registry was lost, and may not support level {level}: "
+                f"{_format_names(unrecorded)}; with --force, those that do not are offline until they upgrade"
+            )
+        self._feature_levels["current"] = level
+
+    def _rotate_authority(self, request: admin.RotateAuthority, now: float) -> None:
+        if request.action == "start":
+            self.rotation.start_rotation(time.monotonic())
+            return
+        rotation = self.rotation.latest
+        if rotation.phase == "renewing" and not request.is_forced:
+            dependents = self.membership.list_dependents(rotation.number - 1, now)
+            if dependents := dependents.union(self.get_authority_status().old_invitations):
+                raise ConflictError(
+                    f"certificates or tokens still depend on the old authority: {_format_names(dependents)}; "
+                    "with --force, these operators must be invited again"
+                )
+        self.rotation.finish_rotation()
+
+
+def _format_names(names: Iterable[str]) -> str:
+    ordered = sorted(names)
+    hidden_count = len(ordered) - _MAX_NAMED_COUNT
+    return ", ".join(ordered[:_MAX_NAMED_COUNT]) + (f" and {hidden_count} more" if hidden_count > 0 else "")

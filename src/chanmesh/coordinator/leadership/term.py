@@ -1,0 +1,482 @@
+"""One term of leadership: drives `core.Leader` and the membership over a registry lease.
+
+Each step handles the queued events, commits all resulting writes in one fenced transaction (or confirms
+the lease), and only then publishes to the replicas. Events that arrive meanwhile form the next step's batch.
+"""
+
+import asyncio
+import logging
+import time
+from collections import Counter, deque
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from operator import attrgetter
+
+import msgspec
+
+from chanmesh.control_protocol.policy import Policy
+from chanmesh.control_protocol.policy_copies import PolicyCopy
+from chanmesh.control_protocol.refusals import reject_duplicate, reject_revoked
+from chanmesh.control_protocol.wire import DirectoryEntry, Rejected
+from chanmesh.coordinator import admin, uplink
+from chanmesh.coordinator.leadership.administration import Administration
+from chanmesh.coordinator.leadership.balancing import count_surplus
+from chanmesh.coordinator.leadership.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
+from chanmesh.coordinator.leadership.membership import MembershipChanges
+from chanmesh.coordinator.leadership.tables import CORE_PREFIX, select_core_rows
+from chanmesh.coordinator.leadership.trends import TrendTable
+from chanmesh.coordinator.registry.interface import Lease
+from chanmesh.coordinator.replica.epoch_marker import EpochMarker
+from chanmesh.coordinator.replica.replica_revisions import ReplicaRevisions
+from chanmesh.core.io import LeaderOutput
+from chanmesh.core.leader import Leader
+from chanmesh.errors import ConflictError, InputError
+from chanmesh.migration.registry import convert_registry, read_stored_epoch
+from chanmesh.net.pki import Authority
+from chanmesh.versions import Build
+from chanmesh.wire.control import Presence, Sync
+
+logger = logging.getLogger(__name__)
+
+REATTACH_TIMEOUT_S = 4.0
+"""How long the operators of a lost replica stay online, so that they can move to another unnoticed."""
+
+_MAX_STEP_MESSAGE_COUNT = 10_000
+"""Bounds how long one step blocks the event loop."""
+_MAINTENANCE_INTERVAL_S = 1.0
+_RELAY_FLAG_LEVEL = 6
+
+
+@dataclass(eq=False, slots=True)
+class ReplicaLink:
+    downlink: uplink.Downlink
+    address: str = ""
+    attachments: dict[str, int] = field(default_factory=dict)
+    """Operator to attachment id."""
+    publication: uplink.Publication = field(default_factory=uplink.Publication)
+    policy: Policy | None = None
+    """The last one that was published to the replica."""
+    build: Build = field(default_factory=Build)
+
+
+class Leadership:
+    def __init__(
+        self,
+        lease: Lease,
+        stored: Mapping[str, bytes],
+        address: str,
+        create_leader: Callable[..., Leader],
+        is_nightly_enabled: bool,
+        counters: Counter[str],
+        epoch_marker: EpochMarker,
+        authority: Authority,
+        revisions: ReplicaRevisions,
+    ) -> None:
+        self._lease = lease
+        self._revisions = revisions
+        self._epoch_marker = epoch_marker
+        self._address = address
+        self._is_nightly_enabled = is_nightly_enabled
+        self._counters = counters
+        self._writes: dict[str, bytes | None] = {}
+        core_rows = select_core_rows(stored)
+        converted, removed = convert_registry(core_rows)
+        core_rows = {key: row for key, row in {**core_rows, **converted}.items() if row is not None}
+        self._converted_rows = converted
+        """They are committed with the core's first writes."""
+        age_s = time.time() - authority.created_at
+        epoch_marker.mark_if_behind(core_rows, age_s)
+        self._has_seen_history = epoch_marker.has_seen_epoch(read_stored_epoch(core_rows))
+        self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
+        self._minimum_epoch = self._epoch_floor.advance_past(read_stored_epoch(core_rows), time.time())
+        self._started_at = time.monotonic()
+        self._core = create_leader(
+            core_rows,
+            self._started_at,
+            minimum_epoch=self._minimum_epoch,
+            wall_clock=time.time,
+            get_recovery_floor=self._get_recovery_floor,
+        )
+        if self._core.counters["new_history_count"]:
+            self._core.add_lost_revisions(revisions.rows, read_stored_epoch(core_rows))
+        if not epoch_marker.may_start_at_first_epoch(age_s):
+            self._core.skip_to_minimum_epoch()
+        if not epoch_marker.has_committed:
+            self._core.delay_updates()
+        for operator in removed:
+            self._core.remove_member(operator)
+        is_new = epoch_marker.has_level_marker or (not stored and epoch_marker.is_first_start(age_s))
+        self._administration = administration = Administration(stored, self._writes, authority, is_new)
+        self._membership, self._schedule = administration.membership, administration.schedule
+        self._membership.get_epoch = lambda: self._core.epoch
+        self._membership.has_core_record = self._core.has_record
+        self._membership.list_offline_members = lambda: self._core.get_status(time.monotonic()).offline
+        self._core.set_member_names(self._membership.member_names)
+        self._membership.complete_removals(lambda name: self._core.get_presence(name) is Presence.ABSENT)
+        self._apply_removals()
+        plan_versions = {name: each.band_plan_version for name, each in self._membership.members.items()}
+        self._core.complete_plan_versions(plan_versions if administration.band_plan.version else None)
+        for name, removal in self._membership.removals.items():
+            self._core.set_removal(name, removal.epoch, not removal.has_valid_key, is_new=False)
+        self._recovery_count = 0
+        if self._core.counters["new_history_count"]:
+            self._membership.delete_inherited_invitations()
+        self._policy = administration.build_policy()
+        self._detached = set(self._membership.members)
+        """Includes every member without a session."""
+        self._events: deque[tuple[ReplicaLink, uplink.Event | None]] = deque()
+        self._is_step_due = asyncio.Event()
+        self._links: list[ReplicaLink] = []
+        self._routes: dict[str, ReplicaLink] = {}
+        self._reattach_deadlines: dict[str, float] = {}
+        self._directory: dict[str, DirectoryEntry] = {}
+        self._membership.changes.directory.update(dict.fromkeys(self._membership.members))
+        self._queries: list[tuple[ReplicaLink, uplink.Call]] = []
+        self._trends = TrendTable()
+        self._maintenance_at = 0.0
+        self._has_unrecorded_writes = False
+
+    def submit(self, link: ReplicaLink, event: uplink.Event | None) -> None:
+        """Queue an event from a replica. None means that the link has closed."""
+        self._events.append((link, event))
+        self._is_step_due.set()
+
+    async def run(self) -> None:
+        """Step until the registry fails. The object is then unusable, as the commit may have been lost."""
+        loop = asyncio.get_running_loop()
+        while True:
+            self._is_step_due.clear()
+            wake_at = await self._run_step()
+            if (
+                self._core.epoch
+                >= self._minimum_epoch + (time.monotonic() - self._started_at) * MAX_EPOCHS_PER_S
+            ):
+                await asyncio.sleep(2 / MAX_EPOCHS_PER_S)
+            if self._events or wake_at <= time.monotonic():
+                await asyncio.sleep(0)
+                continue
+            # The event loop's timers have a resolution of one millisecond.
+            timer = loop.call_later(max(wake_at - time.monotonic(), 0) + 0.001, self._is_step_due.set)
+            await self._is_step_due.wait()
+            timer.cancel()
+
+    def get_status(self) -> admin.CooperativeStatus:
+        self._record_decisions()
+        status = self._core.get_status(time.monotonic())
+        administration, members = self._administration, self._membership.members
+        health = administration.health.summarize_members(administration.requirements, time.time())
+        unrecorded = self._membership.list_unrecorded_members()
+        offline = tuple(
+            sorted({*status.offline, *unrecorded, *(name for name in self._detached if name in members)})
+        )
+        max_levels = [*health.max_levels, *(link.build.max_level for link in self._links)]
+        changes = tuple(sorted(status.changes, key=attrgetter("age_s"), reverse=True))
+        attempts = tuple(sorted(status.attempts, key=attrgetter("age_s"), reverse=True))
+        relays = self._routes.keys() & self._schedule.settings.relays  # A dedicated one sends no `Sync`.
+        online_count = status.online_count + sum(not self._core.has_session(name) for name in relays)
+        status = msgspec.structs.replace(
+            status, online_count=online_count, offline=offline, changes=changes, attempts=attempts
+        )
+        return admin.CooperativeStatus(
+            **msgspec.structs.asdict(status),
+            leader=self._address,
+            replicas=tuple(
+                admin.ReplicaStatus(
+                    link.address, len(link.attachments), link.build.release, link.build.max_level
+                )
+                for link in self._links
+            ),
+            down_replicas=administration.list_down_replicas({link.address for link in self._links}),
+            trends=self._trends.list_trends(attempts),
+            unbound=health.unbound,
+            member_count=len(members) + len(unrecorded),
+            settings=self._schedule.settings,
+            next_nightly_at=self._schedule.next_run_at if self._is_nightly_enabled else None,
+            last_nightly_at=self._schedule.last_run_at,
+            decided_at=self._schedule.get_decision_times(),
+            conditions=health.conditions,
+            versions=health.versions,
+            feature_level=administration.feature_level,
+            max_feature_level=min(max_levels, default=administration.feature_level),
+            authority=administration.get_authority_status(),
+            band_plan=administration.band_plan.plan,
+        )
+
+    def count_operators(self) -> dict[str, int]:
+        """Return the count at each connected replica, by its address."""
+        return {link.address: len(link.attachments) for link in self._links}
+
+    def get_core_counters(self) -> Mapping[str, int]:
+        return self._core.counters
+
+    async def _run_step(self) -> float:
+        """Return when to step again without an event."""
+        now = time.monotonic()
+        if now >= self._maintenance_at:
+            self._run_maintenance(now)
+        self._handle_events()
+        published = self._administration.band_plan
+        self._core.set_band_plan(published.plan, published.version)
+        output = self._core.step(now)
+        if self._recovery_count != self._core.counters["new_history_count"]:
+            self._handle_recovery()
+        self._prepare_publications(output)
+        core_writes, self._converted_rows = self._converted_rows | output.writes, {}
+        writes = {CORE_PREFIX + key: value for key, value in core_writes.items()} | self._writes
+        if self._writes:
+            self._writes.clear()
+            self._policy = self._administration.build_policy()
+        self._has_unrecorded_writes |= bool(output.writes)
+        publications = [(link, link.publication) for link in self._links]
+        needs_fence = (
+            output.needs_fence
+            or bool(self._queries)
+            or any(publication.replies or publication.is_snapshot for _, publication in publications)
+        )
+        stepped_at = time.monotonic()
+        if writes:
+            await self._lease.commit(writes)
+            self._epoch_marker.record_commit(self._core.epoch)
+            self._counters["registry_commits"] += 1
+        elif needs_fence:
+            await self._lease.confirm()
+            self._counters["registry_fences"] += 1
+        self._counters["leader_steps"] += 1
+        self._counters["leader_step_microseconds"] += int((stepped_at - now) * 1e6)
+        self._counters["registry_wait_microseconds"] += int((time.monotonic() - stepped_at) * 1e6)
+        await self._answer_queries()
+        empty = uplink.Publication()
+        for link, publication in publications:
+            if link.policy != self._policy:
+                # Each phase of a rotation changes the policy.
+                publication.rotation = msgspec.msgpack.encode(self._administration.rotation.latest)
+                publication.policy = self._policy
+            link.policy = self._policy
+            if publication != empty:
+                link.publication = uplink.Publication()
+                link.downlink.publish(publication)
+        return min(self._maintenance_at, self._maintenance_at if output.wake_at is None else output.wake_at)
+
+    def _get_recovery_floor(self, lost_epoch: int) -> int:
+        """Return 0 if this replica has seen the lost history, and that stayed below this term's floor."""
+        if self._has_seen_history and lost_epoch < self._minimum_epoch:
+            return 0
+        return self._epoch_floor.get_recovery_floor(time.time())
+
+    def _handle_recovery(self) -> None:
+        """This step's epoch announces that the registry is behind."""
+        self._recovery_count = self._core.counters["new_history_count"]
+        self._membership.delete_inherited_invitations()
+        self._minimum_epoch = self._epoch_floor.continue_from(self._core.epoch, time.time())
+        self._started_at = time.monotonic()
+
+    def _run_maintenance(self, now: float) -> None:
+        self._maintenance_at = now + _MAINTENANCE_INTERVAL_S
+        self._epoch_floor.advance_past(self._core.epoch, time.time())
+        for operator in [name for name, deadline in self._reattach_deadlines.items() if deadline <= now]:
+            self._end_session(operator)
+        if self._is_nightly_enabled and self._schedule.take_due_run(time.time()):
+            logger.info("starting the scheduled nightly run")
+            self._core.request_solve(is_cold=False)
+        if self._has_unrecorded_writes:
+            self._record_decisions()
+        self._administration.run_maintenance(self._routes)
+        self._trends.add_samples(self._core.list_attempts(now))
+        for link in self._links:
+            link.publication.epoch = self._core.epoch
+            link.publication.surplus_count = count_surplus(
+                len(link.attachments), len(self._routes), len(self._links)
+            )
+
+    def _record_replicas(self) -> None:
+        self._administration.record_replicas({link.address for link in self._links})
+
+    def _record_decisions(self) -> None:
+        self._has_unrecorded_writes = False
+        for summary in self._schedule.record_decisions(self._core.list_summaries(), time.time()):
+            logger.info("epoch decided", extra=msgspec.structs.asdict(summary))
+
+    def _handle_events(self) -> None:
+        message_count = 0
+        receive = self._core.receive
+        while self._events and message_count < _MAX_STEP_MESSAGE_COUNT:
+            link, event = self._events.popleft()
+            if type(event) is uplink.Relay:
+                attachments = link.attachments
+                for operator, message in event.messages:
+                    if operator in attachments:
+                        receive(operator, message)
+                        if type(message) is Sync:
+                            self._administration.health.record_sync(operator, message)
+                message_count += len(event.messages)
+                link.publication.relay_count += 1
+                self._counters["leader_messages"] += len(event.messages)
+                continue
+            message_count += 1
+            match event:
+                case uplink.Attach():
+                    self._attach_operator(link, event)
+                case uplink.Detach(operator):
+                    if operator in link.attachments:
+                        self._end_session(operator)
+                case uplink.Call():
+                    self._handle_call(link, event)
+                case uplink.Refusal(operator, _, build):
+                    self._administration.health.record_refusal(operator, build, time.time())
+                case uplink.Hello(address, revocations, build, band_plan, removals, member_names, level):
+                    link.address, link.build, link.publication.is_snapshot = address, build, True
+                    self._links.append(link)
+                    self._record_replicas()
+                    self._administration.merge_policy(PolicyCopy(level, band_plan))
+                    self._membership.add_member_names(member_names)
+                    self._membership.merge_revocations(revocations, removals)
+                    self._end_revoked_sessions()
+                case uplink.Revocations(generations, removals, policy):
+                    if policy is not None:
+                        self._administration.merge_policy(policy)
+                    self._membership.merge_revocations(generations, removals)
+                    self._end_revoked_sessions()
+                case uplink.ConnectionRequest(_, receiver):
+                    if receiver in self._routes:
+                        self._routes[receiver].publication.connection_requests.append(event)
+                case None:
+                    self._remove_link(link)
+
+    def _attach_operator(self, link: ReplicaLink, claim: uplink.Attach) -> None:
+        operator = claim.operator
+        if not self._membership.admit(claim):
+            link.publication.rejected.append((claim.attachment_id, reject_revoked(operator)))
+            return
+        self._end_revoked_sessions()
+        self._remove_route(operator, reject_duplicate(operator))
+        self._routes[operator], link.attachments[operator] = link, claim.attachment_id
+        self._detached.discard(operator)
+        # A relay of 0.5.0 does not say what it is.
+        is_old_relay = (
+            claim.build.max_level < _RELAY_FLAG_LEVEL and operator in self._schedule.settings.relays
+        )
+        self._core.set_relay(operator, claim.is_relay or is_old_relay)
+        link.publication.accepted.append((operator, claim.attachment_id))
+
+    def _remove_route(self, operator: str, rejection: Rejected | None) -> None:
+        self._reattach_deadlines.pop(operator, None)
+        link = self._routes.pop(operator, None)
+        if link is not None:
+            attachment_id = link.attachments.pop(operator)
+            if rejection is not None:
+                link.publication.rejected.append((attachment_id, rejection))
+
+    def _end_session(self, operator: str, rejection: Rejected | None = None) -> None:
+        self._remove_route(operator, rejection)
+        self._detached.add(operator)
+        self._core.set_relay(operator, False)
+        self._administration.health.record_disconnection(operator, time.time())
+        self._core.on_disconnected(operator)
+
+    def _end_revoked_sessions(self) -> None:
+        changes = self._membership.changes
+        while changes.rekeyed:
+            operator = changes.rekeyed.pop()
+            self._end_session(operator, reject_revoked(operator))
+        while changes.removed:
+            operator = changes.removed.pop()
+            self._core.remove_member(operator)
+            logger.info("member removed", extra={"operator": operator})
+        self._apply_removals()
+
+    def _apply_removals(self) -> None:
+        unapplied = self._membership.changes.unapplied_removals
+        while unapplied:
+            removal = self._membership.removals[operator := unapplied.popitem()[0]]
+            self._core.set_removal(operator, removal.epoch, not removal.has_valid_key)
+
+    def _remove_link(self, link: ReplicaLink) -> None:
+        if link in self._links:
+            self._links.remove(link)
+            self._record_replicas()
+            logger.warning("replica disconnected", extra={"replica": link.address})
+        deadline = time.monotonic() + REATTACH_TIMEOUT_S
+        for operator in list(link.attachments):
+            self._remove_route(operator, None)
+            self._reattach_deadlines[operator] = deadline
+
+    def _handle_call(self, link: ReplicaLink, call: uplink.Call) -> None:
+        request = call.request
+        result: object = None
+        try:
+            match request:
+                case admin.Solve():
+                    result = admin.SolveReceipt(self._core.epoch)
+                    self._core.request_solve(is_cold=request.kind == "cold")
+                case admin.Audit():
+                    result = admin.AuditReceipt(self._core.epoch, self._core.request_audit())
+                case admin.CancelAttempt():
+                    self._core.cancel_attempt(request.id)
+                case admin.GetStatus() | admin.ListMembers() | admin.ReadRows():
+                    self._queries.append((link, call))
+                    return
+                case _:
+                    builds = {other.address: other.build for other in self._links}
+                    result = self._administration.handle_request(request, builds)
+                    if isinstance(result, admin.Enrolment) and result.operator not in self._routes:
+                        self._detached.add(result.operator)
+            reply = uplink.Reply(call.call_id, msgspec.msgpack.encode(result))
+        except (InputError, ConflictError) as error:
+            reply = uplink.Reply(call.call_id, error=str(error), is_conflict=isinstance(error, ConflictError))
+        self._end_revoked_sessions()
+        link.publication.replies.append(reply)
+
+    async def _answer_queries(self) -> None:
+        """Queries run between a commit and the next step, so they see exactly the committed state."""
+        queries, self._queries = self._queries, []
+        contents: dict[admin.AnyRequest, bytes] = {}
+        for link, call in queries:
+            if call.request not in contents:
+                result: object
+                if isinstance(call.request, admin.GetStatus):
+                    result = self.get_status()
+                elif isinstance(call.request, admin.ListMembers):
+                    requirements = self._administration.requirements
+                    result = self._administration.health.list_members(
+                        call.request, self._routes, requirements, time.time()
+                    )
+                else:
+                    result = await self._lease.read_rows()
+                contents[call.request] = msgspec.msgpack.encode(result)
+            link.publication.replies.append(uplink.Reply(call.call_id, contents[call.request]))
+
+    def _prepare_publications(self, output: LeaderOutput) -> None:
+        membership = self._membership
+        changes, membership.changes = membership.changes, MembershipChanges()
+        directory = {}
+        for operator in changes.directory | output.presence:
+            member = membership.members.get(operator)
+            presence = output.presence.get(operator) or self._core.get_presence(operator)
+            if member is None and presence is Presence.ABSENT:
+                if self._directory.pop(operator, None) is not None:
+                    directory[operator] = DirectoryEntry()
+                continue
+            entry = (
+                DirectoryEntry(member.address, member.host_id, presence)
+                if member
+                else DirectoryEntry(presence=presence)
+            )
+            if self._directory.get(operator) != entry:
+                self._directory[operator] = directory[operator] = entry
+        revisions = self._revisions.record_updates(output.messages)
+        for link in self._links:
+            publication = link.publication
+            publication.revisions = dict(self._revisions.rows) if publication.is_snapshot else revisions
+            publication.directory = dict(self._directory) if publication.is_snapshot else directory
+            publication.revocations = (
+                dict(membership.revocations) if publication.is_snapshot else changes.revocations
+            )
+            publication.removals = dict(membership.removals) if publication.is_snapshot else changes.removals
+            publication.member_names = (
+                list(membership.member_names) if publication.is_snapshot else changes.member_names
+            )
+        get_route = self._routes.get
+        for item in output.messages:
+            route = get_route(item[0])
+            if route is not None:
+                route.publication.messages.append(item)

@@ -1,0 +1,420 @@
+"""A replica's routing state: which host runs which operator, who watches whom, and calls to the leader."""
+
+import asyncio
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from math import inf
+from typing import TypeVar
+
+import msgspec
+
+from chanmesh.control_protocol import wire
+from chanmesh.control_protocol.outbox import DeliveryOutbox
+from chanmesh.control_protocol.policy import Policy
+from chanmesh.control_protocol.policy_copies import PolicyCopy, ReplicaPolicy
+from chanmesh.control_protocol.refusals import reject_build, reject_duplicate, reject_replaced, reject_revoked
+from chanmesh.coordinator import admin, uplink
+from chanmesh.coordinator.leadership import balancing
+from chanmesh.coordinator.replica.relay_queue import RelayQueue
+from chanmesh.coordinator.replica.replica_revocations import ReplicaRevocations
+from chanmesh.core.leader.changes import DatedRevision
+from chanmesh.errors import ConflictError, InputError, UndecidedError
+from chanmesh.net.connection import Connection
+from chanmesh.net.pki import Identity
+from chanmesh.net.revocations import RemovalRecord, Revocation
+from chanmesh.versions import Build, get_build
+from chanmesh.wire.control import AgentMessage, LeaderMessage
+
+Result = TypeVar("Result")
+
+CALL_TIMEOUT_S = 10.0
+
+_MESSAGES_PER_FRAME = 256
+_MOVE_TIMEOUT_S = 3.0
+"""How long the operators of a host that was asked to move stay online after it has left."""
+_UNKNOWN_ENTRY = wire.DirectoryEntry()
+
+
+@dataclass(eq=False, slots=True)
+class Host:
+    connection: Connection
+    identity: Identity
+    """From the host's TLS certificate."""
+    claims: dict[str, uplink.Attach] = field(default_factory=dict)
+    sessions: set[str] = field(default_factory=set)
+    """The claimed operators that the present leader has accepted."""
+    watched: set[str] = field(default_factory=set)
+    is_member: bool = False
+    """Whether a leader has accepted one of its operators. Until then the directory is withheld."""
+    has_stale_revocations: bool = False
+    is_asked_to_move: bool = False
+    policy: Policy | None = None
+    """The last one that the host was sent."""
+    outbox: DeliveryOutbox = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.outbox = DeliveryOutbox(self.connection, _MESSAGES_PER_FRAME)
+
+    def send(self, frame: wire.ReplicaFrame) -> None:
+        wire.send_frame(self.connection, frame)
+
+
+class Router:
+    def __init__(
+        self, revocations: ReplicaRevocations, policy_copy: ReplicaPolicy, counters: Counter[str]
+    ) -> None:
+        self.hosts: set[Host] = set()
+        self.routes: dict[str, Host] = {}
+        self.policy = Policy()
+        self.revocations = revocations
+        self.has_leader = asyncio.Event()
+        self.on_revocation: Callable[[], None] = lambda: None
+        self.on_rotation: Callable[[bytes], None] = lambda _: None
+        """Gets `Publication.rotation`, before hosts get that publication's policy."""
+        self.on_epoch: Callable[[int], None] = lambda _: None
+        self.on_revisions: Callable[[dict[str, DatedRevision]], None] = lambda _: None
+        self._policy_copy = policy_copy
+        self._counters = counters
+        self._send_event: Callable[[uplink.Event], None] | None = None
+        self._relay_queue = RelayQueue(self._relay_event)
+        self._directory: dict[str, wire.DirectoryEntry] = {}
+        self._watchers: dict[str, set[Host]] = {}
+        self._calls: dict[int, asyncio.Future[uplink.Reply | None]] = {}
+        self._first_expiry = inf
+        self._identifiers = itertools.count()
+
+    @property
+    def addresses(self) -> tuple[str, ...]:
+        return self.policy.addresses
+
+    # The leader's side
+
+    def open_uplink(self, address: str, send_event: Callable[[uplink.Event], None]) -> None:
+        self._send_event = send_event
+        copy, policy = self.revocations, self._policy_copy.latest
+        generations, removals, names = copy.get_generations(), copy.get_removals(), list(copy.member_names)
+        send_event(
+            uplink.Hello(
+                address, generations, get_build(), policy.band_plan, removals, names, policy.feature_level
+            )
+        )
+
+    def save_copies(self) -> None:
+        """Write the copies that outlive the registry, if they have changed or their last write has failed."""
+        self.revocations.save_changes()
+        self._policy_copy.save_changes()
+
+    def close_uplink(self) -> None:
+        """End all sessions. The directory stays, so a change of leader marks nobody offline."""
+        self._send_event = None
+        self._relay_queue = RelayQueue(self._relay_event)
+        self.has_leader.clear()
+        for host in self.hosts:
+            if host.sessions:
+                host.sessions.clear()
+                host.outbox.discard_waiting()
+                host.send(wire.LeaderLost())
+        for future in self._calls.values():
+            if not future.done():
+                future.set_result(None)
+
+    def publish(self, publication: uplink.Publication) -> None:
+        if self._send_event is None:
+            return
+        self._relay_queue.acknowledge_relays(publication.relay_count)
+        if publication.epoch:
+            self.on_epoch(publication.epoch)
+        directory = publication.directory
+        if publication.is_snapshot:
+            directory = dict.fromkeys(self._directory, _UNKNOWN_ENTRY) | directory
+        changed_entries = self._update_directory(directory)
+        self.revocations.add_member_names(publication.member_names)
+        self.on_revisions(publication.revisions)
+        if publication.revocations or publication.removals:
+            self._merge_revocations(publication.revocations, publication.removals)
+        if publication.rotation:
+            self.on_rotation(publication.rotation)
+            self._broadcast_revocations(self.revocations.update_signatures())
+        if (
+            publication.policy
+            and (policy := self._policy_copy.sign_policy(publication.policy)) != self.policy
+        ):
+            self._apply_policy(policy)
+        if publication.is_snapshot:
+            self.has_leader.set()
+            for host in self.hosts:
+                for claim in host.claims.values():
+                    self._forward_claim(host, claim)
+        for host, items in changed_entries.items():
+            self._send_entries(host, items)
+        self._open_sessions(publication.accepted)
+        for attachment_id, rejection in publication.rejected:
+            if (claimant := self._find_claimant(rejection.operator, attachment_id)) is not None:
+                self._remove_claim(claimant, rejection)
+        self._deliver_messages(publication.messages)
+        for request in publication.connection_requests:
+            self._deliver_connection_request(request)
+        if publication.surplus_count:
+            self._move_hosts(publication.surplus_count)
+        for reply in publication.replies:
+            future = self._calls.get(reply.call_id)
+            if future is not None and not future.done():
+                future.set_result(reply)
+
+    async def call_leader(self, request: admin.AnyRequest, result_type: type[Result]) -> Result:
+        """Raise UndecidedError if no leader answers. The request may then have taken effect."""
+        call_id, timeout_s = next(self._identifiers), CALL_TIMEOUT_S
+        try:
+            async with asyncio.timeout(timeout_s) as deadline:
+                while not self.has_leader.is_set():
+                    await self.has_leader.wait()
+                if isinstance(request, admin.ReadRows):  # The uplink's heartbeats detect a lost leader.
+                    timeout_s = admin.BACKUP_TIMEOUT_S
+                    deadline.reschedule(asyncio.get_running_loop().time() + timeout_s)
+                self._calls[call_id] = asyncio.get_running_loop().create_future()
+                self._relay_event(uplink.Call(call_id, request))
+                reply = await self._calls[call_id]
+        except TimeoutError:
+            raise UndecidedError(f"no leader answered within {timeout_s:g} s") from None
+        finally:
+            self._calls.pop(call_id, None)
+        if reply is None:
+            raise UndecidedError("the leader changed during the request; repeat it")
+        if reply.error:
+            raise (ConflictError if reply.is_conflict else InputError)(reply.error)
+        return msgspec.msgpack.decode(reply.content, type=result_type)
+
+    # The hosts' side
+
+    def add_claim(self, host: Host, identity: Identity, address: str, is_relay: bool) -> None:
+        """Route the operator of a verified certificate to `host`, and ask the leader for its session."""
+        operator = identity.name
+        if self.revocations.is_revoked(host.identity):
+            self._disconnect_revoked_host(host)
+        elif self.revocations.is_revoked(identity):
+            self.refuse_claim(host, reject_revoked(operator))
+        else:
+            previous = self.routes.get(operator)
+            if previous is not None and previous is not host:
+                self._remove_claim(previous, reject_duplicate(operator))
+            self.routes[operator] = host
+            self._first_expiry = min(self._first_expiry, identity.expires_at)
+            host.claims[operator] = claim = uplink.Attach(
+                identity,
+                next(self._identifiers),
+                address,
+                host.identity.public_key,
+                host.connection.peer_build,
+                is_relay,
+            )
+            if self.has_leader.is_set():
+                self._forward_claim(host, claim)
+
+    def report_refused_build(self, operator: str, build: Build, required: Build) -> None:
+        self._counters["refused_claims"] += 1
+        self._relay_event(uplink.Refusal(operator, reject_build(operator, build, required).kind, build))
+
+    def merge_member_revocations(self, host: Host, entries: Mapping[str, Revocation]) -> None:
+        """Adopt those of `entries` that this replica lacks. `host` gets the whole list with its session."""
+        host.has_stale_revocations = True
+        generations = self.revocations.verify_new_entries(entries)
+        removals = self.revocations.verify_new_removals(entries)
+        if generations or removals:
+            self._merge_revocations(generations, removals)
+            if self._send_event is not None:
+                self._send_event(uplink.Revocations(generations, removals))
+
+    def merge_member_policy(self, copy: PolicyCopy) -> None:
+        """Adopt the parts of a member's `copy` that this replica lacks."""
+        if copy.is_ahead_of(self._policy_copy.latest) and self._policy_copy.is_signed(copy):
+            self._policy_copy.merge_copy(copy)
+            if self._send_event is not None:
+                self._send_event(uplink.Revocations({}, {}, copy))
+
+    def request_connection(self, host: Host, peer: str) -> None:
+        if host.sessions:
+            self._counters["connection_requests"] += 1
+            request = uplink.ConnectionRequest(next(iter(host.sessions)), peer)
+            if not self._deliver_connection_request(request):
+                self._relay_event(request)
+
+    def refuse_claim(self, host: Host, rejection: wire.Rejected) -> None:
+        self._counters["refused_claims"] += 1
+        if rejection.kind == "revoked" and self.revocations.has_valid_key(rejection.operator):
+            removal_epoch = self.revocations.get_removal(rejection.operator).epoch
+            rejection = reject_replaced(rejection.operator, removal_epoch)
+        host.send(rejection)
+
+    def relay_messages(self, host: Host, messages: list[tuple[str, AgentMessage]]) -> None:
+        sessions = host.sessions
+        allowed = [item for item in messages if item[0] in sessions]
+        self._counters["relayed_messages"] += len(allowed)
+        if len(allowed) < len(messages):
+            self._counters["dropped_messages"] += len(messages) - len(allowed)
+        self._counters["coalesced_messages"] += self._relay_queue.push_messages(allowed)
+
+    def add_watches(self, host: Host, names: list[str]) -> None:
+        host.watched.update(names)
+        if host.is_member:
+            self._start_watches(host, names)
+
+    def disconnect_expired_hosts(self, now: float) -> None:
+        """End the sessions of expired certificates. The host's other operators reconnect."""
+        if now <= self._first_expiry:
+            return
+        self._first_expiry = inf
+        for operator, host in self.routes.items():
+            if (expires_at := host.claims[operator].identity.expires_at) < now:
+                host.connection.close(f"the certificate of {operator!r} has expired")
+            self._first_expiry = min(self._first_expiry, expires_at)
+
+    def remove_host(self, host: Host) -> None:
+        self.hosts.discard(host)
+        for operator in host.claims:
+            del self.routes[operator]
+        if host.is_asked_to_move:
+            asyncio.get_running_loop().call_later(_MOVE_TIMEOUT_S, self._detach_operators, list(host.claims))
+        else:
+            self._detach_operators(host.claims)
+        host.claims.clear()
+        host.sessions.clear()
+        for name in host.watched if host.is_member else ():
+            self._watchers[name].discard(host)
+            if not self._watchers[name]:
+                del self._watchers[name]
+
+    def _relay_event(self, event: uplink.Event) -> None:
+        if self._send_event is not None and self.has_leader.is_set():
+            self._send_event(event)
+
+    def _detach_operators(self, operators: Iterable[str]) -> None:
+        """The leader ignores this for an operator that has attached at another replica."""
+        for operator in operators:
+            if operator not in self.routes:
+                self._relay_event(uplink.Detach(operator))
+
+    def _move_hosts(self, operator_count: int) -> None:
+        candidates = [host for host in self.hosts if host.sessions and not host.is_asked_to_move]
+        for host in candidates[balancing.MIN_HOST_COUNT :]:
+            if len(host.sessions) <= operator_count:
+                operator_count -= len(host.sessions)
+                host.is_asked_to_move = True
+                host.send(wire.Move())
+
+    def _forward_claim(self, host: Host, claim: uplink.Attach) -> None:
+        """A host whose build does not support the feature level stays connected, and gets no session."""
+        level = self.policy.feature_level
+        self._send_policy(host)
+        if claim.build.supports_level(level):
+            self._relay_event(claim)
+        else:
+            self.report_refused_build(claim.operator, claim.build, Build("", level, level))
+
+    def _send_policy(self, host: Host) -> None:
+        if host.policy is not self.policy:
+            host.policy = self.policy
+            host.send(wire.PolicyChanged(self.policy))
+
+    def _apply_policy(self, policy: Policy) -> None:
+        self.policy = policy
+        self._policy_copy.merge_copy(PolicyCopy.extract_from(policy))
+        for host in self.hosts:
+            if host.policy is not None:
+                supports_level = host.connection.peer_build.supports_level
+                was_supported = supports_level(host.policy.feature_level)
+                self._send_policy(host)
+                if was_supported != supports_level(policy.feature_level):
+                    host.is_asked_to_move = False
+                    host.connection.close(f"the feature level is now {policy.feature_level}")
+
+    def _deliver_connection_request(self, request: uplink.ConnectionRequest) -> bool:
+        """Return whether the receiver has a session at this replica."""
+        host = self.routes.get(request.receiver)
+        if host is None or request.receiver not in host.sessions:
+            return False
+        host.send(
+            wire.ConnectionRequested(request.sender, self._directory.get(request.sender, _UNKNOWN_ENTRY))
+        )
+        return True
+
+    def _find_claimant(self, operator: str, attachment_id: int) -> Host | None:
+        host = self.routes.get(operator)
+        return host if host and host.claims[operator].attachment_id == attachment_id else None
+
+    def _remove_claim(self, host: Host, rejection: wire.Rejected) -> None:
+        del self.routes[rejection.operator], host.claims[rejection.operator]
+        host.sessions.discard(rejection.operator)
+        self.refuse_claim(host, rejection)
+
+    def _disconnect_revoked_host(self, host: Host) -> None:
+        self.refuse_claim(host, reject_revoked(host.identity.name))
+        host.connection.close("the certificate was revoked")
+
+    def _merge_revocations(
+        self, generations: Mapping[str, int], removals: Mapping[str, RemovalRecord]
+    ) -> None:
+        if raised := self.revocations.raise_generations(generations, removals):
+            for host in self.hosts:
+                if self.revocations.is_revoked(host.identity):
+                    self._disconnect_revoked_host(host)
+            self._broadcast_revocations(raised)
+            self.on_revocation()
+
+    def _broadcast_revocations(self, entries: dict[str, Revocation]) -> None:
+        for host in self.hosts if entries else ():
+            if host.is_member:
+                host.send(wire.Revocations(entries))
+            else:
+                host.has_stale_revocations = True
+
+    def _open_sessions(self, accepted: Iterable[tuple[str, int]]) -> None:
+        opened: defaultdict[Host, list[str]] = defaultdict(list)
+        for operator, attachment_id in accepted:
+            if (claimant := self._find_claimant(operator, attachment_id)) is not None:
+                opened[claimant].append(operator)
+        for host, operators in opened.items():
+            if not host.is_member:
+                host.is_member = True
+                if host.has_stale_revocations:
+                    host.send(wire.Revocations(self.revocations.entries))
+                self._start_watches(host, list(host.watched))
+            host.sessions.update(operators)
+            host.outbox.reset_ranges(operators)
+            host.send(wire.Opened(operators))
+
+    def _start_watches(self, host: Host, names: list[str]) -> None:
+        for name in names:
+            self._watchers.setdefault(name, set()).add(host)
+        self._send_entries(host, [(name, self._directory.get(name, _UNKNOWN_ENTRY)) for name in names])
+
+    def _update_directory(
+        self, entries: Mapping[str, wire.DirectoryEntry]
+    ) -> dict[Host, list[tuple[str, wire.DirectoryEntry]]]:
+        """Return the changed entries that each host watches."""
+        changes: defaultdict[Host, list[tuple[str, wire.DirectoryEntry]]] = defaultdict(list)
+        for item in entries.items():
+            name, entry = item
+            if self._directory.get(name, _UNKNOWN_ENTRY) != entry:
+                self._directory[name] = entry
+                for host in self._watchers.get(name, ()):
+                    changes[host].append(item)
+        return changes
+
+    @staticmethod
+    def _send_entries(host: Host, items: list[tuple[str, wire.DirectoryEntry]]) -> None:
+        for start in range(0, len(items), wire.MAX_ITEMS_PER_FRAME):
+            host.send(wire.DirectoryChanges(dict(items[start : start + wire.MAX_ITEMS_PER_FRAME])))
+
+    def _deliver_messages(self, messages: list[tuple[str, LeaderMessage]]) -> None:
+        batches: defaultdict[Host, list[tuple[str, LeaderMessage]]] = defaultdict(list)
+        get_route = self.routes.get
+        for item in messages:
+            host = get_route(item[0])
+            if host is not None and item[0] in host.sessions:
+                batches[host].append(item)
+        for host, batch in batches.items():
+            host.outbox.push_messages(batch)
+            host.connection.flush()
+        self._counters["delivered_messages"] += len(messages)

@@ -1,0 +1,263 @@
+"""A coordinator replica: it serves hosts, and either leads or relays to the replica that does."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import Counter
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+
+from chanmesh.control_client.enrolment import fetch_authority
+from chanmesh.control_protocol.policy_copies import ReplicaPolicy
+from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.leadership.rotation import Rotation, apply_rotation, is_retired_authority
+from chanmesh.coordinator.leadership.term import Leadership, ReplicaLink
+from chanmesh.coordinator.registry.interface import DetachedRegistryError, Lease, Registry, RegistryError
+from chanmesh.coordinator.replica import isolation
+from chanmesh.coordinator.replica.endpoints import Endpoints
+from chanmesh.coordinator.replica.epoch_marker import EpochMarker
+from chanmesh.coordinator.replica.replica_links import LeaderAddress, follow_leader
+from chanmesh.coordinator.replica.replica_revisions import ReplicaRevisions
+from chanmesh.coordinator.replica.replica_revocations import ReplicaRevocations
+from chanmesh.coordinator.replica.router import Router
+from chanmesh.core.leader import Leader
+from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
+from chanmesh.errors import ChanmeshError, IncompatibleReplicaError
+from chanmesh.net import pki
+from chanmesh.net.tls import TlsContext
+
+logger = logging.getLogger(__name__)
+
+_ELECTION_INTERVAL_S = 0.2
+_WARNING_INTERVAL_S = 10.0
+_MAINTENANCE_INTERVAL_S = 1.0
+_FETCH_TIMEOUT_S = 3.0
+_CERTIFICATE_REISSUE_INTERVAL_S = 30 * pki.DAY_S
+
+
+@dataclass(frozen=True, slots=True)
+class ReplicaOptions:
+    listen_address: str
+    advertised_address: str | None = None
+    """Where other replicas reach this one. The default is the listen address, or this machine's name."""
+    leader: LeaderOptions = DEFAULT_LEADER_OPTIONS
+    is_nightly_enabled: bool = True
+    replica_port: int | None = None
+    """For other replicas, on the host of `listen_address`. `Endpoints.listen` gives the default."""
+    leader_type: type[Leader] = Leader
+
+
+class Replica:
+    """Call `start`, then `close`. The caller closes the registry afterwards."""
+
+    def __init__(self, directory: CooperativeDirectory, registry: Registry, options: ReplicaOptions) -> None:
+        self.directory = directory
+        self.authority = directory.load_authority()
+        self.counters: Counter[str] = Counter()
+        revocations = ReplicaRevocations(directory.revocations_path, self.authority)
+        self.router = Router(revocations, ReplicaPolicy(directory, self.authority), self.counters)
+        self.leadership: Leadership | None = None
+        self.address = ""
+        self._registry = registry
+        self._epoch_marker = EpochMarker(directory)
+        self._revisions = ReplicaRevisions(directory.revisions_path)
+        self._options = options
+        self.endpoints = Endpoints(self.authority, self.router, self.counters, lambda: self.leadership)
+        self.listener = self.endpoints.listener
+        self.router.on_rotation = self._apply_rotation
+        self.router.on_epoch = self._save_epoch
+        self.router.on_revisions = self._revisions.merge_rows
+        self._uplink_context = TlsContext(self.authority.certificate_pem)
+        self._failure: ChanmeshError | None = None
+        self._lease_value = ""
+        self._following: tuple[str, asyncio.Task[None]] | None = None
+        self._tasks: list[asyncio.Task[None]] = []
+        self._warned_at = -_WARNING_INTERVAL_S
+        self._reissue_at = 0.0
+        """On the wall clock, like the certificates' expiry, so that a corrected clock renews them."""
+
+    async def start(self) -> None:
+        options = self._options
+        try:
+            self._issue_certificates()
+        except OSError as error:
+            raise ChanmeshError(f"cannot write {self.directory.identity_path}: {error}") from error
+        own = await self.endpoints.listen(
+            options.listen_address, options.advertised_address, options.replica_port
+        )
+        self.address, self._lease_value = own.address, own.encode()
+        coroutines = (
+            self._run_elections(),
+            self.endpoints.hosts.verify_registrations(),
+            self._maintain_files(),
+            isolation.report_unreachable_leader(self._registry, self.address, self.router),
+        )
+        self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+
+    async def wait_for_failure(self) -> None:
+        """Raise the exception that ended a background task. None of them returns."""
+        finished, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
+        finished.pop().result()
+
+    async def close(self) -> None:
+        """Leave the leader before the hosts, so that their operators move on without going offline."""
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._stop_following()
+        self.endpoints.close()
+        self.router.save_copies()
+        self._revisions.save_changes()
+
+    def _issue_certificates(self) -> None:
+        authority, directory, issued_at = self.authority, self.directory, time.time()
+        # With the newest issuer, a replica that missed the end of a rotation can still learn of it.
+        for context, path, issuer in (
+            (self.endpoints.tls_context, directory.identity_path, authority.current),
+            (self._uplink_context, directory.uplink_identity_path, authority.issuers[-1]),
+        ):
+            names = [pki.COORDINATOR_SERVER_NAME]
+            authority.issue_identity_file(path, pki.Role.COORDINATOR, "replica", names, issuer=issuer)
+            context.load_identity(path)
+            context.load_authorities(authority.certificate_pem)
+        self._reissue_at = issued_at + _CERTIFICATE_REISSUE_INTERVAL_S
+
+    def _save_epoch(self, epoch: int) -> None:
+        self._epoch_marker.record_commit(epoch)
+        self._epoch_marker.save()
+
+    def _apply_rotation(self, content: bytes) -> None:
+        try:
+            if apply_rotation(
+                msgspec.msgpack.decode(content, type=Rotation), self.authority, self.directory.path
+            ):
+                self._issue_certificates()
+        except (IncompatibleReplicaError, OSError) as error:
+            self._failure = IncompatibleReplicaError(f"cannot adopt the certificate authority: {error}")
+            raise self._failure from error
+
+    async def _maintain_files(self) -> None:
+        while True:
+            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            self.router.save_copies()
+            self._revisions.save_changes()
+            self.router.disconnect_expired_hosts(time.time())
+            if time.time() >= self._reissue_at:
+                try:
+                    self._issue_certificates()
+                except OSError as error:
+                    self._log_warning("cannot renew the replica's certificate", error)
+
+    async def _run_elections(self) -> None:
+        is_first_outcome = True
+        while self._failure is None:
+            try:
+                outcome = await self._registry.elect_leader(self._lease_value)
+            except RegistryError as error:
+                # The leader may still be reachable, and it answers only while it holds the lease.
+                self.counters["registry_errors"] += 1
+                self._log_warning("the registry is unreachable", error)
+            else:
+                if not isinstance(outcome, str):
+                    await self._lead_term(outcome)
+                elif self._following is None or self._following[0] != outcome or self._following[1].done():
+                    await self._stop_following()
+                    if LeaderAddress.decode(outcome).address != self.address:
+                        self._following = outcome, asyncio.create_task(self._follow_leader(outcome))
+                    elif is_first_outcome:
+                        # A lease under this replica's own address is that of its previous process.
+                        await self._depose_leader(outcome)
+                is_first_outcome = False
+            await asyncio.sleep(_ELECTION_INTERVAL_S)
+        raise self._failure
+
+    async def _lead_term(self, lease: Lease) -> None:
+        self.counters["elections"] += 1
+        election_delay_s = 2 * _ELECTION_INTERVAL_S
+        try:
+            await self._stop_following()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(lease.keep_alive())
+                stored = await lease.read_rows()
+                options = self._options
+                self.leadership = leadership = Leadership(
+                    lease,
+                    stored,
+                    self.address,
+                    partial(options.leader_type, options=options.leader),
+                    options.is_nightly_enabled,
+                    self.counters,
+                    self._epoch_marker,
+                    self.authority,
+                    self._revisions,
+                )
+                logger.info("leading", extra={"replica": self.address, "row_count": len(stored)})
+                del stored
+                link = ReplicaLink(self.router)
+                self.router.open_uplink(self.address, lambda event: leadership.submit(link, event))
+                tasks.create_task(isolation.detect_isolation(self._registry, leadership.count_operators))
+                await leadership.run()
+        except ExceptionGroup as group:
+            error = group.exceptions[0]
+            if isinstance(error, RegistryError):
+                self.counters["registry_errors"] += 1
+                logger.warning("stepping down", extra={"error": str(error)})
+            elif isinstance(error, isolation.IsolatedLeaderError):
+                election_delay_s = isolation.ELECTION_DELAY_S
+                logger.warning("stepping down", extra={"error": str(error)})
+            elif isinstance(error, IncompatibleReplicaError | DetachedRegistryError):
+                self._failure = error
+            else:
+                self.counters["leader_failures"] += 1
+                logger.error("stepping down after an internal error", exc_info=error)
+        finally:
+            self.leadership = None
+            self._epoch_marker.save()
+            self.router.close_uplink()
+            self.endpoints.disconnect_followers()
+            await lease.release()
+        # Other replicas get the first chance, in case this one is at fault.
+        await asyncio.sleep(election_delay_s)
+
+    async def _follow_leader(self, lease_value: str) -> None:
+        await follow_leader(
+            LeaderAddress.decode(lease_value),
+            self.address,
+            self._uplink_context,
+            self.router,
+            self._log_warning,
+            lambda: self._depose_leader(lease_value),
+            lambda: self._depose_if_retired(lease_value),
+        )
+
+    async def _depose_if_retired(self, lease_value: str) -> None:
+        """A replica that missed a rotation can lead on an old or empty registry, and nobody can reach it."""
+        with contextlib.suppress(OSError, ValueError, ChanmeshError):
+            async with asyncio.timeout(_FETCH_TIMEOUT_S):
+                offered_pem = await fetch_authority(LeaderAddress.decode(lease_value).address)
+            if is_retired_authority(offered_pem, self.authority):
+                logger.warning("deposing a leader whose authority is retired", extra={"leader": lease_value})
+                await self._depose_leader(lease_value)
+
+    async def _depose_leader(self, lease_value: str) -> None:
+        """End the lease of a process that has exited. On failure the lease expires instead."""
+        try:
+            await self._registry.depose_leader(lease_value)
+        except RegistryError as error:
+            self._log_warning("the registry is unreachable", error)
+
+    async def _stop_following(self) -> None:
+        if self._following is not None:
+            (_, task), self._following = self._following, None
+            task.cancel()
+            await asyncio.wait([task])
+            if not task.cancelled():
+                logger.error("following the leader failed", exc_info=task.exception())
+
+    def _log_warning(self, message: str, error: Exception) -> None:
+        if time.monotonic() > self._warned_at + _WARNING_INTERVAL_S:
+            self._warned_at = time.monotonic()
+            logger.warning(message, extra={"error": str(error) or "timeout"})
