@@ -4,7 +4,7 @@ BIN := .venv/bin
 CORE_COUNT = $(shell nproc)
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: demo test lint install test-tools lock
+.PHONY: demo test lint install test-tools lock journal-index
 
 demo: install
 	bash examples/demo.sh
@@ -31,3 +31,6 @@ test-tools:
 lock:
 	uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \
 		--all-extras --group dev pyproject.toml --output-file requirements.lock
+
+journal-index:
+	$(PYTHON) scripts/index_journal.py
