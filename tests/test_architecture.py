@@ -25,11 +25,12 @@ ALLOWED_IMPORTS = {
     "core.io": {"wire"},
     "core.transaction": {"core.io"},
     "core.options": {"search.options"},
+    "core.consent": CORE | {"search.interface"},
     "core.agent": CORE
-    | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
+    | {"core.consent", "search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
     "core.leader": UTILITIES
     | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
-    "migration": CORE | {"core.agent", "core.leader.rows", "search.derivation"},
+    "migration": CORE | {"core.agent", "core.consent", "core.leader.rows", "search.derivation"},
     "net": FOUNDATION | {"wire"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
@@ -39,6 +40,7 @@ ALLOWED_IMPORTS = {
     "agent": CORE
     | {
         "core.agent",
+        "core.consent",
         "migration.consent",
         "migration.store",
         "net",

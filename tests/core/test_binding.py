@@ -4,8 +4,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.binding import bind_constraints, find_unbound, validate_declaration
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.binding import bind_constraints, find_unbound, validate_declaration
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.errors import PeerProtocolError
 from chanmesh.migration.consent import add_implied_consent
 from chanmesh.model.document import Cell, Document

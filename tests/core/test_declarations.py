@@ -1,6 +1,6 @@
 import random
 
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
 

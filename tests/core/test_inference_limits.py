@@ -4,8 +4,8 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_declarations
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.leader.rows import MemberRecord
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.rules import Separation

@@ -5,10 +5,10 @@ from functools import partial
 import pytest
 from msgspec import msgpack
 
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.storage import committed
 from chanmesh.core.agent.storage.rows import HEADER_KEY, Header
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.leader.rows import RESTORED_KEY, MemberRecord
 from chanmesh.wire.peer import Frame
 from tests.support.cooperative import Cooperative, create_document, create_pair

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import UNKNOWN_END, LinkState
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.leader.joint import find_cycles
 from chanmesh.core.leader.sessions import MemberSession
 from chanmesh.model.parsing import parse_document

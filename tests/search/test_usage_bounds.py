@@ -9,7 +9,7 @@ import pytest
 from msgspec import structs
 
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Forbidden, Intermodulation, MaxDistinct, Separation
 from chanmesh.search.derivation import (

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from chanmesh.agent.api import create_application
 from chanmesh.agent.consent import find_consent_changes
 from chanmesh.agent.what_if import answer_locally
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.errors import ConflictError, EpochUnavailableError, RevisionMismatchError
 from chanmesh.model.consent import ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document

@@ -6,9 +6,9 @@ from hashlib import blake2b
 from itertools import count
 from random import Random
 
-from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import AttemptContext
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions

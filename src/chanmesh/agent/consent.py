@@ -7,8 +7,8 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Link
-from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.consent import ConsentChange, ConsentState, IncomingConstraint
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference

@@ -5,8 +5,8 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent, Link
-from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
 from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT
 from chanmesh.model.document import Document

@@ -8,9 +8,9 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header, LinkChange
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.io import StoreReader
 from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
 from chanmesh.core.transaction import Transaction

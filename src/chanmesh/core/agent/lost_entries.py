@@ -13,16 +13,16 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import find_unbound
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import UNKNOWN_END
-from chanmesh.core.agent.link.superseded import build_entry
 from chanmesh.core.agent.outdated_copies import OutdatedCopies
 from chanmesh.core.agent.resharing import ResharingGuard
 from chanmesh.core.agent.storage.decision_log import DecisionLog
 from chanmesh.core.agent.storage.rows import CopyCheck
 from chanmesh.core.agent.storage.superseded_log import list_end_entries
+from chanmesh.core.consent.binding import find_unbound
+from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.core.consent.superseded import build_entry
 from chanmesh.core.transaction import Table
 from chanmesh.errors import InputError
 from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT, ConsentChange, join_effects, restore_accepted

@@ -10,8 +10,8 @@ A marked end also voids the consent that a lost revision withdrew, so that the r
 from collections.abc import Hashable, Sequence
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.superseded import Entries, build_withdrawal_mark
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.superseded import Entries, build_withdrawal_mark
 from chanmesh.model.document import Document
 from chanmesh.model.terms import get_terms, mirror_constraint
 from chanmesh.wire.declaration import Declaration

@@ -7,8 +7,8 @@ a neighbour, and that the last state in force lacked, counts as withdrawn.
 from collections.abc import Callable, Iterator, Mapping
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import UNKNOWN_END
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.consent import ConsentChange
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 from chanmesh.wire.control import Standing

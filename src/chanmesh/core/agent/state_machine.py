@@ -22,7 +22,6 @@ from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import build_copy
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.key_delivery import KeyDelivery
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
 from chanmesh.core.agent.outdated_ends import mark_outdated_ends
@@ -31,6 +30,7 @@ from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.rows import HEADER_KEY, RESTORED_KEY
 from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.core.transaction import Table

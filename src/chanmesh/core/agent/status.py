@@ -2,7 +2,7 @@
 
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import find_earlier_terms, find_unbound
+from chanmesh.core.consent.binding import find_earlier_terms, find_unbound
 from chanmesh.model.document import split_reference
 from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest
 from chanmesh.wire.control import Presence

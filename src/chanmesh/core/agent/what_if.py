@@ -10,8 +10,8 @@ from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation, list_usable_constraints
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError

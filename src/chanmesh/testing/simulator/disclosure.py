@@ -9,8 +9,8 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec import msgpack
 
-from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.state import Link, derive_literal_key, map_values
+from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.io import AgentOutput
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.model.document import Document

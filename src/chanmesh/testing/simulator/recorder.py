@@ -8,9 +8,9 @@ from msgspec import msgpack
 
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import SUPERSEDED, JsonObject, undo_removals
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import LinkState, derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.io import AgentOutput, format_number
 from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.errors import EpochUnavailableError

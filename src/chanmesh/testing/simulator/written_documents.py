@@ -5,8 +5,8 @@ from collections.abc import Iterable, Mapping
 from msgspec import convert, msgpack
 
 from chanmesh.checkers.problem import JsonObject
-from chanmesh.core.agent.link.superseded import Entries, build_entry
 from chanmesh.core.agent.storage.document_rows import Delta, apply_delta
+from chanmesh.core.consent.superseded import Entries, build_entry
 from chanmesh.core.io import AgentOutput, StoreReader, format_number
 from chanmesh.model.document import Document
 

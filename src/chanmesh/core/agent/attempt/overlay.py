@@ -12,10 +12,10 @@ from msgspec import Struct
 from msgspec.msgpack import encode
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import validate_declaration
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, map_values
+from chanmesh.core.consent.binding import validate_declaration
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import AttemptId, AttemptKind, LinkHandshake

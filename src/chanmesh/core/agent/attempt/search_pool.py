@@ -21,8 +21,8 @@ from itertools import takewhile
 from msgspec import Struct
 
 from chanmesh.core.agent.attempt.pacing import LoadMeter
-from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.state import Link, derive_literal_key, map_values
+from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.options import FIRST_TURN_S, AgentOptions
 from chanmesh.model.rules import Allowed
 from chanmesh.search.engine import SearchEngine

@@ -9,7 +9,6 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
-from chanmesh.core.agent.link.binding import renews_void_consent
 from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNSEALED_UPDATE, seal_link_update, seal_recovery_key
@@ -22,6 +21,7 @@ from chanmesh.core.agent.link.state import (
     map_values,
 )
 from chanmesh.core.agent.storage.rows import Candidate, LinkChange
+from chanmesh.core.consent.binding import renews_void_consent
 from chanmesh.wire.control import LinkVote, Presence, Revision, SkipReason, Vote
 from chanmesh.wire.peer import DIGEST_MODULUS, AttemptKind
 

@@ -12,7 +12,7 @@ from chanmesh.core.agent.audit.retraction import Retraction, is_audit_message
 from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.transaction import Table
 from chanmesh.model.restrictions import BAND_PLAN_RULE_PREFIX
 from chanmesh.wire.control import AuditResult, ProofNotice, ProofReport, Revision

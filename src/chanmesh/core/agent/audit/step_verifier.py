@@ -17,8 +17,8 @@ from chanmesh.checkers.counting_step import (
 )
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker, Terms
 from chanmesh.core.agent.audit.unsat_core import UnsatCore, list_usable_constraints
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import split_reference
 from chanmesh.search.derivation import Derivation, open_literal
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym, derive_slot_alias

@@ -16,8 +16,8 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore, are_usable
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import validate_declaration
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.binding import validate_declaration
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.search.derivation import Derivation
 from chanmesh.wire.control import AuditResult
 from chanmesh.wire.declaration import Declaration

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Cell, split_reference
 from chanmesh.model.explanation import Explanation, NeighbourConstraint
 from chanmesh.model.rules import Rule

@@ -5,10 +5,10 @@ from math import inf
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import validate_declaration
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.state import UNKNOWN_END, LinkEnd, build_end, map_values
+from chanmesh.core.consent.binding import validate_declaration
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.peer import CopyReply, CopyRequest
 

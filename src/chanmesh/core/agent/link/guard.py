@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator, Mapping
 
-from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.state import LinkEnd, map_values
+from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.model.document import Document
 from chanmesh.search.interface import BoundConstraint
 

@@ -8,8 +8,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec.msgpack import encode
 
-from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.state import Link, LinkEnd, derive_key
+from chanmesh.core.consent.binding import validate_declaration
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.control import UNSEALED_WITHOUT_CONSTRAINTS
 from chanmesh.wire.declaration import Declaration

@@ -2,9 +2,9 @@
 
 from collections.abc import Hashable
 
-from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.terms import get_terms
 from chanmesh.wire.declaration import Declaration
 

@@ -9,8 +9,6 @@ from copy import copy
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.binding import bind_constraints, find_unbound, has_only_void_acceptances
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
@@ -28,6 +26,8 @@ from chanmesh.core.agent.storage.rows import (
 )
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.agent.storage.unlinked_epochs import UnlinkedEpochs
+from chanmesh.core.consent.binding import bind_constraints, find_unbound, has_only_void_acceptances
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.restrictions import Restrictions

@@ -9,8 +9,8 @@ from collections.abc import Callable
 from msgspec import Struct
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.superseded import (
+from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.core.consent.superseded import (
     Entries,
     build_entry,
     collect_histories,

@@ -3,9 +3,11 @@
 from collections.abc import Iterator, Mapping
 from math import inf
 
-from chanmesh.core.agent.link.binding import find_earlier_terms
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link
-from chanmesh.core.agent.link.superseded import (
+from chanmesh.core.agent.storage.revisions import RevisionLog
+from chanmesh.core.agent.storage.rows import Header
+from chanmesh.core.consent.binding import find_earlier_terms
+from chanmesh.core.consent.superseded import (
     Entries,
     build_entry,
     collect_histories,
@@ -17,8 +19,6 @@ from chanmesh.core.agent.link.superseded import (
     select_declared,
     update_entries,
 )
-from chanmesh.core.agent.storage.revisions import RevisionLog
-from chanmesh.core.agent.storage.rows import Header
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document

@@ -10,7 +10,7 @@ a mark in that list, by which an outdated end voids consent that a lost revision
 
 from collections.abc import Hashable, Iterator
 
-from chanmesh.core.agent.link.superseded import build_entry, build_withdrawal_mark
+from chanmesh.core.consent.superseded import build_entry, build_withdrawal_mark
 from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.model.document import split_reference
 from chanmesh.model.rules import Constraint

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from hashlib import blake2b
 
-from chanmesh.core.agent.link.superseded import Entries, update_entries
+from chanmesh.core.consent.superseded import Entries, update_entries
 from chanmesh.model.derived_dict import derive_dict, find_changed_names
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.rules import Constraint
