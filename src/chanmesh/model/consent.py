@@ -18,8 +18,11 @@ from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 ConsentState = Literal[
     "standing", "accepted", "mirrored", "waiting", "declined", "withdrawing", "unknown_cell"
 ]
-ChangeKind = Literal["unbind", "reshare", "drop"]
-"""A `drop` of a lock, a decision or a shared cell is reported, and needs no confirmation."""
+ChangeKind = Literal["unbind", "reshare", "recovery", "drop"]
+"""A `drop` of a lock, a decision or a shared cell is reported, and needs no confirmation.
+
+`recovery` is a doubt about the draft with which a frozen member's replacement is compared.
+"""
 
 CHANGE_KINDS: tuple[ChangeKind, ...] = get_args(ChangeKind)
 MAX_DESCRIBED_CHANGE_COUNT = 10

@@ -9,9 +9,14 @@ AGENT_STATES = {
     "cancelled": "the cooperative cancelled the attempt; the next save or nightly run retries the change",
     "refuted": "the saved revision is unsatisfiable; run `chanmesh explain` or `chanmesh revert`",
     "unavailable": "the agent cannot write to its disk",
-    "recovering": "the store is behind the registry",
+    "recovering": "the agent compares its store with the registry, and goes on by itself",
+    "frozen": "the store may lack your last changes, so no cell moves until a whole document commits",
     "revoked": "this operator has left or its key was revoked, so no channels are in force here",
 }
+
+FROZEN_REMEDY = "restore a newer backup, or replace the whole document with `chanmesh apply`"
+FROZEN_REASON = f"the agent is frozen, because its store may lack your last changes: {FROZEN_REMEDY}"
+MARKED_REASON = "the store is new or restored, and has reached no coordinator yet"
 
 UNBOUND_CAUSES = {
     "waiting": "the neighbour has not consented yet",

@@ -1,0 +1,207 @@
+"""The operator's writes. Each passes its preconditions and the guards of `core.consent` before it is saved.
+
+The guards compare a write with the saved document. A frozen member has lost that, so its one replacement is
+compared with the draft. Once that is saved it is the saved document, and no later copy changes it.
+"""
+
+from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
+from typing import TYPE_CHECKING, NamedTuple
+
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.storage.revisions import IDEMPOTENCY_KEY_COUNT
+from chanmesh.core.consent import guards
+from chanmesh.core.consent.grants import GrantDiff, GrantKey, diff_draft, diff_indexes
+from chanmesh.core.consent.withdrawal_log import WithdrawalLog
+from chanmesh.core.transaction import Table
+from chanmesh.errors import ConflictError, InputError, RevisionMismatchError, UndecidedError
+from chanmesh.model.band_plan import check_document
+from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, keep_consent
+from chanmesh.model.document import Document, split_reference
+from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
+from chanmesh.model.replies import WriteReply
+from chanmesh.wire.declaration import Declaration
+
+if TYPE_CHECKING:
+    from chanmesh.core.agent.state_machine import Agent
+
+EFFECTS_PREFIX = "effects/"
+MAX_STORED_CHANGE_COUNT = 100
+DEFERRAL_WARNING = ConsentChange(
+    "drop", "leaves out the offline neighbours, whose channels may conflict with yours until they return"
+)
+
+Idempotency = tuple[str, bytes]
+"""(Idempotency-Key, fingerprint of the request)."""
+
+
+class Edit(NamedTuple):
+    apply: Callable[[Document], Document]
+    """Returns the new document, given the saved one. It may be called more than once."""
+    is_replacement: bool = False
+    """The new document is whole, so a frozen member can take it."""
+    kept_sections: tuple[str, ...] = ()
+    """The sections among `accepted` and `declined` that a replacement omits. Their entries stay."""
+    confirmed: tuple[ChangeKind, ...] = ()
+    """The kinds of consent change that the operator has confirmed."""
+    if_match: int | None = None
+    """The edit gets `RevisionMismatchError` unless this is the saved revision."""
+    revision_in_force: int | None = None
+    """The edit gets `RevisionMismatchError` unless this revision is in force."""
+    idempotency: Idempotency | None = None
+    defers_offline: bool = False
+    """A frozen member's replacement leaves out the offline neighbours whose votes it would need."""
+
+    def build_document(self, saved: Document) -> Document:
+        document = self.apply(saved)
+        return keep_consent(document, saved, self.kept_sections) if self.kept_sections else document
+
+
+def create_replacement(
+    document: Document, kept_sections: Collection[str] = (), confirmed: tuple[ChangeKind, ...] = ()
+) -> Edit:
+    return Edit(lambda _: document, True, tuple(kept_sections), confirmed)
+
+
+class CheckedEdit(NamedTuple):
+    document: Document
+    diff: GrantDiff
+    changes: tuple[ConsentChange, ...]
+
+
+def _build_draft_decisions(saved: Document, ends: Mapping[str, Declaration]) -> Document:
+    """Return a document with the decisions in `ends`, and the refusals of `saved` towards other peers."""
+    accepted = {f"{peer}/{name}": terms for peer, end in ends.items() for name, terms in end.accepted}
+    declined = {key: terms for key, terms in saved.declined.items() if split_reference(key)[0] not in ends}
+    declined |= {f"{peer}/{name}": terms for peer, end in ends.items() for name, terms in end.refusals}
+    return Document(saved.operator, {}, accepted=accepted, declined=declined)
+
+
+class DocumentEditor:
+    def __init__(self, agent: "Agent", context: AgentContext) -> None:
+        self._agent = agent
+        self._restrictions = context.committed.restrictions
+        self._withdrawals = WithdrawalLog(context.transaction)
+        self._effects = Table(context.transaction, EFFECTS_PREFIX, int, tuple[ConsentChange, ...])
+        """By revision: the effects of a write with an idempotency key, for the reply to its repeat."""
+
+    def needs_current_links(self, edit: Edit) -> bool:
+        agent = self._agent
+        if self._find_repeat(edit) is not None or agent.needs_replacement:
+            return False
+        self._check_preconditions(edit)
+        return guards.depends_on_links(self._diff_document(edit.build_document(agent.document)))
+
+    def submit_edit(self, edit: Edit, has_current_links: bool) -> WriteReply:
+        agent = self._agent
+        if (revision := self._find_repeat(edit)) is not None:
+            return WriteReply(agent.operator, revision, changes=self._effects.get(revision, ()))
+        self._check_preconditions(edit)
+        document, diff, changes = self.check_edit(edit, has_current_links)
+        if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
+            raise ConsentChangeError([change for change in changes if change.kind not in edit.confirmed])
+        revision = agent.save_document(document, edit.idempotency, edit.defers_offline)
+        self._withdrawals.record_diff(diff, document.cells)
+        if changes and edit.idempotency is not None:
+            self._store_effects(revision, changes)
+        return WriteReply(agent.operator, revision, changes=changes)
+
+    def check_edit(self, edit: Edit, has_current_links: bool) -> CheckedEdit:
+        """Return the valid document that `edit` makes, and its effects on consent and locks. Save nothing."""
+        agent, saved = self._agent, self._agent.document
+        self._check_replaceable(edit)
+        draft = agent.build_draft() if agent.needs_replacement else None
+        document = edit.build_document(saved if draft is None else _build_draft_decisions(saved, draft.ends))
+        if document.operator != agent.operator:
+            raise InputError(f"operator is {document.operator!r}; expected {agent.operator!r}")
+        if not (edit.is_replacement and agent.is_frozen):  # A lost document may list withdrawn channels.
+            check_document(self._restrictions.plan, document, saved, agent.document_in_force)
+        if draft is None:
+            diff = self._diff_document(document)
+            changes = self._find_changes(edit, document, diff, has_current_links)
+        else:
+            diff = diff_draft(draft.ends, draft.peer_ends, agent.declarations.derive_index(document))
+            changes = list(guards.find_draft_changes(diff, document.cells, draft.unanswered, draft.is_exact))
+        changes += guards.find_dropped_decisions(saved, document)
+        if edit.defers_offline and agent.is_frozen:
+            changes.append(DEFERRAL_WARNING)
+        return CheckedEdit(document, diff, tuple(changes))
+
+    def list_pending_withdrawals(self) -> list[GrantKey]:
+        """Return each consent in force that the saved document withdraws.
+
+        A vote that the leader may have committed counts as in force. Consent on a removed cell counts too,
+        because the cell stays on the air until its removal is in force.
+        """
+        agent, saved = self._agent, self._agent.declarations
+        if agent.needs_replacement:
+            return []
+        if (draft := agent.build_draft()) is not None:
+            diffs = [diff_draft(draft.ends, draft.peer_ends, saved)]
+        else:
+            documents = (agent.document_in_force, *agent.list_voted_documents())
+            diffs = [
+                self._diff_document(each).reverse()
+                for each in documents
+                if each.cells and each is not agent.document
+            ]
+        return sorted({grant.key for diff in diffs for grant in diff.list_withdrawals()})
+
+    def _find_repeat(self, edit: Edit) -> int | None:
+        revisions = self._agent.revisions
+        return None if edit.idempotency is None else revisions.find_idempotent_revision(*edit.idempotency)
+
+    def _check_replaceable(self, edit: Edit) -> None:
+        if self._agent.needs_replacement and not edit.is_replacement:
+            raise ConflictError(FROZEN_REASON)
+
+    def _check_preconditions(self, edit: Edit) -> None:
+        agent = self._agent
+        if agent.is_marked:
+            raise UndecidedError(f"{MARKED_REASON}, so it may lack revisions; nothing was saved")
+        self._check_replaceable(edit)
+        if edit.if_match not in (None, agent.saved_revision):
+            raise RevisionMismatchError(f"the saved revision is {agent.saved_revision}, not {edit.if_match}")
+        in_force = 0 if agent.in_force is None else agent.in_force.revision
+        if edit.revision_in_force not in (None, in_force):
+            raise RevisionMismatchError(f"the revision in force is {in_force}, not {edit.revision_in_force}")
+
+    def _diff_document(self, document: Document) -> GrantDiff:
+        saved = self._agent.declarations
+        return diff_indexes(saved, saved.derive_index(document), self._agent.links)
+
+    def _find_changes(
+        self, edit: Edit, document: Document, diff: GrantDiff, has_current_links: bool
+    ) -> list[ConsentChange]:
+        changes: list[ConsentChange] = []
+        if diff.dropped:
+            is_strict = edit.is_replacement or not has_current_links  # A file can withdraw by omission.
+            stale_peers = self._find_stale_peers({grant.peer for grant in diff.dropped}, has_current_links)
+            changes += guards.find_unbindings(diff, document.cells if is_strict else (), stale_peers)
+        for cell, peer in self._withdrawals.find_repeats(diff):
+            message = f"shares {cell!r} with {peer} again, after that consent was withdrawn"
+            changes.append(ConsentChange("reshare", message))
+        if edit.is_replacement:
+            linked = {grant for grant in diff.dropped if grant.peer in self._agent.links}
+            changes += guards.find_removed_cells(diff._replace(dropped=linked), document.cells, "drop")
+        return changes
+
+    def _find_stale_peers(self, peers: set[str], has_current_links: bool) -> set[str]:
+        """Return those of `peers` that may have a constraint in force which the links lack."""
+        agent, links = self._agent, self._agent.links
+        if agent.is_frozen:
+            return peers
+        linked = {peer for peer in peers if peer in links}
+        if has_current_links:
+            with suppress(UndecidedError):
+                listed = set(agent.get_result().unverified)  # A refutation without channels lists nobody.
+                return {peer for peer in linked if peer in listed or links[peer].state}
+        return linked | (peers & agent.list_voted_peers())
+
+    def _store_effects(self, revision: int, changes: tuple[ConsentChange, ...]) -> None:
+        stored = changes[:MAX_STORED_CHANGE_COUNT]
+        if omitted_count := len(changes) - len(stored):
+            stored += (ConsentChange("drop", f"has {omitted_count} more such effects"),)
+        self._effects.put(revision, stored)
+        if len(self._effects) > IDEMPOTENCY_KEY_COUNT:
+            self._effects.remove(next(iter(self._effects)))
