@@ -8,13 +8,13 @@ A set of votes therefore keeps the solution valid if:
 1. no epoch has written one of those since the voter's `applied_epoch` (`is_stale`);
 2. where both ends write a link, they verified the same state (`is_balanced`);
 3. where one end writes it, that end verified it against the other's committed end, or the other has no state.
+   While the other's record is uncertain, its committed end is unknown, so only a removal commits alone.
 """
 
 from collections.abc import Collection, Iterator, Mapping
 
-from chanmesh.core.leader.recovery import may_skip_link
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.wire.control import Standing, Vote
+from chanmesh.wire.control import UNSEALED_UPDATE, Vote
 
 STATE_KEY = ""
 """Stands for an operator's own state, beside the neighbours' names that stand for its links."""
@@ -62,6 +62,11 @@ class CommitRule:
     def record_link_write(self, operator: str, peer: str, epoch: int) -> None:
         self._versions.setdefault(operator, {})[peer] = epoch
 
+    def record_state_write(self, operator: str, epoch: int) -> None:
+        """Record that `epoch` writes all keys of `operator`."""
+        self._floors[operator] = epoch
+        self._versions.pop(operator, None)
+
     def is_balanced(self, votes: Mapping[str, Vote]) -> bool:
         for operator, vote in votes.items():
             for peer, link in vote.links.items():
@@ -70,45 +75,55 @@ class CommitRule:
                     return False
         return True
 
-    def is_admissible(self, operator: str, vote: Vote) -> bool:
-        """Return whether the revision and the skipped links of `vote` agree with the registry."""
-        registry = self._registry
-        record = registry.get_record(operator)
+    def is_admissible(self, operator: str, votes: Mapping[str, Vote]) -> bool:
+        """Return whether the revision and the links of the vote of `operator` agree with the registry."""
+        registry, vote = self._registry, votes[operator]
+        record, summary = registry.get_record(operator), vote.summary
+        if not registry.has_reported(operator):
+            return False
         is_overtaken = bool(record.state_epoch) and vote.revision.number < record.refuted.number
         is_outdated = is_overtaken or not vote.revision.is_newer_than(record.in_force)
         is_kept = vote.revision == record.in_force.include_peers(vote.links.keys() - vote.revision.deferred)
         is_kept = is_kept or vote.revision.is_suspension_of(record.in_force)
-        if vote.summary and (vote.summary.in_force != vote.revision or (is_outdated and not is_kept)):
-            return False
-        return all(
-            may_skip_link(registry, peer, link.skip_reason)
-            for peer, link in vote.links.items()
-            if link.skip_reason
-        )
+        if summary is not None:
+            is_consistent = (summary.in_force, summary.stamp) == (vote.revision, vote.vote_id)
+            if not is_consistent or summary.record is None or (is_outdated and not is_kept):
+                return False
+        for peer, link in vote.links.items():
+            if link.skip_reason and not registry.is_absent(peer):
+                return False
+            is_fitted = link.sealed and link.sealed != UNSEALED_UPDATE
+            if is_fitted and not registry.is_certain(peer) and not is_joint_link(operator, peer, votes):
+                return False
+        return True
 
     def commit_votes(self, votes: Mapping[str, Vote]) -> None:
         registry = self._registry
         epoch = registry.open_epoch().epoch
         for operator, vote in votes.items():
+            stamp = vote.vote_id if vote.is_locking else registry.get_record(operator).stamp
             joint = []
             for peer, link in vote.links.items():
-                if peer in votes and operator in votes[peer].links:
+                if is_joint_link(operator, peer, votes):
                     joint.append(peer)
                 elif link.sealed and registry.is_in_force(peer):
                     registry.open_entry(peer).link_updates[operator] = link.sealed
-                elif link.skip_reason and registry.get_standing(peer) is Standing.LOST:
-                    # Its channels may be on the air, so the voter has to list it as unverified.
-                    registry.open_entry(operator).possible_links.setdefault(peer, False)
-            for peer in filter(registry.is_in_force, vote.recovery_keys):
-                registry.open_entry(peer).recovery_keys[operator] = vote.recovery_keys[peer]
-            alone = (peer for peer, link in vote.links.items() if link.sealed or link.skip_reason)
-            registry.update_unconfirmed(operator, alone)
+                else:
+                    continue
+                registry.open_entry(peer).stamps[operator] = stamp
             registry.open_entry(operator).votes[vote.vote_id] = tuple(joint)
             if vote.summary is not None:
-                registry.set_in_force(operator, epoch, vote.summary, vote.vote_id)
+                registry.set_in_force(operator, epoch, vote.summary, epoch)
+                # A global vote does not list the links that it writes jointly.
+                for peer in registry.find_neighbours(operator) or () if vote.digest_sum else ():
+                    if peer in votes:
+                        registry.open_entry(peer).stamps[operator] = stamp
         for operator, keys in iterate_writes(votes):
             if keys is None:
-                self._floors[operator] = epoch
-                self._versions.pop(operator, None)
+                self.record_state_write(operator, epoch)
             else:
                 self._versions.setdefault(operator, {}).update(dict.fromkeys(keys, epoch))
+
+
+def is_joint_link(operator: str, peer: str, votes: Mapping[str, Vote]) -> bool:
+    return peer in votes and operator in votes[peer].links

@@ -32,7 +32,7 @@ class NightlyRun:
             self.deadline = now  # A cold solve or a recovery has this epoch, so the run takes the next.
             return False
         epoch.kind, epoch.duration_s = "nightly", now - self._started_at
-        members = {*registry.records, *self.missing, *self._recovery.list_unreported_names()}
+        members = {*registry.records, *self.missing, *self._recovery.list_unreported_members()}
         epoch.unanswered = tuple(sorted(members - self.answered))
         epoch.voter_count = len(self.answered)
         epoch.initiator_count = epoch.voter_count + len(epoch.unanswered)

@@ -89,7 +89,7 @@ class ProofTable:
     def build_proof(self, attempt: AttemptId, digests: Mapping[str, bytes], depth: int) -> ProofRecord:
         syncs = {name: self._sessions.find_sync(name) for name in digests}
         audits = {name: (sync.boot_id, digests[name]) for name, sync in syncs.items() if sync}
-        proof = ProofRecord(attempt, depth, {}, audits, has_plan_versions=True)
+        proof = ProofRecord(attempt, depth, {}, audits)
         proof.members = {name: self._get_role(name, proof) for name in digests}
         for name in digests:
             self._update_plan_version(name, proof)
@@ -126,14 +126,6 @@ class ProofTable:
 
     def _list_outdated_members(self, proof: ProofRecord) -> list[str]:
         return [name for name, each in proof.plan_versions.items() if self._plans.is_outdated(each)]
-
-    def complete_plan_versions(self, reported: Mapping[str, int] | None) -> None:
-        for number, proof in self.proofs.items():
-            if not proof.has_plan_versions:
-                if reported is not None:
-                    proof.plan_versions = {name: reported.get(name, 0) for name in proof.members}
-                proof.has_plan_versions = True
-                self.proofs.put(number, proof)
 
     def set_band_plan(self, bands: list[range] | None, version: int) -> None:
         used_versions = {each for proof in self.proofs.values() for each in proof.plan_versions.values()}
@@ -181,6 +173,8 @@ class ProofTable:
 
         An unconfirmed sync may lack a later save, so it takes back no relaxation and no owner's revision.
         """
+        if not self._registry.has_reported(operator):
+            return  # The stored roles hold until the registry knows which revision is in force.
         session = self._sessions.sessions[operator]
         for number in self.list_proofs(operator):
             proof = self.proofs[number]

@@ -1,422 +1,376 @@
 """The registry's side of recovery. Unknown means offline, never absent, and no step here searches.
 
-A registry that is behind keeps its rows, and announces an epoch after which it trusts none of them. Each
-member then reports its state, which the registry copies unless its own record is newer. A member that is
-behind reports in the same way, and stays in force even if its state is lost. Either way the member's links
-are unverified, until both ends have sent the same digest or have voted together.
+A leader without continuity cannot tell a restart from a rollback. Its *cold start* is an epoch that makes
+every record uncertain. The report of an intact store replaces its record and makes it certain again. Until
+then, the member's neighbours list it and pin their links to it. Once both records are certain, the link is
+compared. A store that is old or marked reports too, but changes nothing: it adopts a certain record, and
+beside an uncertain one only the commit of its operator's replacement ends the doubt.
 
-A silent rollback looks like a change of leader. Until a member is *confirmed*, by showing this leader its
-state in force, it may use channels that a lost epoch fitted to its neighbours' ends. A neighbour lists it as
-unverified if its own end may differ from that: it commits a new end, holds a vote on the link, or has
-restarted on a disk that may be old. That pins nothing. `models/recovery.pml` checks both rules.
+A report is *accepted* at once, and *answered* when the member's neighbours have reported too, or after a
+timeout. A restart at which every member is online therefore lists nobody. `models/recovery.pml` checks these
+rules.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection
-from enum import Enum, auto
-from functools import cached_property
-from itertools import chain, islice
+from collections.abc import Callable, Collection, Iterable, Mapping
+from itertools import filterfalse, islice
 from math import inf
 
-from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.core.leader.removals import is_removed_link, is_removed_state, record_linked_member
-from chanmesh.core.leader.rows import ProofRecord, ProofRole
-from chanmesh.core.leader.sessions import MemberSession
+from chanmesh.core.leader.commit import CommitRule, is_joint_link
+from chanmesh.core.leader.link_comparison import LinkComparison
+from chanmesh.core.leader.listings import ListingTable
+from chanmesh.core.leader.removals import (
+    has_removed_state,
+    is_readmitted,
+    is_removed_state,
+    record_linked_member,
+)
+from chanmesh.core.leader.rows import CONTRADICTED_EPOCH, ProofRecord, ProofRole
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.core.leader.unbound_links import UnboundLinks
-from chanmesh.core.transaction import Table
-from chanmesh.wire.control import ReportAnswer, SkipReason, Standing, StateSummary, Sync
+from chanmesh.errors import ConflictError
+from chanmesh.wire.control import RecoveryState, Report, ReportAnswer, ReportKind, StateSummary, Sync, Vote
 
 BATCH_INTERVAL_S = 0.25
 """Each batch is an epoch, and changes the result of every hub whose neighbours it holds."""
-QUIET_INTERVAL_S = 4.0
-"""A member that may have lost its state with the registry is answered once no other has reported for this
-long. Before that, it would come into force without the neighbours that are only reconnecting."""
-MAX_UNREPORTED_COUNT = 256
-"""Bounds `ReportAnswer.unreported`, because one epoch can answer every operator of a lost host."""
-
-
-class Event(Enum):
-    REGISTRY_BEHIND = auto()
-    STATE_MATCHES = auto()
-    """The member reports the state of its record, perhaps just copied, or it is known to have none."""
-    STATE_DIFFERS = auto()
-
-
-_CURRENT, _UNREPORTED, _LOST = Standing
-TRANSITIONS = {Event.REGISTRY_BEHIND: _UNREPORTED, Event.STATE_MATCHES: _CURRENT, Event.STATE_DIFFERS: _LOST}
-"""The standing after each event, whatever it was before. A committed state is always `CURRENT`."""
-
-
-def may_skip_link(registry: RegistryState, peer: str, reason: SkipReason) -> bool:
-    standing = registry.get_standing(peer)
-    if standing is _LOST:
-        is_unrecorded = reason is SkipReason.UNRECORDED and not registry.is_in_force(peer)
-        return is_unrecorded or reason is SkipReason.UNVERIFIED
-    return standing is _CURRENT and not registry.is_in_force(peer)
+MAX_BATCH_SIZE = 1_000
+"""Bounds the duration of one step. The next step continues a larger batch."""
 
 
 class RegistryRecovery:
-    def __init__(self, tables: LeaderTables, get_link_epoch: Callable[[str, str], int]) -> None:
-        self._unbound_links = UnboundLinks(tables.registry, get_link_epoch)
+    def __init__(
+        self, tables: LeaderTables, rule: CommitRule, list_member_names: Callable[[], Iterable[str]]
+    ) -> None:
         self._registry, self._sessions, self._changes = tables.registry, tables.sessions, tables.changes
-        self.member_names: Collection[str] = ()
-        self._restored = Table(self._registry.transaction, "restored_member/", str, bool)
-        """The members that list every unreported one, because they may lack any neighbour."""
-        self._unrecorded = Table(self._registry.transaction, "unrecorded/", str, bool)
-        """The members that have reported since, and of which no store, record or link has shown a state."""
-        self._relays: dict[str, None] = {}
+        self._rule, self._list_member_names = rule, list_member_names
+        self.links = LinkComparison(tables, rule)
+        self._listings = ListingTable(self._registry)
         self._pending: dict[str, None] = {}
-        self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
-        """Each member's unmatched link digests, with the state epoch that they belong to."""
-        self._link_holders: defaultdict[str, set[str]] = defaultdict(set)
-        """For each unreported name, the members that have shown this leader a link to it."""
-        self._unreported: list[str] | None = None
-        """The result of `list_unreported_names` for the current batch."""
-        self._batch_at = self._quiet_at = -inf
-        self._is_copying = False
-        self._first_epoch = self._registry.header.epoch + 1
-        self._released: set[str] = set()
-        """The members that this leader has let have updates, so that they may have reported its epochs."""
-        self._unlisted = {
-            name: None
-            for name, record in self._registry.records.items()
-            if record.standing is _LOST and self._has_unknown_neighbours(name)
-        }
-        """The members that lost a state whose neighbours the registry does not know."""
+        """The members whose last sync has a report or digests that a batch has yet to handle."""
+        self._accepted: dict[str, Report] = {}
+        """The reports that await their answers."""
+        self._awaited: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        """For each name, the members whose answers wait for its report."""
+        self._unanswered: set[str] = set()
+        """The members that had a record at this term's last cold start, and have had no answer since."""
+        self._batch_at = -inf
 
-    @cached_property
-    def _naming(self) -> defaultdict[str, list[str]]:
-        """For each unreported name, the members whose reports name it, also to an earlier leader."""
-        registry, naming = self._registry, defaultdict(list)
-        for operator, record in registry.records.items() if registry.header.base_epoch else ():
-            if record.standing is _CURRENT and record.report_epoch >= registry.header.base_epoch:
-                for peer in registry.find_neighbours(operator) or ():
-                    if registry.get_standing(peer) is _UNREPORTED:
-                        naming[peer].append(operator)
-        return naming
+    # Cold starts
 
-    def _has_unknown_neighbours(self, operator: str) -> bool:
-        return self._registry.is_in_force(operator) and not self._registry.has_summary(operator)
+    def start_cold(self, highest_epoch: int, now: float) -> None:
+        """Make every record uncertain, in an epoch above `highest_epoch`."""
+        self._registry.announce_cold_start(highest_epoch)
+        self._sessions.await_reports(now)
+        self._accepted.clear()
+        self._unanswered = set(self._registry.records)
+        self._sessions.add_recipients(self._sessions.sessions, is_broadcast=True)
 
-    def _apply_event(self, operator: str, event: Event, **fields: object) -> None:
-        self._registry.update_record(operator, standing=TRANSITIONS[event], **fields)
-        self._sessions.republish((operator,))
-
-    def is_registry_behind(self, operator: str, sync: Sync) -> bool:
-        """Return whether `sync` shows a lost epoch that the last recovery does not account for."""
+    def shows_lost_epoch(self, operator: str, sync: Sync) -> bool:
+        """Return whether `sync` shows a lost epoch that the last known loss does not account for."""
         registry = self._registry
-        if sync.applied_epoch < max(registry.header.base_epoch, 1):
+        if sync.applied_epoch < max(registry.header.loss_epoch, 1):
             return False
         # If the registry knows both the epoch and the member, another `cluster_id` is the store's error.
-        is_stranger = sync.cluster_id != registry.header.cluster_id and not registry.is_in_force(operator)
-        return is_stranger or not registry.has_decided(sync.applied_epoch)
+        is_foreign = sync.cluster_id != registry.header.cluster_id and not registry.is_in_force(operator)
+        return is_foreign or not registry.has_decided(sync.applied_epoch)
 
-    def start_recovery(self, highest_epoch: int) -> None:
-        self._registry.announce_recovery(highest_epoch)
-        self._digests, self._is_copying = {}, True
-        self._naming = defaultdict(list)
-        self._link_holders.clear()
-        self._restored.remove(*self._restored)
-        self._unrecorded.remove(*self._unrecorded)
-        self._sessions.republish(self._sessions.sessions)
-        for operator in list(self._registry.records):
-            self._apply_event(operator, Event.REGISTRY_BEHIND, unconfirmed=())
-        for operator in self._relays:
-            self._mark_unrecorded(operator)
-        for operator in self._changes.pending | self._registry.refuted:
-            self._changes.drop_change(operator, self._registry.get_record(operator).state_epoch)
+    def confirm_registry(self) -> None:
+        """Give each record the certainty that it had before the cold starts since the last known loss."""
+        registry, sessions = self._registry, self._sessions
+        if registry.certainty == "behind":
+            raise ConflictError(
+                f"the registry lost epochs before epoch {registry.header.loss_epoch}: it was restored, or "
+                "a replica or a member knows a later epoch; start the unreported members, or revoke them"
+            )
+        if registry.certainty == "confirmed":
+            return
+        uncertain = list(filterfalse(registry.is_certain, registry.records))
+        registry.update_header(is_confirmed=True)
+        for name in filter(registry.is_certain, self._listings.list_names()):
+            self._listings.remove_name(name)
+        for name in uncertain:
+            self._schedule_members(self.links.take_unmatched(name))
+        sessions.add_recipients(uncertain, is_broadcast=True)
+        self._end_report_timeout()
 
-    def on_sync(self, operator: str, sync: Sync, is_new_session: bool) -> None:
+    def list_uncertain_names(self) -> list[str]:
+        """Return the members whose records are uncertain, and the other names that a member lists."""
+        registry = self._registry
+        return sorted({*filterfalse(registry.is_certain, registry.records), *self._listings.list_names()})
+
+    def list_unreported_members(self) -> list[str]:
+        """Return the members that may have channels although the registry has lost their records."""
+        names = self._list_member_names() if self._registry.header.loss_epoch else ()
+        return list(filterfalse(self._registry.has_reported, names))
+
+    # Certainty
+
+    def _end_listings(self, operator: str, joint: Collection[str] = ()) -> None:
+        """The record of `operator` is certain again. Its links to `joint` were verified by both votes."""
+        for lister in self._listings.remove_name(operator):
+            if lister not in joint:
+                self.links.check_end(lister, operator)
+        self._schedule_members((*self.links.take_unmatched(operator), *self._awaited.pop(operator, ())))
+        self._sessions.republish((operator,))
+
+    def _start_listings(self, operator: str) -> None:
+        """The record of `operator` has become uncertain without a cold start."""
+        registry = self._registry
+        for peer in filter(registry.is_in_force, self._list_possible_peers(operator)):
+            self._listings.add_uncertain(peer, (operator,))
+        self._sessions.republish((operator,))
+
+    def _list_possible_peers(self, operator: str) -> list[str]:
+        """Return the names that may hold a link to `operator`."""
+        registry = self._registry
+        names = {*(registry.find_neighbours(operator) or ()), *registry.list_members_naming(operator)}
+        return sorted(names.union(self.links.list_holders(operator)).difference((operator,)))
+
+    def on_committed(self, votes: Mapping[str, Vote], uncertain: Iterable[str]) -> None:
+        """`uncertain` has the voters whose records the commit of `votes` has made certain."""
+        for operator in uncertain:
+            joint = {peer for peer in votes[operator].links if is_joint_link(operator, peer, votes)}
+            self._end_listings(operator, joint)
+        for operator, vote in votes.items() if self._registry.may_be_uncertain else ():
+            self._listings.add_uncertain(operator, vote.links)
+            if vote.summary is not None and vote.summary.neighbours is not None:
+                self._list_neighbours(operator, vote.summary.neighbours)
+
+    def _list_neighbours(self, operator: str, neighbours: Collection[str]) -> None:
+        """A listed name with a record may hold a link although `operator` shares no cell with it."""
+        listed = self._registry.get_record(operator).unreported
+        unrecorded = set(filterfalse(self._registry.records.__contains__, listed))
+        self._listings.remove_listings(operator, sorted(unrecorded.difference(neighbours)))
+        self._listings.add_uncertain(operator, neighbours)
+
+    # Removals
+
+    def remove_member(self, operator: str, is_announced: bool = True) -> None:
+        self._changes.drop_change(operator)
+        self._listings.remove_member(operator)
+        self.links.forget_member(operator)
+        self._unanswered.discard(operator)
+        self._registry.remove_member(operator, is_announced)
+        if self._registry.is_certain(operator):
+            self._end_listings(operator)
+
+    def set_removal(self, operator: str, epoch: int, is_current: bool) -> None:
+        """Drop the record of `operator` if the removal has outdated it. That record must be uncertain."""
         registry, record = self._registry, self._registry.get_record(operator)
-        self._unbound_links.on_sync(operator, sync)
-        entries = registry.list_entries_after(operator, sync.applied_epoch) if sync.stored_votes else ()
-        is_held = sync.state_epoch == record.state_epoch or any(
-            each.epoch == record.state_epoch and each.votes.keys() & sync.stored_votes for each in entries
-        )
-        if record.state_epoch and is_held and sync.standing is record.standing is _CURRENT:
-            registry.confirm_member(operator)
-        if sync.applied_epoch >= record.report_epoch and record.standing is not _UNREPORTED:
-            for peer, digest in sync.link_digests.items():
-                if digest and (
-                    record_linked_member(registry, peer, record.held_epoch)
-                    | self._record_lost_state(peer, record.held_epoch)
-                ):
-                    self._sessions.republish((peer,))
-                    for name in filter(registry.records.__contains__, self._restored):
-                        registry.open_entry(name).possible_links.setdefault(peer, False)
-        session = self._sessions.sessions[operator]
-        if is_new_session and record.state_epoch and sync.voted_peers != ():
-            # This store has passed the check for each term of which it has reported an epoch.
-            volatile_epoch = record.volatile_epoch if sync.applied_epoch >= record.durable_epoch else 0
-            session.unchecked_epoch = registry.find_term_start(max(sync.applied_epoch, volatile_epoch))
-            named = set(registry.find_neighbours(operator) or ()) if session.unchecked_epoch else set()
-            session.unconfirmed = list(named.intersection(sync.voted_peers or named))
-        if not session.unchecked_epoch:
-            self._released.add(operator)
-        if session.unchecked_epoch or sync.summary or sync.link_digests or operator in self._digests:
+        was_certain = registry.is_certain(operator)
+        registry.removal_epochs[operator] = epoch
+        (registry.removed.add if is_current else registry.removed.discard)(operator)
+        is_linked = is_readmitted(registry, operator, record.linked_epoch)
+        is_removed = is_current and operator in registry.records and not is_linked
+        if is_removed or has_removed_state(registry, operator):
+            self.remove_member(operator, is_announced=False)
+            if is_linked:
+                record_linked_member(registry, operator, record.linked_epoch)
+        if not registry.is_certain(operator):
+            self._start_listings(operator)
+        elif not was_certain:
+            self._end_listings(operator)
+
+    # Reports
+
+    def on_sync(self, operator: str, sync: Sync) -> None:
+        if sync.report or sync.summary or sync.link_digests or self.links.has_unverified(operator):
             self._pending[operator] = None
+        if sync.link_report is not None and self._holds_record(operator, sync):
+            self.links.add_report(operator, sync.link_report)
+            self._schedule_members(self.links.take_unmatched(operator))
 
-    def _record_lost_state(self, peer: str, held_epoch: int) -> bool:
-        """Return whether a link from `held_epoch` is the first sign of a state that `peer` did not report."""
-        registry, record = self._registry, self._registry.get_record(peer)
-        is_later = record.held_epoch < held_epoch and not is_removed_link(registry, peer, held_epoch)
-        if peer not in self._unrecorded or record.state_epoch or not is_later:
-            return False
-        self._unrecorded.remove(peer)
-        return True
+    def _holds_record(self, operator: str, sync: Sync) -> bool:
+        """Return whether the sender of `sync` and the registry agree on its state, outside a recovery."""
+        registry = self._registry
+        is_current = (
+            sync.recovery_state is registry.get_recovery_state(operator) is not RecoveryState.UNREPORTED
+        )
+        return is_current and sync.cluster_id == registry.header.cluster_id
 
-    def recheck_links(self, peer: str) -> None:
-        """Compare the unmatched links to `peer` again, because its removal has changed."""
-        for operator, (_, digests) in self._digests.items():
-            if peer in digests:
-                self._pending[operator] = None
-                if digests[peer]:
-                    record_linked_member(self._registry, peer, self._registry.get_record(operator).held_epoch)
+    def _schedule_members(self, operators: Iterable[str]) -> None:
+        self._pending.update(dict.fromkeys(operators))
+
+    def _end_report_timeout(self) -> None:
+        self._sessions.stop_awaiting_reports()
+        self._awaited.clear()
+        self._schedule_members(self._accepted)
 
     def step(self, now: float) -> float:
         """Handle the reports and digests of the pending members. Return when to step again."""
-        if self._is_copying:
-            self._is_copying, self._quiet_at = False, now + QUIET_INTERVAL_S
-        if self._pending and now >= self._batch_at:
-            pending, self._pending, self._batch_at = self._pending, {}, now + BATCH_INTERVAL_S
-            self._unreported = None
-            for operator in pending:
-                self._digests.pop(operator, None)
-                session = self._sessions.sessions.get(operator)
-                if session is not None and session.unchecked_epoch:
-                    self._check_rollback(operator, session, now)
-                if session is not None and not session.unchecked_epoch:
-                    self._handle_sync(operator, session.sync, now)
-        return self._batch_at if self._pending else inf
+        sessions = self._sessions
+        if (deadline := sessions.report_deadline) is not None:
+            has_unknown_members = self._registry.certainty == "behind" or not self._registry.records
+            if now >= deadline or not (self._unanswered or has_unknown_members):
+                self._end_report_timeout()
+        # A member that has yet to connect may know a later epoch, if the clock has gone back.
+        batch_at = max(self._batch_at, sessions.answer_deadline)
+        if self._pending and now >= batch_at:
+            batch = list(islice(self._pending, MAX_BATCH_SIZE))
+            self._pending = dict.fromkeys(islice(self._pending, MAX_BATCH_SIZE, None))
+            batch_at = self._batch_at = now if self._pending else now + BATCH_INTERVAL_S
+            for operator in [name for name in batch if self._handle_sync(name)]:
+                self._pending.pop(operator, None)
+                self._answer_if_due(operator)
+        return min(batch_at if self._pending else inf, sessions.report_deadline or inf)
 
-    def _check_rollback(self, operator: str, session: MemberSession, now: float) -> None:
-        """Have a restarted member or a voter list its unconfirmed neighbours, before it gets any update."""
-        registry, sessions = self._registry, self._sessions
-        peers = registry.select_unconfirmed(session.unconfirmed)
-        is_voter = session.sync.voted_peers is not None  # Its change must not wait longer than the others.
-        deadline = sessions.commit_delay_deadline if is_voter else sessions.reconnect_deadline
-        # A neighbour that gets no update yet cannot tell its operator that a rollback undid its channels.
-        is_withheld = (
-            each and each.unchecked_epoch for each in map(sessions.sessions.get, session.unconfirmed)
-        )
-        if now < (deadline or now) and (peers or any(is_withheld)):
-            self._pending[operator] = None  # After a restart of everything, most are about to connect.
-            return
-        if peers or session.unchecked_epoch < registry.header.base_epoch:
-            registry.update_unconfirmed(operator, peers)
-            entry = registry.open_entry(operator)
-            entry.unknown_epoch = session.unchecked_epoch
-            entry.confirmed_epochs = dict.fromkeys(sorted(peers), entry.epoch)
-            if operator not in self._released:
-                entry.listed_epoch = max(entry.unknown_epoch, self._first_epoch, registry.header.base_epoch)
-        joined = {
-            peer: registry.join_epochs[peer]
-            for peer in sorted(registry.join_epochs.keys() & set(session.unconfirmed))
-        }
-        if joined and operator not in self._released:
-            entry = registry.open_entry(operator)
-            entry.listed_epoch = entry.listed_epoch or max(session.unchecked_epoch, self._first_epoch)
-            entry.unknown_epoch = entry.unknown_epoch or entry.listed_epoch
-            entry.confirmed_epochs |= joined
-        session.unchecked_epoch, session.unconfirmed = 0, []
-        self._released.add(operator)
-        self._sessions.add_recipients((operator,))
+    def finish_step(self) -> None:
+        self._listings.write_lists()
 
-    def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
+    def _handle_sync(self, operator: str) -> bool:
+        """Return whether the last sync of `operator` has a report that is accepted and not answered."""
         registry, record = self._registry, self._registry.get_record(operator)
-        minimum_epoch = max(registry.header.base_epoch, record.report_epoch, record.state_epoch)
+        accepted, session = self._accepted.pop(operator, None), self._sessions.sessions.get(operator)
+        if session is None or not session.is_confirmed:
+            return False
+        sync, report = session.sync, session.sync.report
+        state_epoch = record.state_epoch if registry.has_decided(record.state_epoch) else 0
+        minimum_epoch = max(registry.header.base_epoch, record.report_epoch, state_epoch)
         if sync.applied_epoch < minimum_epoch or sync.cluster_id != registry.header.cluster_id:
-            return  # It is about to learn something that outdates this sync.
-        if sync.standing is _UNREPORTED:
-            if sync.summary is None:
-                return
-            is_stateless = not (sync.state_epoch or record.state_epoch)
-            if (
-                is_stateless or self._may_lack_neighbours(operator, sync, sync.summary)
-            ) and now < self._quiet_at:
-                self._pending[operator] = None
-            else:
-                self._answer_report(operator, sync, sync.summary)
-        elif (sync.standing, sync.state_epoch) == (record.standing, record.state_epoch):
-            if sync.summary is not None and record.state_epoch and record.standing is _CURRENT:
-                registry.set_in_force(operator, record.state_epoch, sync.summary, record.vote_id)
-                self._unlisted = dict.fromkeys(filter(self._has_unknown_neighbours, self._unlisted))
-                self._pending |= self._unlisted
-            self._compare_digests(operator, sync)
-
-    def _may_lack_neighbours(self, operator: str, sync: Sync, summary: StateSummary) -> bool:
-        """Return whether both the store and the record are known to be old, so that any member may be one."""
-        is_behind = (
-            max(sync.state_epoch, summary.held_epoch) < self._registry.get_record(operator).state_epoch
+            return False  # It is about to learn something that outdates this sync.
+        if report is None:
+            if self._holds_record(operator, sync) and sync.state_epoch == record.state_epoch:
+                self._handle_current_sync(operator, sync)
+            return False
+        is_repeated = accepted is not None and (accepted.gap_id, accepted.kind) == (
+            report.gap_id,
+            report.kind,
         )
-        return self._registry.get_standing(operator) is _UNREPORTED and (summary.is_restored or is_behind)
+        if not is_repeated and not self._accept_report(operator, sync, report):
+            return False
+        self._accepted[operator] = report
+        if report.kind in (ReportKind.HELD, ReportKind.ADOPTED):
+            self.links.set_unverified(operator, sync)
+        if report.kind is ReportKind.HELD:
+            self.links.add_report(operator, sync.link_report)
+        if registry.is_certain(operator):
+            self._end_listings(operator)
+        return True
 
-    def _mark_unrecorded(self, operator: str) -> None:
-        """`operator` holds no state. A refuted first revision or an earlier recovery leaves such a record."""
-        record = self._registry.get_record(operator)
-        is_stateless = record.standing is _UNREPORTED and not (record.state_epoch or record.linked_epoch)
-        if is_stateless or operator not in self._registry.records:
-            self._unrecorded.put(operator, True)
-            self._pending |= dict.fromkeys(self._restored)
+    def _handle_current_sync(self, operator: str, sync: Sync) -> None:
+        registry, record, summary = self._registry, self._registry.get_record(operator), sync.summary
+        lacks_rows = record.state_epoch and not record.is_lost and operator not in registry.shared_records
+        if lacks_rows and summary is not None and _is_whole(summary) and summary.in_force == record.in_force:
+            registry.set_in_force(operator, record.state_epoch, summary, record.stamp_epoch)
+            self._list_neighbours(operator, summary.neighbours or ())
+            self._sessions.add_recipients((operator,))
+        self.links.set_unverified(operator, sync)
+        self.links.verify_links(operator)
+        self._sessions.republish(sync.link_digests)  # The directory calls a name without an entry absent.
 
-    def set_relay(self, operator: str, is_relay: bool) -> None:
-        """A connected dedicated relay has no store and sends no report, so this stands for an empty one."""
-        if not is_relay:
-            self._relays.pop(operator, None)
-        elif operator not in self._relays:
-            self._relays[operator] = None
-            if self._registry.get_standing(operator) is _UNREPORTED:
-                self._mark_unrecorded(operator)
+    def _accept_report(self, operator: str, sync: Sync, report: Report) -> bool:
+        """Update the record from `report`. Return False if the report lacks rows that the registry needs."""
+        registry, record, summary = self._registry, self._registry.get_record(operator), report.summary
+        was_certain = registry.is_certain(operator)
+        has_state = report.kind in (ReportKind.HELD, ReportKind.ADOPTED) and report.state_epoch > 0
+        if has_state and (summary is None or not (summary.stamp == record.stamp or _is_whole(summary))):
+            return False
+        self.links.forget_member(operator)
+        if report.kind.is_authoritative and not was_certain:
+            is_kept = has_state and not is_removed_state(registry, operator, report.state_epoch)
+            self._replace_record(operator, sync, report, summary if is_kept else None)
+        elif (
+            summary is not None and report.kind is ReportKind.HELD and self._has_same_state(operator, report)
+        ):
+            self._store_summary(operator, report, summary)
+        elif report.kind is ReportKind.CONTRADICTED or not (has_state or registry.has_neighbours(operator)):
+            registry.update_record(operator, certain_epoch=CONTRADICTED_EPOCH)
+            self._start_listings(operator)
+        is_held = report.kind is ReportKind.HELD and self._has_same_state(operator, report)
+        registry.update_record(operator, is_lost=not (is_held or registry.is_absent(operator)))
+        if is_held and sync.link_report is not None and not was_certain:
+            self._record_links(operator, sync.link_report.digests | sync.link_digests, report.held_epoch)
+        self._schedule_members(self._awaited.pop(operator, ()))
+        return True
 
-    def list_unreported_names(self) -> list[str]:
-        """Return the members that may have channels which the registry has lost."""
-        registry = self._registry
-        names = self.member_names if registry.header.base_epoch else ()
-        return [
-            name
-            for name in names
-            if registry.get_standing(name) is _UNREPORTED and name not in self._unrecorded
-        ]
+    def _has_same_state(self, operator: str, report: Report) -> bool:
+        record, summary = self._registry.get_record(operator), report.summary
+        is_equal = summary is not None and (report.state_epoch, summary.in_force) == (
+            record.state_epoch,
+            record.in_force,
+        )
+        return is_equal and record.state_epoch > 0
 
-    def _may_have_unknown_links(self, operator: str) -> bool:
-        """Return whether `operator` may use channels whose links no store has reported."""
-        is_stateless = operator in self._unrecorded and not self._registry.is_in_force(operator)
-        return self._registry.get_standing(operator) is not _CURRENT and not is_stateless
+    def _replace_record(
+        self, operator: str, sync: Sync, report: Report, summary: StateSummary | None
+    ) -> None:
+        known = self._changes.get_last_saved(operator)
+        if summary is None:
+            self._registry.clear_state(operator)
+        else:
+            self._store_summary(operator, report, summary)
+        saved_epoch = (
+            known.epoch if known.revision.identifier == sync.saved.identifier else report.saved_epoch
+        )
+        self._changes.replace_change(operator, sync.saved, saved_epoch)
 
-    def _date_unreported_links(self, operator: str) -> dict[str, int]:
-        """Return `ReportAnswer.unreported`.
-
-        Only the first report of `operator` and a restored record of the peer show that they had no link.
-        """
+    def _store_summary(self, operator: str, report: Report, summary: StateSummary) -> None:
         registry, record = self._registry, self._registry.get_record(operator)
-        if (epoch := record.recovered_epoch) is None or record.state_epoch <= registry.header.base_epoch:
-            return {}
-        if self._unreported is None:
-            self._unreported = self.list_unreported_names()
-        linked = {peer for peer, holders in self._link_holders.items() if operator in holders}
-        return {
-            peer: 0 if peer in linked else max(epoch, registry.get_record(peer).state_epoch)
-            for peer in islice(chain(sorted(linked), self._unreported), MAX_UNREPORTED_COUNT)
-            if registry.get_standing(peer) is _UNREPORTED
-        }
+        stamp_epoch = record.stamp_epoch if summary.stamp == record.stamp else report.stamp_epoch
+        registry.set_in_force(operator, report.state_epoch, summary, stamp_epoch or registry.next_epoch)
 
-    def _answer_report(self, operator: str, sync: Sync, summary: StateSummary) -> None:
-        registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
-        standing, naming = registry.get_standing(operator), self._naming.pop(operator, ())
-        self._link_holders.pop(operator, None)
-        was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
-        may_lack_neighbours = self._may_lack_neighbours(operator, sync, summary)
-        has_record = operator in registry.records
-        # A backup may predate the first state, and so may an empty store of a member that has run before.
-        if not (state_epoch or summary.is_restored) and (summary.held_epoch or not has_record):
-            self._mark_unrecorded(operator)
-        # A restored record can hold a state that a later history revoked, or undid before it was applied.
-        first_epoch = max(record.state_epoch + 1, registry.removal_epochs.get(operator, 0))
-        is_later = max(state_epoch, summary.held_epoch) >= first_epoch
-        is_later &= not is_removed_state(registry, operator, state_epoch)
-        is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
-        is_newer = was_unreported and is_later and not is_equal and bool(state_epoch or record.state_epoch)
-        is_held = state_epoch > 0 and (is_newer or is_equal)
-        if is_newer:
-            self._changes.replace_change(operator, sync.saved, state_epoch, summary.held_epoch)
-        if is_held or is_newer:
-            self._is_copying |= was_unreported
-            registry.set_in_force(operator, state_epoch, summary)
-        if is_newer:
-            self._changes.add_revision(operator, sync.saved)
-        # If neither side knows a state, both may have lost it, and its channels may still be on the air.
-        is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
-        entry, event = registry.open_entry(operator), Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES
-        held_epoch = summary.held_epoch if is_held or not registry.is_in_force(operator) else 0
-        self._apply_event(operator, event, report_epoch=entry.epoch, held_epoch=held_epoch)
-        if summary.held_epoch:
-            registry.update_record(operator, linked_epoch=0)
-        if standing is _UNREPORTED or (was_unreported and is_held):
-            registry.update_record(operator, recovered_epoch=summary.held_epoch)
-        registry.resend_exclusions(operator)
-        record, named = registry.get_record(operator), registry.find_neighbours(operator)
-        reported = (sync.gap_id, state_epoch, summary.in_force)
-        lost_names = named if is_lost and named else ()
-        unreported = self._date_unreported_links(operator) if is_lost else {}
-        unbound = self._unbound_links.list_peers(operator) if is_lost else ()
-        entry.answer = ReportAnswer(
-            reported, record.standing, record.state_epoch, record.in_force, lost_names, unreported, unbound
-        )
-        entry.refuted, entry.unconfirmed = record.refuted, record.unconfirmed
-        if is_held and not may_lack_neighbours:  # An old disk may predate their links.
-            unnamed = set(filter(registry.is_in_force, naming)).difference(named or ())
-            entry.possible_links |= dict.fromkeys(sorted(unnamed), True)
-        if not (is_held or is_lost):
-            return  # It is known to have no state, so a neighbour's copy of a link is from before a reset.
-        if not has_record and self._may_have_unknown_links(operator):
-            for name in filter(registry.records.__contains__, self._restored):
-                registry.open_entry(name).possible_links.setdefault(operator, False)
-        if may_lack_neighbours:
-            self._restored.put(operator, True)
-            names = (*registry.records, *sorted(self.member_names))
-            unknown = (name for name in names if name != operator and self._may_have_unknown_links(name))
-            entry.possible_links |= dict.fromkeys(unknown, False)
-        if may_lack_neighbours or not (is_held and was_unreported):
-            # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
-            may_share = named is None and registry.is_in_force(operator)
-            entry.possible_links |= dict.fromkeys(registry.list_members_naming(operator), may_share)
-            if may_share:  # Any member whose neighbours are unknown too may rely on the lost state.
-                others = filter(self._has_unknown_neighbours, registry.records)
-                entry.possible_links |= {name: True for name in others if name != operator}
-                self._unlisted[operator] = None
-        for peer in named or ():
-            is_reported = registry.get_standing(peer) is not _UNREPORTED
-            if registry.is_in_force(peer) or registry.get_standing(peer) is not _CURRENT:
-                # A name without a state may be no member, so it must not pin anything.
-                entry.possible_links[peer] = registry.is_in_force(peer)
-            # A neighbour that reported earlier may have missed the creation of the link.
-            is_compared = operator in self._digests.get(peer, (0, ()))[1]
-            if is_held and was_unreported and is_reported and peer in registry.records and not is_compared:
+    def _record_links(self, operator: str, digests: Mapping[str, bytes], held_epoch: int) -> None:
+        """Tell the registry, and each peer whose state is lost, that `operator` holds a link to that peer."""
+        registry = self._registry
+        for peer in filterfalse(registry.is_certain, digests):
+            if registry.get_recovery_state(peer) is RecoveryState.LOST:
                 registry.open_entry(peer).possible_links[operator] = True
-            elif is_held and not is_reported:
-                self._naming[peer].append(operator)
+        for peer in [name for name, digest in digests.items() if digest and not registry.is_in_force(name)]:
+            was_certain = registry.is_certain(peer)
+            if record_linked_member(registry, peer, held_epoch):
+                self._sessions.republish((peer,))
+                if was_certain:
+                    self._start_listings(peer)
 
-    def _compare_digests(self, operator: str, sync: Sync) -> None:
-        registry, unmatched, held_epoch = self._registry, {}, self._registry.get_record(operator).held_epoch
-        named = set(registry.find_neighbours(operator) or ()) if sync.link_digests else set()
-        is_unlisted = sync.standing is _LOST and self._has_unknown_neighbours(operator)
-        naming = set(registry.list_members_naming(operator)) if is_unlisted else set()
-        for peer, digest in sync.link_digests.items():
-            state_epoch, others = self._digests.get(peer) or (0, {})
-            record = registry.get_record(peer)
-            is_current = record.standing is _CURRENT and record.state_epoch == state_epoch
-            is_stateless = peer in self._unrecorded and not record.state_epoch
-            may_have_link = (peer in registry.records or peer in self.member_names) and not is_stateless
-            is_dropped = sync.standing is _CURRENT and peer not in named and not may_have_link
-            # No constraint binds on a link whose other end shares no cell.
-            is_dropped |= (
-                is_unlisted
-                and record.standing is _CURRENT
-                and registry.has_summary(peer)
-                and peer not in naming
-            )
-            if is_current and digest and others.get(operator) == digest:
-                del others[operator]
-                registry.open_entry(operator).verified_links[peer] = digest
-                registry.open_entry(peer).verified_links[operator] = digest
-            elif may_skip_link(registry, peer, SkipReason.ABSENT) or (is_dropped and not digest):
-                registry.open_entry(operator).verified_links[peer] = b""
-            elif (
-                digest
-                and not record.state_epoch
-                and (record.held_epoch >= held_epoch > 0 or is_removed_link(registry, peer, held_epoch))
-            ):
-                # The peer had no state after this store's last epoch. It may have gained one since.
-                entry = registry.open_entry(operator)
-                entry.verified_links[peer], entry.possible_links[peer] = b"", False
-            else:
-                unmatched[peer] = digest
-                if digest and registry.get_standing(peer) is _UNREPORTED:
-                    self._link_holders[peer].add(operator)
-        if unmatched:
-            self._digests[operator] = (sync.state_epoch, unmatched)
-            self._sessions.republish(unmatched)  # The directory calls a name without a record absent.
+    def _answer_if_due(self, operator: str) -> None:
+        registry, sync = self._registry, self._sessions.sessions[operator].sync
+        neighbours = registry.find_neighbours(operator) or ()
+        linked = tuple(sync.link_report.digests) if sync.link_report else ()
+        if self._sessions.report_deadline is not None:
+            # Any member may be a neighbour of a state that is uncertain and lost.
+            has_unknown_neighbours = not registry.is_certain(operator)
+            awaited = next(filter(self._is_awaited, (*neighbours, *linked)), None)
+            if awaited is not None:
+                self._awaited[awaited][operator] = None
+                return
+            if has_unknown_neighbours and registry.certainty == "behind":
+                return
+        self._answer_report(operator, sync, self._accepted.pop(operator))
+        self._list_neighbours(operator, neighbours)
+        self._listings.add_uncertain(operator, linked)
+
+    def _is_awaited(self, name: str) -> bool:
+        registry = self._registry
+        if registry.is_certain(name) or name in self._accepted or registry.has_reported(name):
+            return False
+        return name in registry.records or registry.certainty == "behind"
+
+    def _answer_report(self, operator: str, sync: Sync, report: Report) -> None:
+        registry, entry = self._registry, self._registry.open_entry(operator)
+        if not registry.has_reported(operator) and sync.link_report is not None:
+            self.links.check_all_ends(operator, sync.link_report)
+        is_dated = report.kind.is_authoritative
+        registry.update_record(operator, report_epoch=entry.epoch, held_epoch=report.held_epoch * is_dated)
+        record, is_certain = registry.get_record(operator), registry.is_certain(operator)
+        state = registry.get_recovery_state(operator)
+        entry.answer = ReportAnswer(
+            report.gap_id, state, record.state_epoch, record.in_force, record.stamp, is_certain
+        )
+        entry.refuted, entry.unreported, entry.deferrers = record.refuted, record.unreported, record.deferrers
+        registry.resend_exclusions(operator)
+        if record.is_lost or (report.has_missed_entries and record.state_epoch):
+            named = set(registry.find_neighbours(operator) or ())
+            entry.possible_links |= {
+                peer: peer in named or not is_certain
+                for peer in self._list_possible_peers(operator)
+                if peer in registry.records and not registry.is_absent(peer)
+                if record.is_lost or self.links.may_hold_link(peer, operator)
+            }
+        if record.is_lost:
+            self._rule.record_state_write(operator, entry.epoch)
+        self._unanswered.discard(operator)
+        self._sessions.republish((operator,))
+
+    # Contradictions
 
     def select_suspensions(self, proof: ProofRecord) -> dict[str, tuple[str, ...]]:
         """Return the peers that each participant may suspend, if `proof` holds on the revisions in force.
@@ -438,3 +392,7 @@ class RegistryRecovery:
             for name, rank in ranks.items()
         }
         return {name: peers for name, peers in links.items() if peers}
+
+
+def _is_whole(summary: StateSummary) -> bool:
+    return summary.record is not None and summary.neighbours is not None

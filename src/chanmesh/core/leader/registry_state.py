@@ -4,7 +4,7 @@ Everything that one step decides forms one epoch. Each member has a log of what 
 is truncated once the member has applied it durably, or when it exceeds `LeaderOptions.max_log_bytes`.
 """
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from itertools import takewhile
@@ -13,12 +13,20 @@ from msgspec import Raw
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
-from chanmesh.core.leader.status import EpochSummary, Verdict
+from chanmesh.core.leader.rows import (
+    CONTRADICTED_EPOCH,
+    FORMAT_VERSION,
+    HEADER_KEY,
+    MemberRecord,
+    RegistryHeader,
+    format_log_key,
+)
+from chanmesh.core.leader.shared_records import SharedRecordTable
+from chanmesh.core.leader.status import Certainty, EpochSummary, Verdict
 from chanmesh.core.options import LeaderOptions
 from chanmesh.core.timeline import UNKNOWN, VerdictTimeline
 from chanmesh.core.transaction import Table, Transaction
-from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing, StateSummary
+from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, RecoveryState, Revision, StateSummary
 
 NO_RECORD = MemberRecord()
 _LOG_ROW_OVERHEAD_BYTES = 64
@@ -43,6 +51,7 @@ class RegistryState:
         self._open_entries: dict[str, LogEntry] = {}
         self.transaction = transaction
         self.records = Table(transaction, "member/", str, MemberRecord)
+        self.shared_records = SharedRecordTable(transaction)
         self._logs: defaultdict[str, list[LogEntry]] = defaultdict(list)
         self._log_bytes: Counter[str] = Counter()
         self._total_log_bytes = 0
@@ -63,23 +72,17 @@ class RegistryState:
         self.timeline = VerdictTimeline(transaction.load("verdicts", list[tuple[int, int]]) or ())
         self._skipped = transaction.load("skipped", list[tuple[int, int]]) or []
         header = transaction.load(HEADER_KEY, RegistryHeader)
-        self._is_new = header is None
         self.header = header or RegistryHeader(FORMAT_VERSION, int.from_bytes(random_bytes(4)) + 1)
         self.update_header(term=max(self.header.term + 1, minimum_epoch))
         self.refuted = {name: each.refuted for name, each in self.records.items() if each.refuted.number}
-        self._confirmed: set[str] = set()
-        """The names for which no lost epoch can hold another state (`core.leader.recovery`)."""
-        self._listers: defaultdict[str, set[str]] = defaultdict(set)
-        """For each other name, the members that may list it as unverified."""
-        self._outdated_listers: set[str] = set()
-        self.join_epochs: dict[str, int] = {}
-        """The names that this leader has confirmed only by putting them in force, each with that epoch."""
+        self._contradicted = {
+            name for name, each in self.records.items() if each.certain_epoch == CONTRADICTED_EPOCH
+        }
         self._deferrers: defaultdict[str, set[str]] = defaultdict(set)
         """For each name, the members whose revision in force defers it."""
+        self._outdated_deferrals: set[str] = set()
         for name, record in self.records.items():
             self._update_deferrers(name, NO_REVISION, record.in_force)
-            for peer in record.unconfirmed:
-                self._listers[peer].add(name)
 
     def update_header(self, **changes: object) -> None:
         for name, value in changes.items():
@@ -94,18 +97,44 @@ class RegistryState:
     def is_in_force(self, operator: str) -> bool:
         return self.get_record(operator).state_epoch > 0
 
-    def get_standing(self, operator: str) -> Standing:
-        """After a recovery, any name may be a member with channels, until it reports or is removed."""
+    @property
+    def certainty_epoch(self) -> int:
+        """What the registry learned before this epoch may have been outdated by a lost one."""
+        return self.header.loss_epoch if self.header.is_confirmed else self.header.base_epoch
+
+    @property
+    def certainty(self) -> Certainty:
+        if self.header.is_confirmed or not self.header.base_epoch:
+            return "confirmed"
+        return "behind" if self.header.loss_epoch == self.header.base_epoch else "unconfirmed"
+
+    @property
+    def may_be_uncertain(self) -> bool:
+        """False if every name is certain."""
+        return bool(self.certainty_epoch or self._contradicted)
+
+    def is_certain(self, operator: str) -> bool:
+        """After a cold start, any name may be a member with channels, until it reports or is removed."""
         if (record := self.records.get(operator)) is not None:
-            return record.standing
-        is_known = self.get_reset_epoch(operator) >= self.header.base_epoch
-        return Standing.CURRENT if is_known or operator in self.removed else Standing.UNREPORTED
+            return record.certain_epoch >= self.certainty_epoch
+        return operator in self.removed or self.get_reset_epoch(operator) >= self.certainty_epoch
+
+    def is_absent(self, operator: str) -> bool:
+        """Return whether `operator` is known to have no state in force."""
+        return not self.is_in_force(operator) and self.is_certain(operator)
+
+    def has_reported(self, operator: str) -> bool:
+        """Return whether the registry awaits no report from `operator`."""
+        record = self.records.get(operator)
+        return self.is_certain(operator) if record is None else record.report_epoch >= self.certainty_epoch
+
+    def get_recovery_state(self, operator: str) -> RecoveryState:
+        if not self.has_reported(operator):
+            return RecoveryState.UNREPORTED
+        return RecoveryState.LOST if self.get_record(operator).is_lost else RecoveryState.CURRENT
 
     def get_reset_epoch(self, operator: str) -> int:
         return self._reset_epochs.get(operator, 0)
-
-    def get_fingerprint(self, operator: str) -> bytes:
-        return self.get_record(operator).fingerprint if operator in self._neighbours else b""
 
     def find_neighbours(self, operator: str) -> tuple[str, ...] | None:
         """Return the operators that the revision in force shares a cell with, or None without a summary."""
@@ -124,9 +153,9 @@ class RegistryState:
             for peer in self.find_neighbours(operator) or ():
                 update(self._naming[peer], operator)
 
-    def has_summary(self, operator: str) -> bool:
-        """Return whether the neighbours of `operator` are known. Releases before 0.4.0 stored none."""
-        return operator in self._neighbours
+    def has_neighbours(self, operator: str) -> bool:
+        """Return False if `operator` is in force, and a migration has left its neighbours unknown."""
+        return operator in self._neighbours or not self.is_in_force(operator)
 
     def list_members_deferring(self, operator: str) -> list[str]:
         return sorted(self._deferrers.get(operator, ()))
@@ -148,39 +177,23 @@ class RegistryState:
         epochs = sorted(takewhile(lambda each: each > epoch, reversed(self._resets)))
         return tuple((each, operator) for each in epochs for operator in self._resets[each])
 
-    def is_possible_epoch(self, epoch: int, recovery_floor: int) -> bool:
+    def is_possible_epoch(self, epoch: int) -> bool:
         """Return whether any history can have reached `epoch`. A new one would continue from it."""
-        return epoch <= max(self.header.epoch, self._minimum_epoch, recovery_floor) + MAX_EPOCH_LEAD
+        return epoch <= self.next_epoch + MAX_EPOCH_LEAD
 
     def has_decided(self, epoch: int) -> bool:
         """Return False if `epoch` is a number that this history has not reached or has skipped."""
         index = bisect_right(self._skipped, epoch, key=lambda bounds: bounds[0]) if self._skipped else 0
         return epoch <= self.header.epoch and not (index and epoch <= self._skipped[index - 1][1])
 
-    def find_term_start(self, epoch: int) -> int:
-        """Return the first epoch after `epoch` that follows skipped numbers, as after a rollback, or 0."""
-        index = bisect_left(self._skipped, max(epoch, self.header.first_epoch), key=lambda bounds: bounds[1])
-        return self._skipped[index][1] + 1 if index < len(self._skipped) else 0
-
-    def select_unconfirmed(self, names: Iterable[str]) -> list[str]:
-        """A first leader has lost no epoch, and a recovery has left every link unverified."""
-        if not self.find_term_start(self.header.base_epoch):
-            return []
-        return [name for name in names if name not in self._confirmed]
-
     @property
     def verdict(self) -> Verdict | None:
-        """None before the first epoch, and while a recovering registry has no member's report."""
-        has_report = any(record.standing is not Standing.UNREPORTED for record in self.records.values())
-        is_unknown = self.header.base_epoch and not has_report
+        """None before the first epoch, and while a registry that has lost epochs has no member's report."""
+        loss_epoch = self.header.loss_epoch
+        is_unknown = loss_epoch and all(record.report_epoch < loss_epoch for record in self.records.values())
         if is_unknown or not self.header.epoch or self.header.is_held:
             return None
         return "partial" if self.refuted else "solved"
-
-    @property
-    def is_below_minimum(self) -> bool:
-        """Whether a lost history may have a later epoch than this one's latest."""
-        return not self._is_new and self.header.epoch < self._minimum_epoch
 
     # Deciding an epoch
 
@@ -190,12 +203,7 @@ class RegistryState:
 
     @property
     def next_epoch(self) -> int:
-        return self.header.epoch + 1 if self._is_new else max(self.header.epoch + 1, self._minimum_epoch)
-
-    def skip_to_minimum_epoch(self) -> None:
-        if self._is_new:
-            self._is_new = False
-            self.update_header(first_epoch=self._minimum_epoch)
+        return max(self.header.epoch + 1, self._minimum_epoch)
 
     def open_epoch(self) -> EpochSummary:
         """Return this step's epoch, which the first call creates."""
@@ -212,60 +220,54 @@ class RegistryState:
         """Return the log entry of `operator` for this step's epoch."""
         return self._open_entries.setdefault(operator, LogEntry(self.open_epoch().epoch))
 
-    def set_in_force(
-        self, operator: str, state_epoch: int, summary: StateSummary, vote_id: bytes = b""
-    ) -> None:
+    def set_in_force(self, operator: str, state_epoch: int, summary: StateSummary, stamp_epoch: int) -> None:
+        """Make `summary` the certain record of `operator`."""
         if not self.is_in_force(operator):
             self.resend_exclusions(operator)
-            if self.select_unconfirmed((operator,)):
-                self.join_epochs[operator] = state_epoch
-        self.confirm_member(operator)
-        self._update_deferrers(operator, self.get_record(operator).in_force, summary.in_force)
-        self.update_record(
-            operator,
-            state_epoch=state_epoch,
-            in_force=summary.in_force,
-            fingerprint=summary.fingerprint,
-            standing=Standing.CURRENT,
-            vote_id=vote_id,
-            linked_epoch=0,
-        )
-        if summary.neighbours is not None:
+        self._set_state(operator, state_epoch, summary.in_force, summary.stamp, stamp_epoch)
+        if summary.record is not None:
+            self.shared_records.update_record(operator, summary.record)
+        if summary.neighbours is not None and self._neighbours.get(operator) != (
+            row := Raw(encode(summary.neighbours))
+        ):
             self._index_neighbours(operator, list.remove)
-            self._neighbours.put(operator, Raw(encode(summary.neighbours)))
+            self._neighbours.put(operator, row)
             self._index_neighbours(operator, list.append)
             if self._deferrers.get(operator):
-                self._outdated_listers.add(operator)
+                self._outdated_deferrals.add(operator)
+
+    def clear_state(self, operator: str) -> None:
+        """Make it certain that `operator` has no state in force."""
+        self._set_state(operator, 0, NO_REVISION, b"", 0)
+        self.shared_records.remove_record(operator)
+        self._index_neighbours(operator, list.remove)
+        self._neighbours.remove(operator)
+        self._outdated_deferrals.add(operator)
+
+    def _set_state(
+        self, operator: str, epoch: int, in_force: Revision, stamp: bytes, stamp_epoch: int
+    ) -> None:
+        self._update_deferrers(operator, self.get_record(operator).in_force, in_force)
+        self.update_record(
+            operator,
+            state_epoch=epoch,
+            in_force=in_force,
+            stamp=stamp,
+            stamp_epoch=stamp_epoch,
+            certain_epoch=self.header.base_epoch,
+            is_lost=False,
+            linked_epoch=0,
+        )
 
     def _update_deferrers(self, operator: str, old: Revision, new: Revision) -> None:
         for peer in set(old.deferred).symmetric_difference(new.deferred):
             self._deferrers[peer] ^= {operator}
-            self._outdated_listers.add(peer)
+            self._outdated_deferrals.add(peer)
 
-    def update_unconfirmed(self, operator: str, peers: Iterable[str] = ()) -> None:
-        """Have `operator` list `peers` too, and no confirmed name unless that defers their link.
-
-        The constraints of a deferred link may bind each cell that `operator` shares, and nobody checks them.
-        """
-        listed, deferring = self.get_record(operator).unconfirmed, self._deferrers.get(operator, set())
-        if deferring:
-            deferring = deferring.intersection(self.find_neighbours(operator) or ())
-        names = tuple(sorted(deferring.union(self.select_unconfirmed({*listed, *peers}))))
-        if names != listed:
-            self.update_record(operator, unconfirmed=names)
-            self.open_entry(operator).unconfirmed = names
-            for peer in names:
-                self._listers[peer].add(operator)
-
-    def confirm_member(self, operator: str) -> None:
-        self._confirmed.add(operator)
-        self._outdated_listers.update(self._listers.pop(operator, ()))
-
-    def prune_unconfirmed(self) -> None:
-        """Rewrite each list once in a step, since thousands of a hub's neighbours can return in one."""
-        listers, self._outdated_listers = self._outdated_listers, set()
-        for lister in sorted(listers):
-            self.update_unconfirmed(lister)
+    def take_outdated_deferrals(self) -> list[str]:
+        """Return the members whose `MemberRecord.deferrers` may have changed since the last call."""
+        names, self._outdated_deferrals = self._outdated_deferrals, set()
+        return sorted(names)
 
     def resend_exclusions(self, operator: str) -> None:
         for owner, exclusions in self.exclusions.items():
@@ -289,7 +291,6 @@ class RegistryState:
 
     def remove_member(self, operator: str, is_announced: bool = True) -> None:
         """Announce a reset also for a member without a record, whose neighbours may hold links."""
-        self.confirm_member(operator)
         if operator not in self.records and self._reset_epochs.get(operator, -1) >= self.header.base_epoch:
             return
         if operator in self.refuted:
@@ -297,24 +298,21 @@ class RegistryState:
         if is_announced and (self.header.epoch or self.has_open_epoch):
             self._add_reset(operator)
         self._open_entries.pop(operator, None)
-        if (record := self.get_record(operator)).volatile_epoch and is_announced:
+        if (record := self.get_record(operator)).is_volatile and is_announced:
             self.open_entry(operator).complete_after = record.truncated_epoch
         else:
             self.truncate_log(operator, self.header.epoch)
-        self._update_deferrers(operator, record.in_force, NO_REVISION)
+        self.clear_state(operator)
         self.records.remove(operator)
-        self._index_neighbours(operator, list.remove)
-        self._neighbours.remove(operator)
 
-    def announce_recovery(self, highest_epoch: int) -> None:
-        """Open an epoch above `highest_epoch` of the lost history."""
+    def announce_cold_start(self, highest_epoch: int) -> None:
+        """Open an epoch above `highest_epoch`, from which on every record is uncertain."""
         if self._open_epoch is not None and self._open_epoch.epoch <= highest_epoch:
             self.close_epoch()
-        self._is_new = False
         self._minimum_epoch = max(self._minimum_epoch, highest_epoch + 1)
         self.open_epoch().kind = "recovery"
         self._add_reset(ALL_MEMBERS)
-        self.update_header(base_epoch=self.last_reset_epoch)
+        self.update_header(base_epoch=self.last_reset_epoch, is_confirmed=False)
 
     def close_epoch(self) -> Iterable[str]:
         """Write this step's epoch. Return the members whose logs it adds to."""
@@ -348,8 +346,15 @@ class RegistryState:
         self._resets.put(epoch, [*self._resets.get(epoch, ()), operator])
 
     def update_record(self, operator: str, **fields: object) -> None:
-        old = self.records.get(operator) or MemberRecord(standing=self.get_standing(operator))
-        self.records.put(operator, replace(old, **fields))
+        if (old := self.records.get(operator)) is None:
+            epoch = self.certainty_epoch if self.is_certain(operator) else 0
+            old = MemberRecord(certain_epoch=epoch, report_epoch=epoch)
+        elif all(getattr(old, name) == value for name, value in fields.items()):
+            return
+        self.records.put(operator, record := replace(old, **fields))
+        if CONTRADICTED_EPOCH in (old.certain_epoch, record.certain_epoch):
+            is_contradicted = record.certain_epoch == CONTRADICTED_EPOCH
+            (self._contradicted.add if is_contradicted else self._contradicted.discard)(operator)
 
     # Logs
 
@@ -369,18 +374,6 @@ class RegistryState:
                 break
             if operator in self.records:
                 self.truncate_log(operator, self.header.epoch)
-
-    def mark_volatile(self, operator: str, durable_epoch: int) -> None:
-        """An agent whose disk fails reports epochs from memory, so it must be able to replay them."""
-        epoch = self.get_record(operator).volatile_epoch
-        if not epoch or self.find_term_start(epoch):
-            self.update_record(operator, volatile_epoch=self.header.epoch, durable_epoch=durable_epoch)
-
-    def acknowledge_epoch(self, operator: str, durable_epoch: int) -> None:
-        """The member has stored `durable_epoch`. Only a truncation writes that to its record."""
-        if (log := self._logs.get(operator)) and log[0].epoch <= durable_epoch:
-            self.update_record(operator, acknowledged_epoch=min(durable_epoch, log[-1].epoch))
-        self.truncate_log(operator, durable_epoch)
 
     def truncate_log(self, operator: str, durable_epoch: int) -> None:
         """Delete the entries up to `durable_epoch`, and more until the rest fit in `max_log_bytes`."""

@@ -1,75 +1,46 @@
 """Applies the removals that no epoch of this history has announced, because only copies of them survived.
 
 A copy may be outdated by a readmission that is lost too, and a reset cannot be undone. A copy therefore
-announces none. The name counts as absent for as long as the removal is current, and each neighbour's
-unverified link is dropped when that neighbour reports it. A neighbour that knows of the readmission has
-ended the removal by then, or its link shows it.
+announces none. The name counts as absent for as long as the removal is current, and each neighbour's link is
+dropped when that neighbour reports it, unless the neighbour held the link in a lost epoch after the removal.
 """
 
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.wire.control import Standing
 
 
-def drop_removed_record(tables: LeaderTables, operator: str) -> None:
-    """Drop an unreported state that the removal of `operator` has outdated.
-
-    The name keeps a record only if a neighbour's link has shown a readmission.
-    """
-    registry, record = tables.registry, tables.registry.get_record(operator)
-    is_readmitted = _is_after_removal(registry, operator, record.linked_epoch)
-    is_removed = operator in registry.removed and (record.state_epoch > 0 or not is_readmitted)
-    is_outdated = is_removed or 0 < record.state_epoch < registry.removal_epochs[operator]
-    if record.standing is Standing.UNREPORTED and is_outdated:
-        tables.changes.drop_change(operator, state_epoch=0)
-        registry.remove_member(operator, is_announced=False)
-        if is_readmitted:
-            _create_linked_record(registry, operator, record.linked_epoch)
-    tables.sessions.republish((operator,))
-
-
-def record_linked_member(registry: RegistryState, operator: str, held_epoch: int) -> bool:
-    """A neighbour held a link to `operator` in `held_epoch`, so a lost history had that member in force.
-
-    Return whether that gave it a record, which reserves its name and protects its channels.
-    """
-    linked_epoch = 0 if registry.has_decided(held_epoch) else held_epoch
-    if (record := registry.records.get(operator)) is not None:
-        if record.standing is Standing.UNREPORTED and linked_epoch > record.linked_epoch:
-            registry.update_record(operator, linked_epoch=linked_epoch)
-        return False
-    if registry.get_reset_epoch(operator) >= registry.header.base_epoch:
-        return False
-    if operator not in registry.removed or _is_after_removal(registry, operator, linked_epoch):
-        _create_linked_record(registry, operator, linked_epoch)
-    return operator in registry.records
-
-
-def is_removed_link(registry: RegistryState, operator: str, held_epoch: int) -> bool:
-    """Return whether a lost epoch has dropped the link to `operator` that a store held in `held_epoch`.
-
-    A removal whose copy had no epoch is dated by the readmission. It still follows the epochs of the registry
-    that lacked it, unless an earlier recovery took the link from a lost history.
-    """
-    removal_epoch = registry.removal_epochs.get(operator, 0)
-    is_link_dated = registry.has_decided(held_epoch) and not registry.get_record(operator).linked_epoch
-    return 0 < held_epoch < removal_epoch and (removal_epoch <= registry.header.base_epoch or is_link_dated)
+def has_removed_state(registry: RegistryState, operator: str) -> bool:
+    """Return whether the record of `operator` has a state that a removal has ended."""
+    state_epoch = registry.get_record(operator).state_epoch
+    return state_epoch > 0 and (
+        operator in registry.removed or state_epoch < registry.removal_epochs[operator]
+    )
 
 
 def is_removed_state(registry: RegistryState, operator: str, state_epoch: int) -> bool:
-    """Return whether a removal has ended the state that `operator` reports."""
+    """Return whether a removal has ended the state from `state_epoch` that `operator` reports."""
     removal_epoch = registry.removal_epochs.get(operator, 0)
     # A revoked key can commit in this history until a copy of its revocation arrives.
     was_dropped = registry.has_decided(state_epoch) and not registry.is_in_force(operator)
-    return bool(state_epoch and removal_epoch) and (state_epoch < removal_epoch or was_dropped)
+    return bool(removal_epoch) and (state_epoch < removal_epoch or was_dropped)
 
 
-def _is_after_removal(registry: RegistryState, operator: str, linked_epoch: int) -> bool:
+def is_readmitted(registry: RegistryState, operator: str, linked_epoch: int) -> bool:
+    """Return whether a link that a neighbour held in the lost `linked_epoch` follows the last removal."""
     return linked_epoch >= max(registry.removal_epochs.get(operator, 0), 1)
 
 
-def _create_linked_record(registry: RegistryState, operator: str, linked_epoch: int) -> None:
-    epoch = registry.header.base_epoch
-    registry.update_record(
-        operator, standing=Standing.UNREPORTED, report_epoch=epoch, linked_epoch=linked_epoch
-    )
+def record_linked_member(registry: RegistryState, operator: str, held_epoch: int) -> bool:
+    """A neighbour held a link to `operator` in `held_epoch`, so a lost history may have had it in force.
+
+    Return whether that gave `operator` a record, which reserves its name and protects its channels.
+    """
+    linked_epoch = 0 if registry.has_decided(held_epoch) else held_epoch
+    if (record := registry.records.get(operator)) is not None:
+        if linked_epoch > record.linked_epoch and not registry.is_certain(operator):
+            registry.update_record(operator, linked_epoch=linked_epoch)
+        return False
+    is_removed = operator in registry.removed and not is_readmitted(registry, operator, linked_epoch)
+    if is_removed or registry.get_reset_epoch(operator) >= registry.certainty_epoch:
+        return False
+    registry.update_record(operator, report_epoch=0, certain_epoch=0, linked_epoch=linked_epoch)
+    return True

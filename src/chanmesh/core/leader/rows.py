@@ -1,38 +1,39 @@
-"""The rows of the registry, in format 3."""
+"""The rows of the registry, in format 4."""
 
 from enum import IntEnum
 
 from msgspec import Struct
 
 from chanmesh.core.io import format_number
-from chanmesh.wire.control import NO_REVISION, Revision, Standing
+from chanmesh.wire.control import NO_REVISION, Revision
 from chanmesh.wire.peer import AttemptId
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 HEADER_KEY = "header"
 RESTORED_KEY = "restored"
-"""Written into a registry that is restored from a backup, so that its first leader starts a recovery.
-
-The value is empty, or the decimal number of an epoch that the lost history reached.
-"""
+"""Written into a registry that is restored from a backup, so that its first leader knows of the loss."""
+CONTRADICTED_EPOCH = -1
+"""The `MemberRecord.certain_epoch` of a record that is uncertain even without a cold start."""
 
 
 class RegistryHeader(Struct):
-    """A map, so that a release which expects the array of format 1 refuses it."""
+    """It is encoded as a map, so that every release can read `format_version`."""
 
     format_version: int
     cluster_id: int
     term: int = 0
     base_epoch: int = 0
-    """The epoch that announced the last recovery of the registry, or 0."""
+    """The epoch that announced the last cold start, or 0."""
     epoch: int = 0
     is_held: bool = False
     """In a test cluster: the members wait for a cold solve, and join in it."""
     is_cold_due: bool = False
     is_nightly_due: bool = False
     global_attempt: AttemptId | None = None
-    first_epoch: int = 0
-    """Where the first leader started, if not at 1. The numbers that it skipped hide no lost epoch."""
+    loss_epoch: int = 0
+    """The last `base_epoch` before which the registry is known to have lost epochs, or 0."""
+    is_confirmed: bool = False
+    """The cooperative has stated that the cold starts after `loss_epoch` followed no rollback."""
 
 
 class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
@@ -41,37 +42,32 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     in_force: Revision = NO_REVISION
     truncated_epoch: int = 0
     refuted: Revision = NO_REVISION
-    fingerprint: bytes = b""
-    standing: Standing = Standing.CURRENT
+    stamp: bytes = b""
+    stamp_epoch: int = 0
+    """The epoch that first recorded `stamp`."""
+    certain_epoch: int = 0
+    """An epoch in which the record was known to be the member's latest state."""
     report_epoch: int = 0
     """The epoch that answered the member's last report."""
+    is_lost: bool = False
+    """The store that sent the last report lacks the state in force, and no vote has replaced that since."""
     held_epoch: int = 0
-    """From that report, or 0 if the state in force was lost."""
-    vote_id: bytes = b""
-    """That of the vote which `state_epoch` committed. Empty if the state was copied."""
-    volatile_epoch: int = 0
-    """An epoch of the last term in which the member may have reported epochs that it could not store."""
-    unconfirmed: tuple[str, ...] = ()
-    """The neighbours that it lists as unverified, because a lost epoch may have moved them.
-
-    It also has those whose revision in force defers their link.
-    """
-    durable_epoch: int = 0
-    """That of its disk in `volatile_epoch`. A store with an earlier one has replaced that disk."""
+    """`Report.held_epoch` of the last report, or 0 if that vouched for nothing."""
+    unreported: tuple[str, ...] = ()
+    deferrers: tuple[str, ...] = ()
+    """The member's two lists (`core.leader.listings`)."""
+    is_volatile: bool = False
+    """The member may have reported epochs that it could not store, so a removal keeps its log."""
     linked_epoch: int = 0
-    """The last lost epoch in which a neighbour held a link to it. A state or an intact store resets it."""
-    acknowledged_epoch: int = 0
-    """An epoch that the member has stored. Unlike `truncated_epoch`, no overflow of its log raises it."""
-    recovered_epoch: int | None = None
-    """`held_epoch` of its first report after the last recovery. None before 0.6.0."""
+    """While the record is uncertain: the last lost epoch in which a neighbour held a link to the member."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):
     revision: Revision
     saved_at: float
     """The wall-clock time since which the owner has had a saved revision that is not in force."""
-    epoch: int | None = None
-    """As `Update.saved_epoch`."""
+    epoch: int = 0
+    """The revision's `Update.saved_epoch`."""
 
 
 class ProofRole(IntEnum):
@@ -100,8 +96,6 @@ class ProofRecord(Struct, array_like=True):
     """For each participant whose entries include the band plan: the version that it last reported for."""
     paused: tuple[Revision, tuple[str, ...]] | None = None
     """The only owner's revision whose refutation a pending relaxation ended, and who had its exclusions."""
-    has_plan_versions: bool = False
-    """False in a row of 0.5.0 or earlier, where any participant may have used the band plan."""
 
 
 def format_log_key(operator: str, epoch: int) -> str:

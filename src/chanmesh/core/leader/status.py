@@ -9,10 +9,12 @@ AttemptKindName = Literal["change", "what-if", "cold", "relaxed"]
 ChangeStateName = Literal["queued", "searching", "blocked", "cancelled", "refuted", "offline"]
 Verdict = Literal["solved", "partial", "unsatisfiable"]
 """A partial epoch leaves out refuted revisions. Only a test cluster's first solve can be unsatisfiable."""
+Certainty = Literal["confirmed", "unconfirmed", "behind"]
+"""What is known about the last cold start: it followed no rollback, it may have, or epochs were lost."""
 
 
 class EpochSummary(Struct):
-    """It changes only while its epoch is open."""
+    """A summary changes only while its epoch is open."""
 
     epoch: int
     verdict: Verdict
@@ -83,6 +85,9 @@ class LeaderStatus(Struct, frozen=True):
     nightly_waiting_for: tuple[str, ...] | None = None
     """Some of the members that the nightly run waits for, or None unless one is running."""
     nightly_waiting_count: int = 0
+    registry: Certainty = "confirmed"
+    unreported: tuple[str, ...] = ()
+    """The names whose records are uncertain, so that their neighbours' results are `incomplete`."""
 
 
 def format_attempt_id(number: int) -> str:

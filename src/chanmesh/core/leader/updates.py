@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.wire.control import Standing, Update
+from chanmesh.wire.control import Update
 
 
 def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterator[tuple[str, Update]]:
@@ -15,16 +15,15 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
     global_attempt = attempts.global_attempt
     detached = tuple(global_attempt.detached) if global_attempt else ()
     for operator in sessions.take_recipients(options.max_step_update_count):
-        if (session := sessions.sessions.get(operator)) is None or session.unchecked_epoch:
+        if (session := sessions.sessions.get(operator)) is None:
             continue
         previous, session.sent_epoch = session.sent_epoch, header.epoch
         record, votes = registry.get_record(operator), attempts.get_votes(operator)
         if not session.sync.is_available and operator in registry.records:
-            registry.mark_volatile(operator, session.sync.durable_epoch)
+            registry.update_record(operator, is_volatile=True)
         vote = votes.get(global_attempt) if global_attempt else None
         announced = [each.id for each in attempts.list_initiated(operator) if each.id.is_joint]
-        has_gap = Standing.UNREPORTED in (record.standing, session.sync.standing)
-        saved, saved_epoch = changes.get_newest(operator)
+        saved, saved_epoch = changes.get_last_saved(operator)
         update = Update(
             header.cluster_id,
             version,
@@ -48,14 +47,16 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             (*announced, header.global_attempt) if header.global_attempt else tuple(announced),
             proofs.list_notices(operator) if proofs.proofs else (),
             nightly.number if nightly is not None and operator not in nightly.answered else 0,
-            registry.get_fingerprint(operator),
+            record.stamp,
             detached,
             vote.vote_id if vote is not None and vote.number == KEPT_VOTE_NUMBER else b"",
-            standing=registry.get_standing(operator),
+            recovery_state=registry.get_recovery_state(operator),
             is_diverged=not registry.has_decided(previous),
-            state_vote=record.vote_id if has_gap or record.truncated_epoch > previous else b"",
+            stamp_epoch=record.stamp_epoch,
             saved_epoch=saved_epoch,
-            acknowledged_epoch=record.acknowledged_epoch,
+            has_record=not record.state_epoch or operator in registry.shared_records,
+            is_certain=registry.is_certain(operator),
+            record=registry.shared_records.find_record(operator) if session.sync.requests_record else None,
             relaxed_revisions=attempts.relaxed_solutions.list_solved_revisions(operator),
             naming_peers=tuple(registry.list_members_naming(operator))
             if session.sync.requests_naming_peers
