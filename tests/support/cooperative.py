@@ -14,10 +14,10 @@ from chanmesh.search.interface import SearchOutput
 from chanmesh.testing.simulator.checkers import check_history
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
+from chanmesh.testing.simulator.losses import Losses
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.recorder import Recorder, decode_message
 from chanmesh.testing.simulator.scheduler import Scheduler
-from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.control import Presence
 
 LEADER = COORDINATOR
@@ -90,6 +90,7 @@ class Cooperative:
         self.cluster = Cluster(scheduler, Random(0), self.network, *options, self.recorder)
         self.agents = self.cluster.agents
         self.clients = Clients(self.cluster, self.recorder)
+        self.losses = Losses(self.cluster, self.recorder)
         self.documents = {}
         for document in documents:
             self.add_member(document)
@@ -137,20 +138,56 @@ class Cooperative:
         for operator, channels in channels_by_operator.items():
             self.set_channels(operator, channels)
 
+    def submit_document(self, operator, document, is_forced=False, defers_offline=False):
+        """Apply the whole file once. Return the agent's reply, or raise its refusal.
+
+        A file without the section `accepted` keeps the agent's consent decisions.
+        """
+        reply = self.clients.submit_document(document, is_forced, defers_offline)
+        self.documents[operator] = self.clients.files[operator][-1]
+        return reply
+
+    def confirm_document(self, operator, document=None, is_forced=True, defers_offline=False):
+        """Apply a frozen member's document, by default its operator's newest file with all sections."""
+        assert self.is_frozen(operator), f"{operator} is not frozen"
+        document = document or self.clients.files[operator][-1]
+        return self.submit_document(operator, document, is_forced, defers_offline)
+
+    def is_frozen(self, operator):
+        return self.agents[operator].agent.get_status().state == "frozen"
+
     def add_member(self, document):
         self.documents[document["operator"]] = document
         self.cluster.add_agent(document["operator"])
         self.clients.save_document(document)
 
-    def stop_agent(self, operator, rows=None):
-        """Crash, lose every unsynced write, and wait until the neighbours know. `rows` replaces the disk."""
+    def stop_agent(self, operator):
+        """Crash, lose every unsynced write, and wait until the neighbours know."""
+        self._replace_store(operator, lambda: None)
+
+    def take_backup(self, operator):
+        return self.losses.take_backup(operator)
+
+    def lose_disk(self, operator, has_key=True):
+        """Stop the agent if it runs, and leave the store that `join` writes. `start_agent` must follow."""
+        self._replace_store(operator, lambda: self.losses.lose_disk(operator, has_key))
+
+    def restore_backup(self, operator, backup):
+        self._replace_store(operator, lambda: self.losses.restore_backup(operator, backup))
+
+    def roll_back_store(self, operator, backup):
+        """The store goes back without the mark of `restore`."""
+        self._replace_store(operator, lambda: self.losses.roll_back_store(operator, backup))
+
+    def _replace_store(self, operator, replace_store):
         driver = self.agents[operator]
+        if not driver.is_running:
+            replace_store()
+            return
         while driver.store.unsynced_count:
             driver.store.roll_back()
         driver.crash(self.cluster.random)
-        if rows is not None:
-            driver.store = SimulatedStore(rows)
-            self.clients.forget_saves(operator)
+        replace_store()
         self.run_for(4)
 
     def start_agent(self, operator):
@@ -165,14 +202,30 @@ class Cooperative:
             overrides[peer] = presence
         self.agents[receiver].refresh_presence([peer])
 
-    def replace_leader(self):
+    def replace_leader(self, has_continuity=True):
         self.cluster.leader.crash()
-        self.cluster.elect_leader()
+        self.cluster.elect_leader(has_continuity)
 
-    def replace_registry(self, rows):
-        self.cluster.registry = dict(rows)
-        self.recorder.record_registry_loss(rows)
-        self.replace_leader()
+    def take_registry_backup(self):
+        return self.losses.take_registry_backup()
+
+    def lose_registry(self, keeps_replica_files=False):
+        """With `keeps_replica_files`, the next leader knows the last epoch and the saved revisions."""
+        self._replace_registry(self.losses.lose_registry, keeps_replica_files)
+
+    def restore_registry(self, backup, keeps_replica_files=False):
+        self._replace_registry(self.losses.restore_registry, backup, keeps_replica_files)
+
+    def roll_back_registry(self, backup, keeps_replica_files=False):
+        self._replace_registry(self.losses.roll_back_registry, backup, keeps_replica_files)
+
+    def _replace_registry(self, replace_registry, *arguments):
+        self.cluster.leader.crash()
+        replace_registry(*arguments)
+        self.cluster.elect_leader(has_continuity=False)
+
+    def confirm_registry(self):
+        self.cluster.leader.confirm_registry()
 
     def read_latest(self, operator):
         """Return None if the agent does not answer."""

@@ -10,9 +10,12 @@ from msgspec import msgpack
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.editing import Edit
 from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.consent import CHANGE_KINDS
 from chanmesh.model.document import Document
+from chanmesh.model.replies import WriteReply
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
 from chanmesh.testing.simulator.store import SimulatedStore
@@ -36,11 +39,11 @@ class AgentDriver(Process):
     agent: Agent
     """Valid while `is_running`."""
 
-    def __init__(self, cluster: "Cluster", operator: str) -> None:
+    def __init__(self, cluster: "Cluster", operator: str, store: SimulatedStore) -> None:
         super().__init__(cluster.scheduler)
         self.cluster = cluster
         self.operator = operator
-        self.store = SimulatedStore()
+        self.store = store
         self.session: LeaderDriver | None = None
         self.presence_overrides: dict[str, Presence] = {}
         """Presence that replaces the directory's: an unreachable peer, or wrong advice."""
@@ -121,16 +124,19 @@ class AgentDriver(Process):
 
     # Clients
 
-    def save_document(
-        self, document: Document, on_saved: Callable[[], None] | None = None, is_replacement: bool = True
-    ) -> int:
-        """Return the new revision. `on_saved` is the acknowledgement, which a crash can prevent."""
-        revision = self.agent.save_document(document, is_replacement=is_replacement)
-        self.cluster.observer.on_save(self)
+    def submit_edit(
+        self, edit: Edit, on_saved: Callable[[], None] | None = None, has_current_links: bool = False
+    ) -> WriteReply:
+        """`on_saved` is the acknowledgement, which a crash can prevent. A guard raises its error."""
+        reply = self.agent.submit_edit(edit, has_current_links)
         if on_saved is not None:
             self._saves.append(on_saved)
         self.request_step()
-        return revision
+        return reply
+
+    def save_document(self, document: Document, on_saved: Callable[[], None] | None = None) -> int:
+        """Submit `document` as a forced edit of the saved one, and return the new revision."""
+        return self.submit_edit(Edit(lambda _: document, confirmed=CHANGE_KINDS), on_saved).revision
 
     def call_after_steps(self, callback: Callable[[], bool]) -> None:
         """Call `callback` after each step until it returns true or the agent crashes."""

@@ -1,47 +1,108 @@
-"""The operators: they save documents, read results, and supply a document again after a lost disk."""
+"""The operators: they save documents, read results, and confirm a document when their agent is frozen."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from chanmesh.checkers.problem import JsonObject, merge_patch, remove_history
-from chanmesh.errors import ConflictError, UndecidedError
-from chanmesh.model.document import Document
+from chanmesh.core.agent.editing import Edit
+from chanmesh.errors import ConflictError, InputError, UndecidedError
+from chanmesh.model.consent import CHANGE_KINDS, ConsentChangeError
+from chanmesh.model.editing import CONSENT_SECTIONS
 from chanmesh.model.parsing import parse_document
+from chanmesh.model.replies import WriteReply
 from chanmesh.model.restrictions import apply_band_plan
 from chanmesh.model.result import Result
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.testing.simulator.agent_driver import AgentDriver
+from chanmesh.testing.simulator.attempt_recorder import convert_document
 from chanmesh.testing.simulator.cluster import Cluster
-from chanmesh.testing.simulator.history import Lock, Read, Restart, SavedRevision
-from chanmesh.testing.simulator.recorder import Recorder, convert_document
+from chanmesh.testing.simulator.history import Request, Save
+from chanmesh.testing.simulator.recorder import Recorder
 
 _RETRY_INTERVAL_S = 2.0
+
+
+def _remove_channels(file: JsonObject, withdrawn: frozenset[int]) -> JsonObject:
+    """Return `file` as its operator corrects it after the band plan has refused it, if it can."""
+    cells = {}
+    for name, cell in file["cells"].items():
+        if channels := [each for each in cell["channels"] if each not in withdrawn]:
+            fields = {key: None for key in ("current", "locked") if cell.get(key) in withdrawn}
+            preferred = [each for each in cell.get("preferred") or () if each not in withdrawn]
+            cells[name] = fields | {"channels": channels, "preferred": preferred or None}
+    corrected: JsonObject = merge_patch(file, {"cells": cells})
+    return corrected
+
+
+def remove_consent_sections(file: JsonObject) -> JsonObject:
+    return {key: section for key, section in file.items() if key not in CONSENT_SECTIONS}
 
 
 class Clients:
     def __init__(self, cluster: Cluster, recorder: Recorder) -> None:
         self._cluster = cluster
         self._recorder = recorder
-        self._files: dict[str, Document] = {}
-        """Each operator's own copy of its document."""
-        self._acknowledged: dict[str, SavedRevision] = {}
-        self._unacknowledged: dict[str, list[SavedRevision]] = {}
-        self._replaced: set[str] = set()
-        """The operators whose present disk has acknowledged a whole document."""
-        recorder.on_start = self._record_restart
+        self.files: dict[str, list[JsonObject]] = {}
+        """Each operator's own copies of its document, the newest last."""
+        self._confirmed_disks: dict[str, object] = {}
+        """For each operator, the store that has acknowledged a confirmation."""
 
     def save_document(self, data: JsonObject) -> None:
-        """Save `data`, and retry until it is acknowledged or the operator has a newer document."""
-        document = self._files[data["operator"]] = parse_document(remove_history(data))
-        self._recorder.history.submitted.setdefault(document.operator, []).append(convert_document(document))
-        self._submit_document(document, [], is_replacement=self._cluster.random.random() < 0.3)
+        """Save `data`, and retry until it is acknowledged or the operator has a newer file."""
+        file = self._add_file(data)
+        self._submit_until_acknowledged(file, [], is_replacement=self._cluster.random.random() < 0.3)
+
+    def submit_document(
+        self, data: JsonObject, is_forced: bool = False, defers_offline: bool = False
+    ) -> WriteReply:
+        """Apply the whole file `data` once, and raise the agent's refusal.
+
+        As with `chanmesh apply`, a file without the section `accepted` keeps the agent's consent decisions.
+        """
+        driver, file = (
+            self._cluster.agents[data["operator"]],
+            convert_document(parse_document(remove_history(data))),
+        )
+        request = Request(file, is_forced, driver.agent.is_frozen, "accepted" not in data, defers_offline)
+        reply = self._send_request(driver, request, is_replacement=True, on_acknowledged=lambda: None)
+        self._add_file(convert_document(driver.agent.document))
+        return reply
+
+    def confirm_document(self, data: JsonObject, defers_offline: bool = False) -> None:
+        """Apply `data`, and answer the prompt with yes if there is one."""
+        try:
+            self.submit_document(data, is_forced=False, defers_offline=defers_offline)
+        except ConsentChangeError:
+            self._cluster.counters["prompted_save_count"] += 1
+            self.submit_document(data, is_forced=True, defers_offline=defers_offline)
+
+    def needs_document(self, operator: str) -> bool:
+        """Return whether the agent's status asks for a document. One confirmation on a disk must suffice."""
+        driver = self._get_responsive_driver(operator)
+        if driver is None or driver.agent.is_marked or operator not in self.files:
+            return False
+        is_asking = driver.agent.needs_replacement or not driver.agent.saved_revision
+        return is_asking and self._confirmed_disks.get(operator) is not driver.store
+
+    def supply_lost_document(
+        self, operator: str, data: JsonObject | None = None, defers_offline: bool = False
+    ) -> None:
+        """Confirm `data`, or else the newest file, if the agent's status asks for a document."""
+        if self.needs_document(operator):
+            file = data or self.files[operator][-1]
+            try:
+                self.confirm_document(file, defers_offline)
+            except InputError:  # Only a frozen member's file may list withdrawn channels.
+                self._add_file(self._correct_file(file))
+                self._submit_until_acknowledged(self.files[operator][-1], [], is_replacement=True)
 
     def lock_any_cell(self, operator: str) -> None:
         """Lock a cell of the operator's own copy on its channel in force, if it lists that channel."""
         driver = self._get_responsive_driver(operator)
-        if driver is None or driver.agent.in_force is None or operator not in self._files:
+        if driver is None or driver.agent.in_force is None or operator not in self.files:
             return
-        document = convert_document(self._files[operator])
+        document = self.files[operator][-1]
         locks = [
             {cell: {"locked": channel}}
             for cell, channel in driver.agent.in_force.assignment.items()
@@ -51,29 +112,11 @@ class Clients:
             self._recorder.log(f"EDIT lock {operator}")
             self.save_document(merge_patch(document, {"cells": self._cluster.random.choice(locks)}))
 
-    def supply_lost_document(self, operator: str) -> None:
-        """Do what the agent's status asks for, unless it has acknowledged a replacement on this disk."""
-        driver = self._get_responsive_driver(operator)
-        if (
-            driver is not None
-            and operator not in self._replaced
-            and (not driver.agent.saved_revision or driver.agent.get_status().lost_revisions)
-        ):
-            self._submit_document(self._files[operator], [], is_replacement=True)
-
-    def forget_saves(self, operator: str) -> None:
-        """The operator's disk was replaced, so its acknowledgements no longer bind the agent."""
-        self._recorder.history.record_disk_loss(operator, self._cluster.scheduler.now)
-        self._replaced.discard(operator)
-        self._acknowledged.pop(operator, None)
-        self._unacknowledged.pop(operator, None)
-
     def read_latest(self, operator: str, on_result: Callable[[Result], None] | None = None) -> None:
         driver = self._get_responsive_driver(operator)
         if driver is None:
             return
-        scheduler = self._cluster.scheduler
-        started_at, acknowledged = scheduler.now, self._acknowledged.get(operator)
+        started_at = self._cluster.scheduler.now
 
         def record_read() -> None:
             try:
@@ -81,8 +124,7 @@ class Clients:
             except UndecidedError:
                 self._cluster.counters["refused_read_count"] += 1
                 return
-            revision = acknowledged.number if acknowledged else 0
-            self._recorder.record_read(Read(started_at, scheduler.now, result, revision))
+            self._recorder.record_read(started_at, result)
             if on_result is not None:
                 on_result(result)
 
@@ -121,63 +163,68 @@ class Clients:
         driver = self._cluster.agents.get(operator)
         return driver if driver is not None and driver.is_running and not driver.pause_count else None
 
-    def _submit_document(self, document: Document, replies: list[int], is_replacement: bool) -> None:
-        operator = document.operator
-        if replies or self._files[operator] is not document or operator not in self._cluster.agents:
+    def _add_file(self, data: JsonObject) -> JsonObject:
+        file = convert_document(parse_document(remove_history(data)))
+        self.files.setdefault(file["operator"], []).append(file)
+        return file
+
+    def _correct_file(self, file: JsonObject) -> JsonObject:
+        return _remove_channels(file, self._recorder.history.band_plans[-1][1])
+
+    def _submit_until_acknowledged(self, file: JsonObject, replies: list[None], is_replacement: bool) -> None:
+        operator = file["operator"]
+        if replies or self.files[operator][-1] is not file or operator not in self._cluster.agents:
             return
-        driver = self._get_responsive_driver(operator)
-        if driver is not None:
-            saves = self._unacknowledged.setdefault(operator, [])
+        if (driver := self._get_responsive_driver(operator)) is not None:
+            request = Request(file, is_confirmation=driver.agent.is_frozen)
+            send = partial(
+                self._send_request,
+                driver,
+                is_replacement=is_replacement,
+                on_acknowledged=lambda: replies.append(None),
+            )
             try:
-                number = driver.save_document(
-                    document,
-                    lambda: self._record_acknowledgement(operator, revision, replies, is_replacement),
-                    is_replacement,
-                )
+                send(request)
+            except InputError:
+                self._cluster.counters["corrected_save_count"] += 1
+                with suppress(InputError):
+                    send(request._replace(file=convert_document(parse_document(self._correct_file(file)))))
+                return
             except (ConflictError, UndecidedError):
                 self._cluster.counters["refused_save_count"] += 1
-            else:
-                revision = SavedRevision(number, convert_document(document))
-                self._recorder.log(f"{operator} saves revision {number}: {revision.document}")
-                saves.append(revision)
-        retry = partial(self._submit_document, document, replies, is_replacement=True)
+        retry = partial(self._submit_until_acknowledged, file, replies, is_replacement=True)
         self._cluster.scheduler.call_later(_RETRY_INTERVAL_S, retry)
 
-    def _record_acknowledgement(
-        self, operator: str, revision: SavedRevision, replies: list[int], is_replacement: bool
-    ) -> None:
-        replies.append(revision.number)
-        if is_replacement:
-            self._replaced.add(operator)
-        self._acknowledged[operator] = revision
-        saves = self._unacknowledged[operator]
-        saves[:] = [save for save in saves if save.number > revision.number]
-        driver = self._cluster.agents[operator]
+    def _send_request(
+        self, driver: AgentDriver, request: Request, is_replacement: bool, on_acknowledged: Callable[[], None]
+    ) -> WriteReply:
+        document = parse_document(request.file)
+        edit = Edit(
+            lambda _: document,
+            is_replacement,
+            CONSENT_SECTIONS if request.omits_consent else (),
+            CHANGE_KINDS if request.is_forced else (),
+            defers_offline=request.defers_offline,
+        )
+
+        def acknowledge_save() -> None:
+            self._record_acknowledgement(driver, save)
+            on_acknowledged()
+
+        reply = driver.submit_edit(edit, acknowledge_save)
+        save = self._recorder.record_save(driver, request)
+        return reply
+
+    def _record_acknowledgement(self, driver: AgentDriver, save: Save) -> None:
+        scheduler = self._cluster.scheduler
+        save.acknowledged_at = scheduler.now
+        if save.request and save.request.is_confirmation:
+            self._confirmed_disks[driver.operator] = driver.store
+
+        def confirm_save() -> None:
+            save.confirmed_at = scheduler.now
+
         if driver.agent.has_unconfirmed_lock:  # The API's reply waits for this read.
-            driver.establish_read_index(partial(self._record_locks, driver, revision))
+            driver.establish_read_index(confirm_save)
         else:
-            self._record_locks(driver, revision)
-
-    def _record_locks(self, driver: AgentDriver, revision: SavedRevision) -> None:
-        in_force, now = driver.agent.in_force, self._cluster.scheduler.now
-        self._recorder.history.locks += [
-            Lock(now, driver.operator, revision.number, cell, channel)
-            for cell, channel in (in_force.assignment.items() if in_force else ())
-            if revision.document["cells"].get(cell, {}).get("locked") == channel
-        ]
-
-    def _record_restart(self, driver: AgentDriver) -> None:
-        operator = driver.operator
-        if operator in self._acknowledged:
-            restart = Restart(
-                operator,
-                self._cluster.scheduler.now,
-                self._acknowledged[operator],
-                get_saved_revision(driver),
-                list(self._unacknowledged[operator]),
-            )
-            self._recorder.history.restarts.append(restart)
-
-
-def get_saved_revision(driver: AgentDriver) -> SavedRevision:
-    return SavedRevision(driver.agent.saved_revision, convert_document(driver.agent.document))
+            confirm_save()

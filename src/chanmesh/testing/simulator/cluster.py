@@ -2,16 +2,19 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 
+from chanmesh.core.leader.term_start import DatedRevision, Removal, StartKind
 from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.core.recovery.marks import build_join_rows, create_recovery_key
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.leader_driver import LeaderDriver
 from chanmesh.testing.simulator.network import Network
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
+from chanmesh.testing.simulator.store import SimulatedStore
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,6 +42,14 @@ class SimulatedLeaderOptions(LeaderOptions):
     """Run `HeldLeader`."""
 
 
+@dataclass(slots=True)
+class ReplicaFiles:
+    """What a coordinator keeps beside the registry. A registry fault can take it back too."""
+
+    seen_epoch: int = 0
+    saved_revisions: dict[str, DatedRevision] = field(default_factory=dict)
+
+
 class Cluster:
     def __init__(
         self,
@@ -59,10 +70,14 @@ class Cluster:
         self.observer = observer
         self.agents: dict[str, AgentDriver] = {}
         self.removed_operators: list[str] = []
+        self.removals: dict[str, Removal] = {}
+        """The committed removals. No fault loses them."""
         self.registry: dict[str, bytes] = {}
+        self.replica_files = ReplicaFiles()
+        self.start_kind = StartKind.FIRST
+        """How the next leader starts. Only a leader that has committed gives its successor continuity."""
         self.band_plan: BandPlan | None = None
         self.band_plan_version = 0
-        self.reported_plan_versions: dict[str, int] = {}
         self.counters: Counter[str] = Counter()
         self._watchers: defaultdict[str, dict[AgentDriver, None]] = defaultdict(dict)
         self.leaders = [LeaderDriver(self)]
@@ -70,7 +85,9 @@ class Cluster:
         """The holder of the lease, which may have crashed."""
 
     def add_agent(self, operator: str) -> AgentDriver:
-        driver = self.agents[operator] = AgentDriver(self, operator)
+        """Start the agent of a member that has just joined for the first time."""
+        rows = build_join_rows(create_recovery_key(self.random.randbytes), is_first=True)
+        driver = self.agents[operator] = AgentDriver(self, operator, SimulatedStore(rows))
         driver.start()
         return driver
 
@@ -81,11 +98,19 @@ class Cluster:
         self.revoke_member(operator)
 
     def revoke_member(self, operator: str) -> None:
-        """Remove a member whose agent is stopped. Deleting it from `removed_operators` enrols it again."""
+        """Remove a member whose agent is stopped."""
         self.removed_operators.append(operator)
         self.observer.on_revocation(operator)
         if self.leader.is_running:
             self.leader.remove_member(operator)
+
+    def enrol_member(self, operator: str) -> None:
+        """Admit a revoked member again."""
+        self.removed_operators.remove(operator)
+        if operator in self.removals:
+            self.removals[operator] = self.removals[operator]._replace(is_current=False)
+        if self.leader.is_running:
+            self.leader.enrol_member(operator)
 
     def publish_band_plan(self, plan: BandPlan) -> None:
         """No fault loses the plan."""
@@ -93,8 +118,12 @@ class Cluster:
         for driver in self.agents.values():
             self.scheduler.call_later(self.random.random(), driver.fetch_band_plan)
 
-    def elect_leader(self) -> None:
+    def elect_leader(self, has_continuity: bool = True) -> None:
         """Give the lease to a new leader. The previous one is not told."""
+        if not has_continuity:
+            self.start_kind = StartKind.COLD
+        if self.start_kind is StartKind.COLD:
+            self.observer.on_cold_start()
         self.leader = LeaderDriver(self)
         self.leaders.append(self.leader)
 
@@ -104,6 +133,7 @@ class Cluster:
                 self.registry.pop(key, None)
             else:
                 self.registry[key] = value
+        self.start_kind = StartKind.CONTINUED
         self.observer.on_registry_write(self.registry)
 
     def watch_presence(self, driver: AgentDriver, peers: list[str]) -> None:

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from chanmesh.testing.simulator.cluster import Cluster
+from chanmesh.testing.simulator.fault_model import count_exclusions
 from chanmesh.testing.simulator.history import History
 from chanmesh.testing.simulator.network import LossyNetwork
 
@@ -27,7 +28,16 @@ def collect_counters(cluster: Cluster, history: History) -> Counter[str]:
     )
     counters["checked.result_count"] = len(history.results)
     counters["checked.explanation_count"] = len(history.explanations)
-    counters["checked.lock_count"] = len(history.locks)
+    saves = [save for each in history.saves.values() for save in each]
+    counters["checked.lock_count"] = sum(
+        any("locked" in cell for cell in save.revision.document["cells"].values()) for save in saves
+    )
+    counters["checked.confirmation_count"] = sum(
+        bool(save.request and save.request.is_confirmation) for save in saves
+    )
+    counters["checked.freeze_count"] = sum(map(len, history.freezes.values()))
+    counters["fault.cold_start_count"] = len(history.cold_starts)
+    counters["excluded.e1_count"], counters["excluded.e2_count"] = count_exclusions(history)
     counters["checked.band_plan_count"] = len(history.band_plans) - 1
     counters["checked.read_count"] = len(history.reads)
     counters["checked.restart_count"] = len(history.restarts)

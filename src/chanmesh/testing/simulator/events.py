@@ -33,6 +33,7 @@ class EventPlan:
         self._times: list[float] = []
         self._time = 0.0
         self._cancelled: set[str] = set()
+        self._has_ended_names = False
 
     def schedule_events(self, faults: FaultInjector | None) -> float:
         """Return when the last event and its faults are over."""
@@ -97,18 +98,30 @@ class EventPlan:
             self._clients.supply_lost_document(operator)
             if operator in self._cancelled:
                 status = driver.agent.get_status()
-                if driver.is_running and status.state == "cancelled":
+                if driver.is_running and status.state in ("cancelled", "frozen"):
+                    if status.state == "frozen":  # It hides whether the change is cancelled.
+                        self._cancelled.remove(operator)
                     self.request_solve(is_cold=False)
         if self._recorder.is_awaiting_first_solve:
             self.request_solve(is_cold=True)
+        self._end_unknown_names()
 
-    def remove_unknown_names(self) -> None:
-        """After a lost registry, an unknown name counts as offline until the cooperative removes it."""
-        documents = (each for documents in self._recorder.history.submitted.values() for each in documents)
-        names = {self._generator.future_operator}.union(*map(list_named_neighbours, documents))
-        for name in sorted(names.difference(self._cluster.agents, self._cluster.removed_operators)):
+    def _end_unknown_names(self) -> None:
+        """After a cold start, a name that never joined counts as offline until the cooperative says otherwise."""
+        cluster, history = self._cluster, self._recorder.history
+        if not history.cold_starts or self._has_ended_names or not cluster.leader.is_serving:
+            return
+        self._has_ended_names = True
+        if not history.registry_faults and cluster.random.random() < 0.5:
+            self._recorder.log("CONFIRM the registry")
+            cluster.counters["confirm_registry_count"] += 1
+            cluster.leader.confirm_registry()
+            return
+        files = (each for files in self._clients.files.values() for each in files)
+        names = {self._generator.future_operator}.union(*map(list_named_neighbours, files))
+        for name in sorted(names.difference(cluster.agents, cluster.removed_operators)):
             self._recorder.log(f"REMOVE {name}")
-            self._cluster.revoke_member(name)
+            cluster.revoke_member(name)
 
     def _apply_edit(self, edit: Edit) -> None:
         self._recorder.log(f"EDIT {edit.kind} {edit.operator}")

@@ -4,14 +4,13 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
-from chanmesh.core.agent.storage import rows as agent_rows
-from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.agent_driver import AgentDriver
-from chanmesh.testing.simulator.clients import Clients
+from chanmesh.testing.simulator.clients import Clients, remove_consent_sections
 from chanmesh.testing.simulator.cluster import Cluster
+from chanmesh.testing.simulator.losses import Losses, RegistryBackup, StoreBackup
 from chanmesh.testing.simulator.network import COORDINATOR, LossyNetwork
 from chanmesh.testing.simulator.recorder import Recorder
-from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.control import Presence
 
 MAX_FAULT_DURATION_S = 40.0
@@ -33,8 +32,9 @@ class FaultInjector:
         self._recorder = recorder
         self._random = random
         self._call_later = cluster.scheduler.call_later
-        self._agent_backups: dict[str, list[dict[str, bytes]]] = {}
-        self._registry_backups: list[dict[str, bytes]] = []
+        self._losses = Losses(cluster, recorder)
+        self._agent_backups: dict[str, list[StoreBackup]] = {}
+        self._registry_backups: list[RegistryBackup] = []
         probabilities: dict[Callable[[AgentDriver], None], float] = {
             self.crash_agent: 0.6,
             self.crash_agent_in_write: 0.5,
@@ -70,10 +70,10 @@ class FaultInjector:
         fault(driver)
 
     def take_backups(self) -> None:
-        for operator, driver in self._cluster.agents.items():
-            self._agent_backups.setdefault(operator, []).append(dict(driver.store.rows))
+        for operator in self._cluster.agents:
+            self._agent_backups.setdefault(operator, []).append(self._losses.take_backup(operator))
         if self._cluster.registry:
-            self._registry_backups.append(dict(self._cluster.registry))
+            self._registry_backups.append(self._losses.take_registry_backup())
 
     def _draw_duration(self) -> float:
         return self._random.choice([0.05, 0.5, 3.0, 15.0]) * self._random.random()
@@ -124,15 +124,13 @@ class FaultInjector:
         self._call_later(self._random.uniform(1.0, MAX_FAULT_DURATION_S), process.skew_clock, 1.0, 0.0)
 
     def restore_old_disk(self, driver: AgentDriver) -> None:
-        backup = self._random.choice(self._agent_backups.get(driver.operator, [{}])[-8:])
-        self._replace_disk(driver, backup, self._draw_duration())
+        self._return_to_backup(driver, self._losses.roll_back_store)
 
     def restore_backup(self, driver: AgentDriver) -> None:
-        backup = self._random.choice(self._agent_backups.get(driver.operator, [{}])[-8:])
-        self._replace_disk(driver, backup | {agent_rows.RESTORED_KEY: b""}, self._draw_duration())
+        self._return_to_backup(driver, self._losses.restore_backup)
 
     def erase_disk(self, driver: AgentDriver) -> None:
-        self._replace_disk(driver, {}, self._draw_duration())
+        self._erase_disk(driver, self._draw_duration())
 
     def revoke_and_enrol(self, driver: AgentDriver) -> None:
         """A member is revoked, and joins again under its name with its old store or an empty one."""
@@ -140,7 +138,7 @@ class FaultInjector:
         downtime_s = self._draw_duration()
         self._call_later(downtime_s, self._enrol_member, operator)
         if self._random.random() < 0.5:
-            self._replace_disk(driver, {}, downtime_s)
+            self._erase_disk(driver, downtime_s)
         else:
             self._stop_agent(driver, downtime_s)
         cluster.revoke_member(operator)
@@ -148,18 +146,36 @@ class FaultInjector:
     def _enrol_member(self, operator: str) -> None:
         """Only a leader enrols a member, so it has heard of the revocation before."""
         if self._cluster.leader.is_serving:
-            self._cluster.removed_operators.remove(operator)
+            self._cluster.enrol_member(operator)
         else:
             self._call_later(0.0009, self._enrol_member, operator)
 
-    def _replace_disk(self, driver: AgentDriver, rows: dict[str, bytes], downtime_s: float) -> None:
+    def _return_to_backup(self, driver: AgentDriver, replace: Callable[[str, StoreBackup], None]) -> None:
+        if not (backups := self._agent_backups.get(driver.operator)):
+            self.erase_disk(driver)
+            return
+        backup = self._random.choice(backups[-8:])
+        self._replace_disk(driver, self._draw_duration(), partial(replace, driver.operator, backup))
+
+    def _erase_disk(self, driver: AgentDriver, downtime_s: float) -> None:
+        has_key = self._random.random() < 0.6
+        self._replace_disk(driver, downtime_s, partial(self._losses.lose_disk, driver.operator, has_key))
+
+    def _replace_disk(self, driver: AgentDriver, downtime_s: float, replace: Callable[[], None]) -> None:
         self._stop_agent(driver, downtime_s)
-        driver.store, driver.band_plan = SimulatedStore(rows), (None, 0)
-        self._clients.forget_saves(driver.operator)
+        replace()
         for _ in range(2):
-            self._call_later(
-                downtime_s + self._draw_duration(), self._clients.supply_lost_document, driver.operator
-            )
+            self._call_later(downtime_s + self._draw_duration(), self._supply_document, driver.operator)
+
+    def _supply_document(self, operator: str) -> None:
+        """The operator may have only an old file, or one without its consent, and may not wait."""
+        if not self._clients.needs_document(operator):
+            return
+        random, files = self._random, self._clients.files[operator]
+        file: JsonObject = random.choice(files) if random.random() < 0.3 else files[-1]
+        if random.random() < 0.3:
+            file = remove_consent_sections(file)
+        self._clients.supply_lost_document(operator, file, defers_offline=random.random() < 0.2)
 
     def _stop_agent(self, driver: AgentDriver, downtime_s: float) -> None:
         self._recorder.log(f"{driver.operator} stops")
@@ -231,7 +247,9 @@ class FaultInjector:
     def crash_leader(self, _: AgentDriver) -> None:
         if self._cluster.leader.is_running:
             self._cluster.leader.crash()
-            self._call_later(self._draw_duration() / 3, self._cluster.elect_leader)
+            self._call_later(
+                self._draw_duration() / 3, self._cluster.elect_leader, self._random.random() < 0.5
+            )
 
     def depose_leader(self, _: AgentDriver) -> None:
         """The lease moves while its holder runs on. Each agent moves to the new leader at its own time."""
@@ -252,17 +270,18 @@ class FaultInjector:
     def lose_registry(self, driver: AgentDriver) -> None:
         """The registry comes back empty, silently old, or restored from a backup."""
         cluster = self._cluster
-        has_quota = len(self._recorder.history.registry_losses) < self._max_registry_loss_count
+        has_quota = len(self._recorder.history.registry_faults) < self._max_registry_loss_count
         if not (has_quota and cluster.leader.is_running and self._registry_backups):
             return
         self.crash_leader(driver)
         kind = self._random.choice(["empty", "old", "restored"])
         cluster.counters[f"{kind}_registry_count"] += 1
-        cluster.registry = {} if kind == "empty" else dict(self._random.choice(self._registry_backups))
-        self._recorder.log(f"the registry is {kind}")
-        if kind != "old":  # A replica notices an empty registry by its own marker of the last epoch.
-            cluster.registry[RESTORED_KEY] = b""
-        self._recorder.record_registry_loss(cluster.registry)
+        keeps_replica_files = self._random.random() < 0.3
+        if kind == "empty":
+            self._losses.lose_registry(keeps_replica_files)
+        else:
+            replace = self._losses.roll_back_registry if kind == "old" else self._losses.restore_registry
+            replace(self._random.choice(self._registry_backups), keeps_replica_files)
 
 
 class LossInjector(FaultInjector):

@@ -1,16 +1,19 @@
-"""What one simulated run did and answered: the only input of the checkers."""
+"""What one simulated run did and answered: the only input of the checkers.
 
-from collections.abc import Hashable, Iterator
+It holds the clients' requests and replies, the injected faults and the registry's decisions. No entry
+changes once it is recorded, and none is copied from what an agent believes about its past.
+"""
+
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import SUPERSEDED, JsonObject
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
-from chanmesh.testing.simulator.oracle import is_component_satisfiable, restrict_document
 from chanmesh.wire.fields import Codebook, Slots
 from chanmesh.wire.search import Nogood
 
@@ -18,27 +21,61 @@ Cell = tuple[str, str]
 
 MAX_TRANSACTION_S = 0.05
 """A registry transaction that began before an event commits within this time."""
-MAX_BATCH_DELAY_S = 1.25
-"""A leader with the slowest clock acts on a sync within this time."""
 
 
 class SavedRevision(NamedTuple):
     number: int
     document: JsonObject
+    """Its section `SUPERSEDED` has the earlier terms that must bind if the neighbour has accepted them."""
+    save_index: int = -1
+    """The index in `History.saves`, or -1 for no revision. A lost disk can make `number` ambiguous."""
+    possible_terms: JsonObject = {}  # noqa: RUF012
+    """The earlier terms that may bind. They exceed those of `document` only after a lost disk."""
     deferred: tuple[str, ...] = ()
     """The members whose declarations are left out of `document`."""
-    whole: "SavedRevision | None" = None
-    """With `deferred`: the revision as it was saved."""
+
+    @property
+    def strictest(self) -> JsonObject:
+        """`document` with `possible_terms`. A refutation may rest on them."""
+        return self.document | {SUPERSEDED: self.possible_terms}
+
+
+class Request(NamedTuple):
+    """A client's write of a whole file."""
+
+    file: JsonObject
+    is_forced: bool = True
+    is_confirmation: bool = False
+    """The agent's status was `frozen`."""
+    omits_consent: bool = False
+    """The file has no sections `accepted` and `declined`."""
+    defers_offline: bool = False
+
+
+@dataclass(slots=True)
+class Save:
+    """A revision that an agent has created. A crash can erase it until it is acknowledged."""
+
+    time: float
+    revision: SavedRevision
+    parent_index: int
+    """The index of the save that the agent served until then, or -1."""
+    request: Request | None
+    """None if the agent saved its document again by itself."""
+    acknowledged_at: float = inf
+    confirmed_at: float = inf
+    """When the reply promised that the locks and withdrawals of the revision hold."""
 
 
 class Epoch(NamedTuple):
     """A decision, as the registry committed it."""
 
     number: int
-    history_id: tuple[int, int]
-    """(the epoch of the last recovery, how often the registry has lost state)."""
+    history_id: int
+    """The number of registry faults before it."""
     time: float
     in_force: dict[str, SavedRevision]
+    """After a registry fault, an entry is outdated until its member has reported."""
     refuted: dict[str, SavedRevision]
     committed: dict[str, dict[str, int]]
     """The channels of the votes that it commits. Their agents may lose them before they report them."""
@@ -59,11 +96,11 @@ class Attempt:
     """The oldest epoch that a participant had applied."""
     last_epoch: int
     documents: dict[str, list[JsonObject]] = field(default_factory=dict)
-    """Those with which each operator took part. An epoch can replace one while the attempt runs."""
+    """The documents with which each operator took part. An epoch can replace one while the attempt runs."""
     nogoods: dict[Nogood, None] = field(default_factory=dict)
-    """Those that were sent or logged."""
+    """The nogoods that were sent or logged."""
     claim_slots: dict[bytes, tuple[Slots, ...]] = field(default_factory=dict)
-    """Those that each logged nogood's claim names, by its id."""
+    """The slots that each logged nogood's claim names, by the nogood's id."""
     codebooks: dict[tuple[str, bytes], Codebook] = field(default_factory=dict)
     """By (owner, handle)."""
     linked_channels: dict[Cell, set[int]] = field(default_factory=dict)
@@ -80,8 +117,8 @@ class Read(NamedTuple):
     started_at: float
     ended_at: float
     result: Result
-    acknowledged_revision: int
-    """The operator's last acknowledged revision when the read started, or 0 if its disk lost that."""
+    save_index: int
+    """The index of the save whose document the agent served at `ended_at`, or -1."""
 
 
 class Refusal(NamedTuple):
@@ -92,77 +129,47 @@ class Refusal(NamedTuple):
 
 
 class Restart(NamedTuple):
-    """An agent started on the disk that it had before."""
+    """An agent started, and served `document` as the revision of the save `save_index`."""
 
     operator: str
     time: float
-    acknowledged: SavedRevision
-    found: SavedRevision
-    """The store's newest revision."""
-    later: list[SavedRevision]
-    """The saves after `acknowledged`, whose acknowledgements the crash prevented."""
+    save_index: int
+    document: JsonObject
 
 
-class Lock(NamedTuple):
-    """The acknowledged `revision` locks `cell` on the channel that it had in force at `time`."""
+class DiskFault(NamedTuple):
+    """A store was replaced by its copy from `backup_time`."""
 
     time: float
-    operator: str
-    revision: int
-    cell: str
-    channel: int
+    kind: Literal["lost", "restored", "rolled_back"]
+    """`rolled_back` is silent, and `restored` uses the command `restore`."""
+    backup_time: float = -inf
+    has_key: bool = True
 
 
-@dataclass(slots=True)
-class Rollback:
-    """The registry silently went back to `epoch`. Only a member that applied a later one can tell."""
+class RegistryFault(NamedTuple):
+    """The registry was replaced by its copy from `backup_time`, or by an empty one."""
 
     time: float
-    epoch: int
-    revealed_at: float = inf
-    """When the leader first heard from such a member."""
-    hidden: frozenset[int] = frozenset()
-    """The older epochs that an earlier rollback had hidden when `epoch` was decided."""
-
-    def has_lost(self, epoch: Epoch) -> bool:
-        return (epoch.number > self.epoch and epoch.time < self.time) or epoch.number in self.hidden
+    backup_time: float = -inf
 
 
 class Snapshot(NamedTuple):
     """The latest result of each running agent, with the newest revision that each had saved."""
 
     results: dict[str, Result]
+    """A frozen member gives no result, so its entry has the last epoch's verdict on its saved revision."""
     saved: dict[str, SavedRevision]
     audit_state: str | None
     """None unless the last epoch refutes a revision."""
     statuses: dict[str, AgentStatus]
     states: dict[str, OperatorState]
     """The last known state of each member."""
-    lost_documents: frozenset[str]
-    """The members whose disk was replaced by one that lacks the revision of that state."""
-    earlier_states: list[tuple[str, OperatorState]]
-    """Those of the same members that a neighbour's unverified link still holds after a second loss."""
+    frozen: frozenset[str]
+    confirmed: frozenset[str]
+    """The frozen members whose agents no longer ask for a document."""
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
-    is_registry_lost: bool
-    removed: frozenset[str] = frozenset()
-    """The names that the cooperative has revoked."""
-    has_leader_changed: bool = False
-    """A name without channels may then have had some in an epoch that a silent rollback lost."""
-    lost_revisions: tuple[tuple[str, JsonObject], ...] = ()
-    """The documents that each operator had in force before its last disk loss, or lost with a registry."""
-
-    def has_lost_end(self, *ends: str) -> bool:
-        """Return whether one of `ends` may have lost its channels, and so cannot verify a link.
-
-        After a lost registry, an old disk from before its first commit looks like that of a new member.
-        """
-        return any(
-            (name in self.states or self.is_registry_lost)
-            and name in self.results
-            and not self.results[name].channels
-            for name in ends
-        )
 
 
 class Probe(NamedTuple):
@@ -202,14 +209,7 @@ class TimedRequest(NamedTuple):
 @dataclass(slots=True)
 class History:
     starts_unsatisfiable: bool = False
-    submitted: dict[str, list[JsonObject]] = field(default_factory=dict)
-    """The documents that each operator gave to its agent."""
-    ancestries: dict[Hashable, tuple[SavedRevision, ...]] = field(default_factory=dict)
-    """For each save: the revisions of its disk, from the one that the agent knew to be in force to itself."""
-    saves: dict[str, list[tuple[float, SavedRevision]]] = field(default_factory=dict)
-    """The revisions that each agent wrote, with the time."""
-    terms_at_losses: list[tuple[float, SavedRevision, JsonObject]] = field(default_factory=list)
-    """The earlier terms that each save had at each loss of its disk. Regained terms replace them later."""
+    saves: dict[str, list[Save]] = field(default_factory=dict)
     epochs: list[Epoch] = field(default_factory=list)
     attempts: dict[bytes, Attempt] = field(default_factory=dict)
     """By tag."""
@@ -223,6 +223,8 @@ class History:
     refusals: list[Refusal] = field(default_factory=list)
     """Without those of epochs that more than `history_length` changes have displaced."""
     restarts: list[Restart] = field(default_factory=list)
+    freezes: dict[str, list[float]] = field(default_factory=dict)
+    """The times at which each agent began to ask its operator for a document."""
     settled: list[Snapshot] = field(default_factory=list)
     """Taken with every agent up and connected, when the results were final or the timeout had passed."""
     explanations: list[list[Explanation]] = field(default_factory=list)
@@ -234,98 +236,71 @@ class History:
     """Attempts that the leader retried for silence, although nothing was lost and nobody left."""
     unexplained_recovery_count: int = 0
     """Agents and registries that found their state behind, although no disk was replaced."""
-    loss_reporters: list[str] = field(default_factory=list)
-    """The operators whose agents have taken their disk for an old one, or found a revision missing."""
-    lost_disks: dict[str, list[float]] = field(default_factory=dict)
-    """The times at which each operator's disk was replaced by an old or empty one."""
-    locks: list[Lock] = field(default_factory=list)
     band_plans: list[tuple[float, frozenset[int]]] = field(default_factory=lambda: [(0.0, frozenset())])
     """The time of each publication, with the channels that the plan lacks."""
-    registry_losses: list[float] = field(default_factory=list)
-    leader_changes: list[float] = field(default_factory=list)
-    shown_states: dict[str, list[float]] = field(default_factory=dict)
-    """When the leader received a sync in which each member's store held its state in force."""
-    rollbacks: list[Rollback] = field(default_factory=list)
+    disk_faults: dict[str, list[DiskFault]] = field(default_factory=dict)
+    registry_faults: list[RegistryFault] = field(default_factory=list)
+    cold_starts: list[float] = field(default_factory=list)
+    """The times at which a leader without continuity started, other than the first."""
     revocations: dict[str, list[float]] = field(default_factory=dict)
     """When each operator was revoked, and each later epoch until it is out of force or starts again."""
 
-    @property
-    def has_lost_disk(self) -> bool:
-        return bool(self.lost_disks)
+    def get_save(self, operator: str, revision: SavedRevision) -> Save:
+        return self.saves[operator][revision.save_index]
 
-    def record_disk_loss(self, operator: str, time: float) -> None:
-        self.lost_disks.setdefault(operator, []).append(time)
-        for _, saved in self.saves.get(operator, ()):
-            self.terms_at_losses.append((time, saved, dict(saved.document[SUPERSEDED])))
+    def list_disk_faults(self, operator: str, since: float, until: float) -> list[DiskFault]:
+        return [each for each in self.disk_faults.get(operator, ()) if since <= each.time <= until]
 
     def was_disk_lost(self, operator: str, since: float, until: float) -> bool:
-        return any(since <= time <= until for time in self.lost_disks.get(operator, ()))
+        return bool(self.list_disk_faults(operator, since, until))
 
     def was_revoked(self, operator: str, since: float, until: float) -> bool:
         return any(since <= time <= until for time in self.revocations.get(operator, ()))
 
     def was_registry_lost(self, since: float, until: float) -> bool:
-        return any(since <= time <= until for time in self.registry_losses)
+        return any(since <= each.time <= until for each in self.registry_faults)
 
-    def may_hide_state(self, operator: str, time: float) -> bool:
-        """Return whether the leader at `time` cannot exclude that a rollback lost a state of `operator`."""
-        starts = [each for each in self.leader_changes if each <= time]
-        shown = self.shown_states.get(operator, ())
-        return bool(starts) and not any(starts[-1] <= each < time - MAX_BATCH_DELAY_S for each in shown)
+    def has_cold_start(self, since: float, until: float) -> bool:
+        return any(since <= time <= until for time in self.cold_starts)
 
-    def has_lost_state(self, operator: str, epoch: Epoch) -> bool:
-        """Return whether the disk of `operator` was replaced between its last commit and `epoch`."""
-        times = [each.time for each in self.epochs if operator in each.committed and each.time <= epoch.time]
-        return self.was_disk_lost(operator, max(times, default=0.0), epoch.time)
+    def find_last_read(self, operator: str, until: float) -> Read | None:
+        reads = (each for each in reversed(self.reads) if each.result.operator == operator)
+        return next((each for each in reads if each.ended_at <= until), None)
 
-    def get_save_time(self, operator: str, revision: SavedRevision) -> float:
-        return min(time for time, each in self.saves[operator] if each == (revision.whole or revision))
+    def find_last_epoch(self, until: float) -> Epoch | None:
+        return next((each for each in reversed(self.epochs) if each.time <= until), None)
 
-    def is_hidden_from(self, lost: Epoch, epoch: Epoch) -> bool:
-        """Return whether the registry decided `epoch` while nothing could tell it that it had lost `lost`."""
-        return any(
-            each.has_lost(lost) and each.time < epoch.time <= each.revealed_at for each in self.rollbacks
-        )
+    def is_link_verified(self, epoch: Epoch, operator: str, peer: str) -> bool:
+        """Return whether `operator` answered for `epoch` with channels, and did not list `peer`."""
+        answers = self.results.get((operator, epoch.number), ())
+        return any(each.channels is not None and peer not in each.unverified for each in answers)
 
     def list_documents(self, epoch: Epoch) -> dict[str, JsonObject]:
-        """Return the documents in force, without the links that no answer for `epoch` vouches for.
+        """Return the documents in force, without the links that no answer vouches for after a registry fault.
 
-        After a lost registry, the two ends of a link can be of different epochs. If both lost their disks,
-        nobody holds the link. Each answer then has to list the other end as unverified.
+        The two ends of such a link can be of different histories.
         """
         documents = {name: revision.document for name, revision in epoch.in_force.items()}
-        is_registry_lost = self.was_registry_lost(0.0, epoch.time)
-        lost = {name for name in documents if is_registry_lost or self.was_disk_lost(name, 0.0, epoch.time)}
-        if len(lost) < 2:
+        if not epoch.history_id:
             return documents
-        vouched = {
-            frozenset((name, peer))
-            for name in documents
-            for answer in self.results.get((name, epoch.number), ())
-            for peer in documents.keys() - set(answer.unverified)
-            if answer.channels is not None
-        }
         return {
             name: remove_neighbours(
-                document, [peer for peer in lost if name in lost and {name, peer} not in vouched]
+                document,
+                [
+                    peer
+                    for peer in documents
+                    if not (
+                        self.is_link_verified(epoch, name, peer) or self.is_link_verified(epoch, peer, name)
+                    )
+                ],
             )
             for name, document in documents.items()
         }
 
-    def has_contradiction(self, operator: str, epoch: Epoch, time: float) -> bool:
-        """Return whether the revisions in force around `operator` fail under the band plan of `time`."""
-        withdrawn = [channels for start, channels in self.band_plans if start <= time][-1]
-        documents = {
-            name: restrict_document(revision.document, withdrawn, state.channels if state else None)
-            for name, revision in epoch.in_force.items()
-            for state in [next(self.iterate_states(name, epoch), None)]
-        }
-        return not is_component_satisfiable(documents, operator)
-
     def iterate_states(self, operator: str, last: Epoch) -> Iterator[OperatorState]:
         """Yield the known states of `operator` from epoch `last` backwards, up to its revocation."""
         for epoch in reversed(self.epochs):
-            if epoch.number > last.number or operator not in epoch.in_force:
+            if epoch.time > last.time or operator not in epoch.in_force:
                 continue
             if self.was_revoked(operator, epoch.time, last.time) and operator not in last.in_force:
                 return
@@ -333,3 +308,18 @@ class History:
             reported = next((answer.channels for answer in answers if answer.channels is not None), None)
             if (channels := epoch.committed.get(operator, reported)) is not None:
                 yield OperatorState(epoch, epoch.in_force[operator], channels)
+
+    def list_current_states(self, operator: str, last: Epoch) -> list[OperatorState]:
+        """Return the states that `operator` may have in epoch `last`, the newest first.
+
+        A commit is final once its agent has stored it. Until then a registry fault can undo it, so the
+        state before it counts too.
+        """
+        states = []
+        for state in self.iterate_states(operator, last):
+            states.append(state)
+            key = (operator, state.epoch.number)
+            is_stored = key in self.results and key not in self.unsynced_results
+            if is_stored or state.epoch.history_id == last.history_id:
+                break
+        return states

@@ -7,10 +7,11 @@ from msgspec import msgpack
 
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
+from chanmesh.core.leader.term_start import DatedRevision, Removal, TermStart
 from chanmesh.testing.held_leader import HeldLeader
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
-from chanmesh.wire.control import AgentMessage, Presence, Sync
+from chanmesh.wire.control import AgentMessage, Presence
 
 if TYPE_CHECKING:
     from chanmesh.testing.simulator.agent_driver import AgentDriver
@@ -26,24 +27,33 @@ class LeaderDriver(Process):
     def __init__(self, cluster: "Cluster") -> None:
         super().__init__(cluster.scheduler)
         self.cluster = cluster
+        start = TermStart(
+            kind=cluster.start_kind,
+            minimum_epoch=int(cluster.scheduler.now * 1000) + 1,
+            seen_epoch=cluster.replica_files.seen_epoch,
+            removals=dict(cluster.removals),
+            saved_revisions=dict(cluster.replica_files.saved_revisions),
+            list_member_names=lambda: cluster.agents.keys() - cluster.removed_operators,
+        )
         self.leader = (HeldLeader if cluster.leader_options.is_held else Leader)(
-            dict(cluster.registry),
-            self.read_clock(),
-            cluster.random.randbytes,
-            cluster.leader_options,
-            minimum_epoch=int(cluster.scheduler.now * 1000),
+            dict(cluster.registry), self.read_clock(), start, cluster.random.randbytes, cluster.leader_options
         )
         self.presence: dict[str, Presence] = {}
         """The directory, as this leader has published it."""
         self.is_serving = False
         self.fails_next_write = False
         self.sent_count = 0
+        self._stepped_epoch = 0
         self.sessions: dict[str, AgentDriver] = {}
         self._session_numbers: dict[str, int] = {}
-        for operator in cluster.removed_operators:
-            self.leader.remove_member(operator)
-        self.leader.complete_plan_versions(cluster.reported_plan_versions if cluster.band_plan else None)
+        self._removals: dict[str, Removal] = {}
+        """The removals that the next step's transaction commits."""
+        self._stepped_removals: dict[str, Removal] = {}
+        """The removals that the running transaction commits."""
         self.is_running = True
+        for operator in cluster.removed_operators:
+            if not (operator in cluster.removals and cluster.removals[operator].is_current):
+                self.remove_member(operator)  # The administrator repeats a request that got no reply.
         self.request_step()
 
     def crash(self) -> None:
@@ -66,6 +76,20 @@ class LeaderDriver(Process):
     def remove_member(self, operator: str) -> None:
         self.sessions.pop(operator, None)
         self.leader.remove_member(operator)
+        removal = self._removals[operator] = Removal(self.leader.epoch + 1, is_current=True)
+        self.leader.set_removal(operator, removal)
+        self.request_step()
+
+    def enrol_member(self, operator: str) -> None:
+        known = self.cluster.removals | self._stepped_removals | self._removals
+        if operator in known:
+            removal = self._removals[operator] = known[operator]._replace(is_current=False)
+            self.leader.set_removal(operator, removal)
+            self.request_step()
+
+    def confirm_registry(self) -> None:
+        """Raises `ConflictError` if the leader knows that the registry has lost epochs."""
+        self.leader.confirm_registry()
         self.request_step()
 
     def request_solve(self, is_cold: bool) -> None:
@@ -75,12 +99,8 @@ class LeaderDriver(Process):
     def deliver(self, operator: str, payload: bytes) -> None:
         if operator in self.sessions:
             started_at = perf_counter()
-            self.leader.receive(operator, message := _decode_agent_message(payload))
+            self.leader.receive(operator, _decode_agent_message(payload))
             self.cpu_s += perf_counter() - started_at
-            if self.cluster.leader is self:
-                self.cluster.observer.on_leader_receive(operator, message)
-                if type(message) is Sync:
-                    self.cluster.reported_plan_versions[operator] = message.band_plan_version
             self.request_step()
 
     def _end_session(self, operator: str, session_number: int) -> None:
@@ -95,8 +115,10 @@ class LeaderDriver(Process):
         output = self.leader.step(self.read_clock())
         self.cpu_s += perf_counter() - started_at
         self._set_timer(output.wake_at)
+        self._stepped_epoch = self.leader.epoch
         timing = self.cluster.timing
-        if output.writes or output.needs_fence:
+        self._stepped_removals, self._removals = self._removals, {}
+        if output.writes or output.needs_fence or self._stepped_removals:
             self.scheduler.call_later(timing.registry_s / 2, self._commit, self.generation, output)
         else:
             self._publish(self.generation, output)
@@ -110,8 +132,13 @@ class LeaderDriver(Process):
             self.crash()
             return
         is_failing = self.fails_next_write and bool(output.writes)
-        if output.writes and not (is_failing and cluster.random.random() < 0.5):
-            cluster.write_registry(output.writes)
+        if not (is_failing and cluster.random.random() < 0.5):
+            for operator, removal in self._stepped_removals.items():
+                cluster.removals[operator] = removal._replace(
+                    is_current=operator in cluster.removed_operators
+                )
+            if output.writes:
+                cluster.write_registry(output.writes)
         if is_failing:
             self.crash()
             cluster.elect_leader()
@@ -123,10 +150,15 @@ class LeaderDriver(Process):
             return
         cluster = self.cluster
         self.is_serving = True
+        files = cluster.replica_files if cluster.leader is self else None
+        if files is not None:
+            files.seen_epoch = max(files.seen_epoch, self._stepped_epoch)
         if output.presence:
             self.presence.update(output.presence)
             cluster.publish_presence(output.presence)
         for operator, message in output.messages:
+            if files is not None and message.saved.number:
+                files.saved_revisions[operator] = DatedRevision(message.saved, message.saved_epoch)
             driver = self.sessions.get(operator)
             if driver is not None:
                 self.sent_count += 1

@@ -6,15 +6,11 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from chanmesh.core.io import AgentOutput
     from chanmesh.testing.simulator.agent_driver import AgentDriver
-    from chanmesh.wire.control import AgentMessage
 
 
 class Observer:
     def on_agent_start(self, driver: "AgentDriver") -> None:
         """An agent was built from its store."""
-
-    def on_save(self, driver: "AgentDriver") -> None:
-        """A client gave an agent a document, which its next step writes."""
 
     def on_agent_step(self, driver: "AgentDriver", output: "AgentOutput") -> None:
         """An agent stepped. Its writes are not applied and its messages are not sent yet."""
@@ -22,8 +18,8 @@ class Observer:
     def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
         """`payload` was put on the wire."""
 
-    def on_leader_receive(self, operator: str, message: "AgentMessage") -> None:
-        """The holder of the lease received `message` from `operator`."""
+    def on_cold_start(self) -> None:
+        """A leader other than the first starts without continuity."""
 
     def on_revocation(self, operator: str) -> None:
         """The cooperative revoked `operator`. The registry records that later."""

@@ -211,7 +211,7 @@ class ScenarioRun:
         uncovered = self._uncovered.setdefault(change.operator, deque())
         if not uncovered:
             driver.call_after_steps(partial(self._record_covered_changes, driver, [0]))
-        uncovered.append((driver.save_document(document, is_replacement=False), self.scheduler.now))
+        uncovered.append((driver.save_document(document), self.scheduler.now))
 
     def _record_covered_changes(self, driver: AgentDriver, last_seen_epoch: list[int]) -> bool:
         epoch = driver.agent.applied_epoch

@@ -8,7 +8,6 @@ from msgspec import msgpack
 
 from chanmesh.checkers.problem import JsonObject, add_history, merge_patch
 from chanmesh.core.options import AgentOptions
-from chanmesh.model.result import Result
 from chanmesh.model.what_if import WhatIfBudget
 from chanmesh.testing.simulator.checkers.audit import check_audit
 from chanmesh.testing.simulator.checkers.availability import check_progress
@@ -24,17 +23,13 @@ from chanmesh.testing.simulator.network import LossyNetwork
 from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable, restrict_document
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scheduler import Scheduler
-from chanmesh.testing.simulator.snapshots import build_snapshot
+from chanmesh.testing.simulator.snapshots import (
+    QUIET_PERIOD_S,
+    SETTLE_TIMEOUT_S,
+    LivelockError,
+    SnapshotReader,
+)
 from chanmesh.testing.simulator.tuning import draw_options
-
-SETTLE_TIMEOUT_S = 600.0
-"""Simulated seconds that a healed cooperative gets for a verdict. The network keeps losing messages."""
-QUIET_PERIOD_S = 60.0
-MAX_EVENT_COUNT = 1_000_000
-
-
-class LivelockError(Exception):
-    """A run exceeded `MAX_EVENT_COUNT`."""
 
 
 def _is_solved(snapshot: Snapshot) -> bool:
@@ -80,6 +75,7 @@ class SeedRun:
         self.recorder.log(f"{options}")
         self.cluster = Cluster(scheduler, random, self.network, *options, self.recorder)
         self._clients = Clients(self.cluster, self.recorder)
+        self._reader = SnapshotReader(self.cluster, self.recorder, self._clients)
         self._faults = None
         if has_faults:
             fault_random = Random(plan.getrandbits(64))
@@ -92,7 +88,7 @@ class SeedRun:
 
     def run(self) -> None:
         self.recorder.on_epoch = self._events.read_after_decision
-        self._run_for(self._events.schedule_events(self._faults))
+        self._reader.run_for(self._events.schedule_events(self._faults))
         self.recorder.on_epoch = lambda: None
         self.recorder.log("HEALED")
         for driver in self.cluster.agents.values():
@@ -113,50 +109,20 @@ class SeedRun:
             self._probe_offline_operator(snapshot)
             if (snapshot := self._wait_for_quiescence()) is not None:
                 self._probe_what_if(snapshot, may_time_out=is_lossy)
-        if snapshot is not None and (self.history.registry_losses or self.history.leader_changes):
-            self._events.remove_unknown_names()
-            if (snapshot := self._wait_for_quiescence()) is not None and _is_solved(snapshot):
-                self._probe_what_if(snapshot, may_time_out=self._is_network_lossy())
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
-            self.recorder.record_loss_reports(driver)
-        counters = collect_counters(self.cluster, self.history)
-        if not (self.history.has_lost_disk or counters["fault.lose_registry_count"]):
-            rejoin_count = 0 if counters["fault.revoke_and_enrol_count"] else counters["agent.rejoin_count"]
-            self.history.unexplained_recovery_count = rejoin_count + counters["leader.new_history_count"]
+        if not (self.history.disk_faults or self.history.cold_starts or self.history.revocations):
+            counters = collect_counters(self.cluster, self.history)
+            recovery_counts = (counters["agent.rejoin_count"], counters["leader.new_history_count"])
+            self.history.unexplained_recovery_count = sum(recovery_counts)
 
     def _is_network_lossy(self) -> bool:
         return bool(self.network.loss_probability or self.network.late_probability)
 
-    def _run_for(self, duration_s: float, is_done: Callable[[], bool] = lambda: False) -> None:
-        scheduler = self._scheduler
-        scheduler.run_until(
-            scheduler.now + duration_s, lambda: scheduler.event_count > MAX_EVENT_COUNT or is_done()
-        )
-        if scheduler.event_count > MAX_EVENT_COUNT:
-            raise LivelockError(f"{scheduler.event_count} events in {scheduler.now} simulated seconds")
-
-    def _take_snapshot(self) -> Snapshot:
-        drivers = [driver for driver in self.cluster.agents.values() if driver.is_running]
-        results: dict[str, Result] = {}
-        for driver in drivers:
-            self._clients.read_latest(driver.operator, partial(results.__setitem__, driver.operator))
-        self._run_for(QUIET_PERIOD_S, lambda: len(results) == len(drivers))
-        return build_snapshot(self.cluster, self.recorder, dict(results))
-
     def _wait_for_snapshot(
         self, find_violations: Callable[[Snapshot], Iterable[str]]
     ) -> tuple[Snapshot, bool]:
-        """Return the first snapshot without violations and True, or the last before the timeout and False."""
-        deadline, interval_s = self._scheduler.now + SETTLE_TIMEOUT_S, 2.0
-        while True:
-            self._events.perform_manual_steps()
-            self._run_for(interval_s)
-            snapshot = self._take_snapshot()
-            is_final = not any(find_violations(snapshot))
-            if is_final or self._scheduler.now > deadline:
-                return snapshot, is_final
-            interval_s = min(2 * interval_s, QUIET_PERIOD_S)
+        return self._reader.wait_for_snapshot(find_violations, self._events.perform_manual_steps)
 
     def _wait_for_quiescence(self) -> Snapshot | None:
         """Wait for the right verdict and then for a quiet period. Return None on a timeout."""
@@ -182,7 +148,7 @@ class SeedRun:
         yield from check_snapshot(snapshot)
         yield from check_audit(snapshot)
         registry = dict(self.cluster.registry)
-        self._run_for(QUIET_PERIOD_S / 4)
+        self._reader.run_for(QUIET_PERIOD_S / 4)
         leader = self.cluster.leader
 
         def list_initiators() -> list[tuple[str, ...]]:
@@ -191,7 +157,7 @@ class SeedRun:
         blocked = {name for name, result in snapshot.results.items() if result.status == "pending"}
         if any(map(blocked.intersection, list_initiators())) and not any(check_snapshot(snapshot)):
             # A rightly blocked change retries periodically, and each retry has to end.
-            self._run_for(QUIET_PERIOD_S / 4, lambda: not list_initiators())
+            self._reader.run_for(QUIET_PERIOD_S / 4, lambda: not list_initiators())
         if list_initiators() or registry != self.cluster.registry:
             yield "the registry is not quiet"
         if any(result.epoch != leader.leader.epoch for result in snapshot.results.values()):
@@ -227,10 +193,10 @@ class SeedRun:
         document = self._generator.create_edit(self._plan.choice(list(self.cluster.agents))).document
         assert document is not None
         results = self._clients.ask_what_if(document, SETTLE_TIMEOUT_S)
-        self._run_for(SETTLE_TIMEOUT_S, lambda: bool(results))
+        self._reader.run_for(SETTLE_TIMEOUT_S, lambda: bool(results))
         probabilities = self.network.loss_probability, self.network.late_probability
         self.network.loss_probability = self.network.late_probability = 0.0
-        self._run_for(QUIET_PERIOD_S / 4)
+        self._reader.run_for(QUIET_PERIOD_S / 4)
         after, _ = self._wait_for_snapshot(check_snapshot)
         budgets = {
             name: msgpack.decode(data, type=WhatIfBudget)
@@ -238,9 +204,10 @@ class SeedRun:
             if (data := driver.store.get(f"what-if/{document['operator']}"))
         }
         self._clients.save_document(document)
-        if (after_save := self._wait_for_quiescence()) is not None:
+        operator, after_save = document["operator"], self._wait_for_quiescence()
+        if after_save is not None and after_save.saved[operator] != before.saved[operator]:
             result = results[0] if results else None
-            document = add_history(before.saved[document["operator"]].document, document)
+            document = add_history(before.saved[operator].document, document)
             self.history.what_ifs.append(
                 WhatIf(document, result, before, after, after_save, may_time_out, budgets)
             )

@@ -1,117 +1,94 @@
-"""Adds to the latest results what the oracles need: each member's true state, and what it has lost."""
+"""Reads every running agent, and waits until those snapshots show the right verdicts."""
 
-from math import inf
+from collections.abc import Callable, Iterable
+from functools import partial
 
-from chanmesh.checkers.neighbours import list_named_neighbours
-from chanmesh.checkers.problem import get_domain
-from chanmesh.core.agent.link.state import map_values
 from chanmesh.model.result import Result
-from chanmesh.testing.simulator.agent_driver import AgentDriver
+from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster
-from chanmesh.testing.simulator.history import Epoch, History, OperatorState, Snapshot
+from chanmesh.testing.simulator.history import Epoch, SavedRevision, Snapshot
 from chanmesh.testing.simulator.recorder import Recorder
+
+SETTLE_TIMEOUT_S = 600.0
+"""Simulated seconds that a healed cooperative gets for a verdict. The network keeps losing messages."""
+QUIET_PERIOD_S = 60.0
+MAX_EVENT_COUNT = 1_000_000
+
+
+class LivelockError(Exception):
+    """A run exceeded `MAX_EVENT_COUNT`."""
+
+
+def _build_verdict(operator: str, saved: SavedRevision, epoch: Epoch) -> Result:
+    """Return the cooperative's verdict on the saved revision of the frozen `operator`."""
+    refuted = epoch.refuted.get(operator)
+    is_refuted = refuted is not None and refuted.save_index == saved.save_index
+    return Result(operator, epoch.number, saved.number, "unsatisfiable" if is_refuted else "pending")
 
 
 def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Result]) -> Snapshot:
     history, leader = recorder.history, cluster.leader
     running = {name: driver for name, driver in cluster.agents.items() if driver.is_running}
     audit = leader.leader.get_status(leader.read_clock()).audit
-    erased = {name for name in history.lost_disks if not (name in results and results[name].channels)}
-    states = {name: state for name in cluster.agents if (state := _find_state(history, name, name in erased))}
-    lost = [
-        name
-        for name, state in states.items()
-        if recorder.has_lost_revision(cluster.agents[name], state.revision)
-        or (name in erased and not _can_regain_state(recorder, cluster.agents[name], state))
-    ]
-    commits = (
-        (name, epoch.in_force[name])
-        for epoch in history.epochs
-        for name in epoch.committed
-        if name in epoch.in_force and _is_commit_lost(history, epoch, name, states.get(name))
-    )
-    # A recovery can commit an earlier revision again, so the epochs' order is not that of the saves.
+    saved = {name: recorder.get_saved_revision(driver) for name, driver in running.items()}
+    statuses = {name: driver.agent.get_status() for name, driver in running.items()}
+    frozen = frozenset(name for name, status in statuses.items() if status.state == "frozen")
+    confirmed = frozenset(name for name in frozen if not running[name].agent.needs_replacement)
+    verdicts = {
+        name: _build_verdict(name, saved[name], each)
+        for name in sorted(frozen)
+        for each in history.epochs[-1:]
+    }
+    states = {
+        name: state
+        for name in cluster.agents
+        for epoch in history.epochs[-1:]
+        if (state := next(history.iterate_states(name, epoch), None))
+    }
+    audit_state = audit.state if audit else None
     return Snapshot(
-        results,
-        {name: recorder.get_saved_revision(driver) for name, driver in running.items()},
-        audit.state if audit else None,
-        {name: driver.agent.get_status() for name, driver in running.items()},
-        states,
-        frozenset(lost),
-        [
-            (name, state)
-            for name in lost
-            for state in history.iterate_states(name, states[name].epoch)
-            if name in state.epoch.committed
-            and any(
-                name in result.unverified and _is_last_known_state(history, cluster.agents[peer], name, state)
-                for peer, result in results.items()
-            )
-        ],
-        history.band_plans[-1][1],
-        bool(history.registry_losses),
-        frozenset(cluster.removed_operators),
-        bool(history.leader_changes),
-        tuple((name, revision.document) for name, revision in sorted(commits, key=lambda row: row[1].number)),
+        verdicts | results, saved, audit_state, statuses, states, frozen, confirmed, history.band_plans[-1][1]
     )
 
 
-def _is_commit_lost(history: History, epoch: Epoch, operator: str, state: OperatorState | None) -> bool:
-    """Return whether a disk loss followed `epoch`, or a registry loss brought back an earlier revision."""
-    if history.was_disk_lost(operator, epoch.time, inf):
-        return True
-    is_reverted = state is not None and state.revision.number < epoch.in_force[operator].number
-    return is_reverted and history.was_registry_lost(epoch.time, inf)
+class SnapshotReader:
+    def __init__(self, cluster: Cluster, recorder: Recorder, clients: Clients) -> None:
+        self._cluster = cluster
+        self._recorder = recorder
+        self._clients = clients
 
+    def run_for(self, duration_s: float, is_done: Callable[[], bool] = lambda: False) -> None:
+        scheduler = self._cluster.scheduler
+        scheduler.run_until(
+            scheduler.now + duration_s, lambda: scheduler.event_count > MAX_EVENT_COUNT or is_done()
+        )
+        if scheduler.event_count > MAX_EVENT_COUNT:
+            raise LivelockError(f"{scheduler.event_count} events in {scheduler.now} simulated seconds")
 
-def _is_last_known_state(history: History, driver: AgentDriver, operator: str, state: OperatorState) -> bool:
-    """Return whether the link of `driver` holds `state` of `operator`, and later updates can be lost."""
-    link, since = driver.agent.links.get(operator), state.epoch.time
-    return (
-        link is not None
-        and map_values(link.peer).items() <= state.channels.items()
-        and (history.was_registry_lost(since, inf) or history.was_disk_lost(driver.operator, since, inf))
-    )
+    def take_snapshot(self, timeout_s: float = QUIET_PERIOD_S) -> Snapshot:
+        return build_snapshot(self._cluster, self._recorder, self.read_results(timeout_s))
 
+    def read_results(self, timeout_s: float) -> dict[str, Result]:
+        drivers = [driver for driver in self._cluster.agents.values() if driver.is_running]
+        results: dict[str, Result] = {}
+        for driver in drivers:
+            self._clients.read_latest(driver.operator, partial(results.__setitem__, driver.operator))
+        self.run_for(
+            timeout_s, lambda: all(each.operator in results or each.agent.is_frozen for each in drivers)
+        )
+        return dict(results)
 
-def _find_state(history: History, operator: str, is_erased: bool) -> OperatorState | None:
-    """A lost registry forgets a revocation, and then takes the member's empty disk for a lost one."""
-    epochs = history.epochs[-1:]
-    if is_erased and history.was_registry_lost(min(history.revocations.get(operator, [inf])), inf):
-        epochs = [each for each in history.epochs if operator in each.in_force][-1:]
-    return next((state for epoch in epochs for state in history.iterate_states(operator, epoch)), None)
-
-
-def _has_unknown_withdrawn_channel(history: History, operator: str, state: OperatorState) -> bool:
-    """Return whether no disk shows that a cell holds its withdrawn channel, so that keeping it may move it.
-
-    A list of one channel shows it, and so do the neighbours' links if none is lost.
-    """
-    document, withdrawn = state.revision.document, history.band_plans[-1][1]
-    cells = {name for name, channel in state.channels.items() if channel in withdrawn}
-    if cells and history.was_registry_lost(state.epoch.time, inf):
-        return True
-    known = {name for name in cells if len(get_domain(document["cells"][name])) == 1}
-    if all(
-        peer in history.epochs[-1].in_force and peer not in history.lost_disks
-        for peer in list_named_neighbours(document)
-    ):
-        known.update(name for name in cells if document["cells"][name].get("shared_with"))
-        for section in ("constraints", "accepted"):
-            known.update(entry["cells"][0] for entry in document.get(section, {}).values())
-    return not cells <= known
-
-
-def _can_regain_state(recorder: Recorder, driver: AgentDriver, state: OperatorState) -> bool:
-    """The store must hold the registry's revision in force, and `state` no unknown withdrawn channel.
-
-    No neighbour that lost their link too may have put a contradicting revision in force.
-    """
-    history, operator = recorder.history, driver.operator
-    in_force = history.epochs[-1].in_force
-    return (
-        operator in in_force
-        and not recorder.has_lost_revision(driver, in_force[operator])
-        and not _has_unknown_withdrawn_channel(history, operator, state)
-        and not history.has_contradiction(operator, history.epochs[-1], inf)
-    )
+    def wait_for_snapshot(
+        self, find_violations: Callable[[Snapshot], Iterable[str]], perform_manual_steps: Callable[[], None]
+    ) -> tuple[Snapshot, bool]:
+        """Return the first snapshot without violations and True, or the last before the timeout and False."""
+        scheduler = self._cluster.scheduler
+        deadline, interval_s = scheduler.now + SETTLE_TIMEOUT_S, 2.0
+        while True:
+            perform_manual_steps()
+            self.run_for(interval_s)
+            snapshot = self.take_snapshot()
+            is_final = not any(find_violations(snapshot))
+            if is_final or scheduler.now > deadline:
+                return snapshot, is_final
+            interval_s = min(2 * interval_s, QUIET_PERIOD_S)

@@ -3,12 +3,13 @@
 from chanmesh.testing.simulator.checkers.audit import check_audits
 from chanmesh.testing.simulator.checkers.availability import check_availability
 from chanmesh.testing.simulator.checkers.completeness import check_completeness
+from chanmesh.testing.simulator.checkers.consent import check_consent
 from chanmesh.testing.simulator.checkers.durability import check_durability
+from chanmesh.testing.simulator.checkers.freezes import check_freezes
 from chanmesh.testing.simulator.checkers.linearizability import check_linearizability
 from chanmesh.testing.simulator.checkers.nogoods import check_nogoods
 from chanmesh.testing.simulator.checkers.protection import check_protection
 from chanmesh.testing.simulator.checkers.refutation import check_refutations
-from chanmesh.testing.simulator.checkers.regained_terms import check_regained_terms
 from chanmesh.testing.simulator.checkers.retuning import check_retuning
 from chanmesh.testing.simulator.checkers.validity import check_validity
 from chanmesh.testing.simulator.checkers.what_if import check_what_ifs
@@ -24,8 +25,9 @@ _CHECKERS = {
     "P8": check_availability,
     "P9": check_retuning,
     "P10": check_audits,
-    "P11": check_regained_terms,
+    "P11": check_consent,
     "P12": check_protection,
+    "freeze": check_freezes,
     "what-if": check_what_ifs,
 }
 

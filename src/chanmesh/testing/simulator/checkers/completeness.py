@@ -1,18 +1,16 @@
-"""P6: with every agent up and connected, all report one epoch with the right verdict on their documents."""
+"""P6: with every agent up and connected, all report one epoch with the right verdict on their documents.
+
+Two kinds of member have channels that no search may move: a frozen one, and one whose withdrawal of consent
+is not in force. A change stays blocked only if it needs such a member to move, or to verify their link.
+"""
 
 from collections.abc import Iterator
 from itertools import combinations
 
-from chanmesh.checkers.neighbours import has_outdated_end
-from chanmesh.checkers.problem import JsonObject
-from chanmesh.model.result import Result
+from chanmesh.checkers.neighbours import list_named_neighbours
+from chanmesh.checkers.problem import JsonObject, get_neighbour, get_terms, is_shared
 from chanmesh.testing.simulator.history import History, Snapshot
-from chanmesh.testing.simulator.oracle import (
-    fix_channels,
-    is_component_satisfiable,
-    is_satisfiable,
-    restrict_document,
-)
+from chanmesh.testing.simulator.oracle import is_component_satisfiable, is_satisfiable, restrict_document
 
 
 def check_completeness(history: History) -> Iterator[str]:
@@ -27,33 +25,11 @@ def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
     """Equal revision numbers do not suffice, because a restored store can reuse one."""
     covered = {epoch.number: epoch.in_force | epoch.refuted for epoch in history.epochs}
     for operator, result in snapshot.results.items():
-        if result.status == "pending":
-            continue
         revision = covered.get(result.epoch, {}).get(operator)
-        may_list_absent = snapshot.has_leader_changed and not _has_run_since_solved(history, result)
-        if revision is None or (revision.whole or revision) != snapshot.saved[operator]:
-            yield f"epoch {result.epoch} does not cover the saved document of {operator}"
-        elif absent := sorted(
-            name
-            for name in {*revision.deferred, *result.unverified} - snapshot.saved.keys()
-            if name in snapshot.removed
-            or not (snapshot.is_registry_lost or (may_list_absent and name not in revision.deferred))
+        if result.status != "pending" and (
+            revision is None or revision.save_index != snapshot.saved[operator].save_index
         ):
-            yield f"{operator} still waits for {absent}, which the registry knows not to be members"
-
-
-def _has_run_since_solved(history: History, result: Result) -> bool:
-    """Return whether the agent has run without a restart since it reported that revision as `solved`."""
-    operator = result.operator
-    starts = [each.time for each in history.restarts if each.operator == operator]
-    started_at = max([0.0, *starts, *history.lost_disks.get(operator, ())])
-    return any(
-        (each.result.operator, each.result.revision, each.result.status)
-        == (operator, result.revision, "solved")
-        and each.result.epoch < result.epoch
-        and each.started_at > started_at
-        for each in history.reads
-    )
+            yield f"epoch {result.epoch} does not cover the saved document of {operator}"
 
 
 def check_coverage(snapshot: Snapshot) -> Iterator[str]:
@@ -62,36 +38,62 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
         result = snapshot.results.get(operator)
         if result is None:
             yield f"{operator} does not answer"
-        elif result.status == "pending" and _names_lost_member(snapshot, operator):
-            if owners := _find_committable_set(snapshot, operator):
-                yield f"{operator} is blocked, but the revisions of {owners} fit the fixed channels"
-            elif not _is_satisfiable_without_lost_members(snapshot, operator):
-                yield f"{operator} is blocked, but has no solution even if the lost members move"
+        elif operator in snapshot.frozen - snapshot.confirmed:
+            yield f"{operator} still asks for a document"
+        elif result.status == "pending" and _names_fixed_member(snapshot, operator):
+            yield from _check_blocked(snapshot, operator)
         elif result.status == "pending" or result.revision != saved.number:
             yield f"no epoch covers revision {saved.number} of {operator}"
     if len(epochs := {result.epoch for result in snapshot.results.values()}) > 1:
         yield f"the agents report epochs {sorted(epochs)}"
 
 
-def _names_lost_member(snapshot: Snapshot, operator: str) -> bool:
-    """Return whether `operator` waits for a member whose rules are lost, or for a change that does."""
+def _check_blocked(snapshot: Snapshot, operator: str) -> Iterator[str]:
+    if owners := _find_committable_set(snapshot, operator):
+        yield f"{operator} is blocked, but the revisions of {owners} fit the fixed channels"
+    elif not _is_satisfiable_without_fixed_channels(snapshot, operator):
+        yield f"{operator} is blocked, but has no solution even if the fixed members move"
+
+
+def _list_withdrawn_cells(snapshot: Snapshot, operator: str) -> set[str]:
+    """Return the cells in force on which the saved document drops an entry that can give consent."""
+    if operator not in snapshot.states or operator not in snapshot.saved:
+        return set()
+    old, new = snapshot.states[operator].revision.document, snapshot.saved[operator].document
+    cells = {
+        name
+        for name, cell in old["cells"].items()
+        if set(cell.get("shared_with", ())).difference(new["cells"].get(name, {}).get("shared_with", ()))
+    }
+    for section in ("accepted", "constraints"):
+        kept = set(map(get_terms, new.get(section, {}).values()))
+        cells.update(
+            each["cells"][0] for each in old.get(section, {}).values() if get_terms(each) not in kept
+        )
+    return cells
+
+
+def _names_fixed_member(snapshot: Snapshot, operator: str) -> bool:
+    """Return whether `operator` waits for a member with fixed channels, or for a change that does."""
     named = [operator]
     for name in named:
-        if (status := snapshot.statuses.get(name)) and status.state == "blocked":
-            if snapshot.lost_documents.intersection(status.waiting_for) - {name}:
+        if (status := snapshot.statuses.get(name)) and status.state in ("blocked", "frozen"):
+            others = set(status.waiting_for) - {name}
+            if any(each in snapshot.frozen or _list_withdrawn_cells(snapshot, each) for each in others):
                 return True
-            named += [other for other in status.waiting_for if other not in named]
+            named += sorted(others.difference(named))
     return False
 
 
-def _restrict_saved(snapshot: Snapshot, operator: str) -> JsonObject:
-    return restrict_document(snapshot.saved[operator].document, snapshot.withdrawn)
+def _restrict_saved(snapshot: Snapshot, operator: str, is_strictest: bool = True) -> JsonObject:
+    saved = snapshot.saved[operator]
+    return restrict_document(saved.strictest if is_strictest else saved.document, snapshot.withdrawn)
 
 
-def _list_documents_in_force(snapshot: Snapshot) -> dict[str, JsonObject]:
+def _list_documents_in_force(snapshot: Snapshot, is_strictest: bool = True) -> dict[str, JsonObject]:
     return {
         name: restrict_document(
-            state.revision.document,
+            state.revision.strictest if is_strictest else state.revision.document,
             snapshot.withdrawn,
             state.channels,
             [snapshot.saved[name].document] if name in snapshot.saved else [],
@@ -100,53 +102,100 @@ def _list_documents_in_force(snapshot: Snapshot) -> dict[str, JsonObject]:
     }
 
 
-def _fix_lost_members(snapshot: Snapshot) -> dict[str, JsonObject]:
+def _pin_cells(snapshot: Snapshot, document: JsonObject, cells: set[str]) -> JsonObject:
+    channels = snapshot.states[document["operator"]].channels
+    pinned = {
+        name: cell | {"channels": [each for each in cell["channels"] if each == channels[name]]}
+        for name, cell in document["cells"].items()
+        if name in cells and name in channels
+    }
+    return document | {"cells": document["cells"] | pinned}
+
+
+def _list_frozen_peers(snapshot: Snapshot, operator: str) -> set[str]:
+    """Return the frozen members whose links to `operator` are not verified."""
+    if operator in snapshot.frozen:
+        return list_named_neighbours(snapshot.saved[operator].document) & snapshot.frozen
+    status = snapshot.statuses.get(operator)
+    return set(snapshot.frozen.intersection(status.unverified if status else ()))
+
+
+def _pin_unverified_links(snapshot: Snapshot, document: JsonObject) -> JsonObject:
+    operator = document["operator"]
+    if operator not in snapshot.states:
+        return document
+    old, peers = snapshot.states[operator].revision.document, _list_frozen_peers(snapshot, operator)
+    cells = {cell for cell in old["cells"] for peer in peers if is_shared(old, cell, peer)}
+    return _pin_cells(snapshot, document, cells)
+
+
+def _list_fixed_documents(snapshot: Snapshot) -> dict[str, JsonObject]:
     documents = _list_documents_in_force(snapshot)
-    for name in snapshot.lost_documents:
-        documents[name] = fix_channels(documents[name], snapshot.states[name].channels)
+    for name, document in documents.items():
+        cells = set(document["cells"]) if name in snapshot.frozen else _list_withdrawn_cells(snapshot, name)
+        documents[name] = _pin_unverified_links(snapshot, _pin_cells(snapshot, document, cells))
     return documents
 
 
-def _remove_lost_members(snapshot: Snapshot) -> dict[str, JsonObject]:
-    """Their next documents can have any channels, rules and consent, so no constraint with them counts."""
-    documents = _list_documents_in_force(snapshot)
-    return {name: document for name, document in documents.items() if name not in snapshot.lost_documents}
+def _collect_link_entries(document: JsonObject, peer: str) -> set[object]:
+    entries: set[object] = {
+        name for name, cell in document["cells"].items() if peer in cell.get("shared_with", ())
+    }
+    for section in ("accepted", "constraints"):
+        entries.update(
+            (section, name, get_terms(each))
+            for name, each in document.get(section, {}).items()
+            if get_neighbour(each) == peer
+        )
+    return entries
 
 
-def _iterate_views(snapshot: Snapshot) -> Iterator[Snapshot]:
-    """Yield `snapshot` with each state that a neighbour may hold of a lost member, the true one first."""
-    yield snapshot
-    for operator, state in snapshot.earlier_states:
-        yield snapshot._replace(states=snapshot.states | {operator: state})
+def _needs_frozen_vote(snapshot: Snapshot, operator: str, owners: set[str]) -> bool:
+    """Only removals commit on an unverified link, unless the frozen end's replacement commits with them."""
+    peers, saved = _list_frozen_peers(snapshot, operator) - owners, snapshot.saved[operator].document
+    if operator in snapshot.frozen or operator not in snapshot.states:
+        return bool(peers)
+    old = snapshot.states[operator].revision.document
+    return any(not _collect_link_entries(saved, peer) <= _collect_link_entries(old, peer) for peer in peers)
 
 
-def _find_committable_set(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
-    sets = [_solve_pending_sets(view, operator) for view in _iterate_views(snapshot)]
-    return sets[0] if all(sets) else ()
-
-
-def _is_satisfiable_without_lost_members(snapshot: Snapshot, operator: str) -> bool:
-    documents = _remove_lost_members(snapshot)
-    return any(
-        is_component_satisfiable(documents | saved, operator)
-        for saved in _iterate_pending_sets(snapshot, operator)
-    )
-
-
-def _iterate_pending_sets(snapshot: Snapshot, operator: str) -> Iterator[dict[str, JsonObject]]:
-    """Yield the saved document of `operator` with each subset of the other pending ones, smallest first."""
+def _iterate_pending_sets(snapshot: Snapshot, operator: str) -> Iterator[tuple[str, ...]]:
+    """Yield `operator` with each subset of the other owners of pending revisions, the smallest first."""
     others = [
         name for name, each in snapshot.results.items() if each.status == "pending" and name != operator
     ]
     for size in range(len(others) + 1):
         for subset in combinations(others, size):
-            yield {name: _restrict_saved(snapshot, name) for name in (operator, *subset)}
+            yield (operator, *subset)
 
 
-def _solve_pending_sets(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
-    """Return the owners of pending revisions that have a solution together with that of `operator`."""
-    documents, sets = _fix_lost_members(snapshot), _iterate_pending_sets(snapshot, operator)
-    return next((tuple(saved) for saved in sets if is_satisfiable((documents | saved).values())), ())
+def _find_committable_set(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
+    """Return the owners of pending revisions that can commit together with that of `operator`."""
+    for owners in _iterate_pending_sets(snapshot, operator):
+        if not any(_needs_frozen_vote(snapshot, name, set(owners)) for name in owners):
+            thawed = snapshot._replace(frozen=snapshot.frozen.difference(owners))
+            saved = {name: _pin_unverified_links(thawed, _restrict_saved(snapshot, name)) for name in owners}
+            documents = _list_fixed_documents(thawed) | saved
+            if all(is_component_satisfiable(documents, name) for name in owners):
+                return owners
+    return ()
+
+
+def _remove_frozen_members(snapshot: Snapshot) -> dict[str, JsonObject]:
+    """Their next documents can have any channels, rules and consent, so no constraint with them counts."""
+    documents = _list_documents_in_force(snapshot, is_strictest=False)
+    return {name: document for name, document in documents.items() if name not in snapshot.frozen}
+
+
+def _is_satisfiable_without_fixed_channels(snapshot: Snapshot, operator: str) -> bool:
+    documents = _remove_frozen_members(snapshot)
+    return any(
+        is_component_satisfiable(
+            documents | {name: _restrict_saved(snapshot, name, is_strictest=False) for name in owners},
+            operator,
+        )
+        for owners in _iterate_pending_sets(snapshot, operator)
+    )
 
 
 def _may_stay_deferred(snapshot: Snapshot, operator: str, peer: str) -> bool:
@@ -154,26 +203,15 @@ def _may_stay_deferred(snapshot: Snapshot, operator: str, peer: str) -> bool:
     if (state := snapshot.states.get(operator)) is None or peer not in state.revision.deferred:
         return False
     return snapshot.results[operator].assignment is None or (
-        _names_lost_member(snapshot, operator)
-        and not _find_committable_set(snapshot, operator)
-        and _is_satisfiable_without_lost_members(snapshot, operator)
+        _names_fixed_member(snapshot, operator) and not any(_check_blocked(snapshot, operator))
     )
-
-
-def _awaits_replacement(snapshot: Snapshot, operator: str, peer: str) -> bool:
-    """After a lost registry, P12 needs the listing while a lost entry waits for a revision not in force."""
-    state = snapshot.states.get(operator)
-    if not snapshot.is_registry_lost or state is None or snapshot.results[operator].assignment is not None:
-        return False
-    lost = (document for name, document in snapshot.lost_revisions if name == operator)
-    return has_outdated_end(state.revision.document, snapshot.saved[operator].document, lost, peer)
 
 
 def _is_repair_blocked(snapshot: Snapshot, operator: str) -> bool:
-    """Return whether the revisions in force around `operator` have a solution only if a lost member moves."""
-    return is_component_satisfiable(_remove_lost_members(snapshot), operator) and not all(
-        is_component_satisfiable(_fix_lost_members(view), operator) for view in _iterate_views(snapshot)
-    )
+    """Return whether the revisions in force around `operator` have a solution only if a fixed cell moves."""
+    return is_component_satisfiable(
+        _remove_frozen_members(snapshot), operator
+    ) and not is_component_satisfiable(_list_fixed_documents(snapshot), operator)
 
 
 def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
@@ -181,7 +219,9 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
         yield from violations
         return
     left_out = [name for name, result in snapshot.results.items() if result.assignment is None]
-    if is_satisfiable(_restrict_saved(snapshot, name) for name in snapshot.saved) == bool(left_out):
+    if is_satisfiable(_restrict_saved(snapshot, name, bool(left_out)) for name in snapshot.saved) == bool(
+        left_out
+    ):
         yield f"{left_out} are refuted or blocked, but a central solver disagrees about the saved revisions"
     in_force = _list_documents_in_force(snapshot)
     for operator, result in snapshot.results.items():
@@ -191,18 +231,18 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
             yield f"{operator} stays refuted, although its revision fits those in force"
         if withdrawn := snapshot.withdrawn.intersection((result.assignment or {}).values()):
             yield f"{operator} is {result.status} on the withdrawn channels {sorted(withdrawn)}"
-        online = [
-            name
-            for name in result.unverified
-            if name in snapshot.saved
-            and not snapshot.has_lost_end(operator, name)
-            and not (snapshot.has_leader_changed and not snapshot.results[name].channels)
-            and not (
-                _may_stay_deferred(snapshot, operator, name) or _may_stay_deferred(snapshot, name, operator)
-            )
-            and not (
-                _awaits_replacement(snapshot, operator, name) or _awaits_replacement(snapshot, name, operator)
-            )
-        ]
-        if online and not _is_repair_blocked(snapshot, operator):
-            yield f"{operator} has not verified its links to {online}, which are online"
+        yield from _check_listing(snapshot, operator)
+
+
+def _check_listing(snapshot: Snapshot, operator: str) -> Iterator[str]:
+    """Recovery ends: a link stays unverified only towards a frozen member, or behind a left-out change."""
+    listed = set(snapshot.results[operator].unverified) - snapshot.frozen
+    if absent := sorted(listed - snapshot.saved.keys()):
+        yield f"{operator} still waits for {absent}, which are not members"
+    online = [
+        name
+        for name in sorted(listed & snapshot.saved.keys())
+        if not (_may_stay_deferred(snapshot, operator, name) or _may_stay_deferred(snapshot, name, operator))
+    ]
+    if online and not _is_repair_blocked(snapshot, operator):
+        yield f"{operator} has not verified its links to {online}, which are online"

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from chanmesh.checkers.problem import build_problem
 from chanmesh.testing.simulator.checkers.refutation import has_contradiction_in_force
-from chanmesh.testing.simulator.history import Epoch, History
+from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 
 
 def check_linearizability(history: History) -> Iterator[str]:
@@ -57,25 +57,35 @@ def _check_epoch_order(history: History) -> Iterator[str]:
         if later.history_id != earlier.history_id:
             continue
         for operator, old in earlier.in_force.items():
-            new = later.in_force.get(operator, old)
-            if _is_suspension(history, operator, earlier, later):
-                continue
-            for peer in earlier.in_force.keys() & later.in_force.keys() & set(new.deferred):
-                relations = build_problem([old.document, earlier.in_force[peer].document]).relations
-                is_bound = any(relation.entry.startswith("constraints.") for relation in relations)
-                # A vote, or a restored registry, can put a revision in force after its disk was lost.
-                saved_at = history.get_save_time(operator, old)
-                if is_bound and not history.was_disk_lost(operator, saved_at, later.time):
-                    yield f"epoch {later.number} defers the bound constraints between {operator} and {peer}"
-            is_completed = (new.whole or new) == old.whole and set(new.deferred) < set(old.deferred)
-            if new != old and new.number <= old.number and not is_completed:
-                yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
+            state = next(history.iterate_states(operator, earlier), None)
+            if (
+                state is not None and state.epoch.history_id == later.history_id
+            ):  # Its record is not outdated.
+                yield from _check_successor(history, operator, old, earlier, later)
+
+
+def _check_successor(
+    history: History, operator: str, old: SavedRevision, earlier: Epoch, later: Epoch
+) -> Iterator[str]:
+    new = later.in_force.get(operator, old)
+    if _is_suspension(history, operator, earlier, later):
+        return
+    saves = history.saves[operator][old.save_index + 1 : new.save_index + 1]
+    if not any(save.request and save.request.defers_offline for save in saves):
+        for peer in sorted(earlier.in_force.keys() & later.in_force.keys() & set(new.deferred)):
+            state = next(history.iterate_states(peer, earlier), None)
+            relations = build_problem([old.document, state.revision.document]).relations if state else ()
+            if any(relation.entry.startswith("constraints.") for relation in relations):
+                yield f"epoch {later.number} defers the bound constraints between {operator} and {peer}"
+    is_same = new.save_index == old.save_index and set(new.deferred) <= set(old.deferred)
+    if new.number <= old.number and not is_same:
+        yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
 
 
 def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch) -> bool:
     """Return whether `later` only defers unverified links of a revision that contradicted those in force."""
     old, new = earlier.in_force[operator], later.in_force.get(operator)
-    if new is None or new.whole != (old.whole or old) or not set(new.deferred) > set(old.deferred):
+    if new is None or new.save_index != old.save_index or not set(new.deferred) > set(old.deferred):
         return False
     epochs = [
         each
@@ -87,7 +97,8 @@ def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch
     return any(set(new.deferred) <= set(result.unverified) for result in results[-1:]) and any(
         has_contradiction_in_force(history, each, operator)
         for each in reversed([*epochs, earlier._replace(time=later.time)])
-        if each.in_force[operator] == old
+        if (each.in_force[operator].save_index, each.in_force[operator].deferred)
+        == (old.save_index, old.deferred)
     )
 
 
@@ -133,5 +144,3 @@ def _check_reads(history: History) -> Iterator[str]:
         earlier += [other.result.epoch for other in history.reads if other.ended_at < read.started_at]
         if result.epoch < max(earlier, default=0):
             yield f"a read from {read.started_at} s returned {result} after epoch {max(earlier)}"
-        if result.status != "pending" and result.revision < read.acknowledged_revision:
-            yield f"a read returned {result} after revision {read.acknowledged_revision} was acknowledged"

@@ -44,7 +44,7 @@ def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObje
     """
     offline = sorted({name for nogood in attempt.nogoods for name in nogood.offline})
     earlier = [epoch for epoch in history.epochs if epoch.number <= attempt.last_epoch]
-    is_intact = history.lost_disks.keys().isdisjoint(attempt.documents)
+    is_intact = history.disk_faults.keys().isdisjoint(attempt.documents)
     last = {
         (
             name,
@@ -54,12 +54,12 @@ def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObje
         for name in offline
         if name in each.in_force
     }
-    return [revision.document for revision in last.values()]
+    return [revision.strictest for revision in last.values()]
 
 
 def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch], history: History) -> Problem:
     versions: dict[str, list[JsonObject]] = {}
-    committed = [revision.document for epoch in epochs for revision in epoch.in_force.values()]
+    committed = [revision.strictest for epoch in epochs for revision in epoch.in_force.values()]
     committed += _list_offline_documents(attempt, history)
     tentative = [document for documents in attempt.documents.values() for document in documents]
     for document in tentative + committed:

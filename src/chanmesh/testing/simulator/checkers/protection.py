@@ -4,221 +4,151 @@ A lock holds from its acknowledgement on, and no cell moves onto a channel that 
 """
 
 from collections.abc import Iterator
-from itertools import islice, pairwise, product, takewhile
+from itertools import pairwise
 from math import inf
 
-from chanmesh.checkers.problem import build_problem
-from chanmesh.checkers.verify import check_relations
-from chanmesh.model.result import Result
-from chanmesh.testing.simulator.history import (
-    MAX_TRANSACTION_S,
-    Epoch,
-    History,
-    OperatorState,
-    Read,
-    SavedRevision,
-)
+from chanmesh.checkers.problem import SUPERSEDED, JsonObject, build_problem, is_satisfied
+from chanmesh.testing.simulator.fault_model import has_undetectable_fault, list_binding_saves
+from chanmesh.testing.simulator.history import MAX_TRANSACTION_S, Epoch, History, OperatorState, Read
+
+Constraints = dict[tuple[str, str], tuple[str, bool]]
+"""(declarer, name) of each constraint that binds on a link, to the first member's cell and whether it holds."""
 
 
 def check_protection(history: History) -> Iterator[str]:
     yield from _check_told_channels(history)
-    yield from _check_told_states(history)
-    yield from _check_lost_consent(history)
-    yield from _check_unverified_moves(history)
-    yield from _check_locks(history)
-    yield from _check_band_plans(history)
-
-
-def _check_unverified_moves(history: History) -> Iterator[str]:
-    """`unverified` excuses no new conflict between two intact disks, which both hold their link."""
+    for epoch in history.epochs:
+        if epoch.history_id:  # Until a registry fault, P1 covers every member's state.
+            yield from _check_results(history, epoch)
     for previous, epoch in pairwise(history.epochs):
-        intact = [name for name in history.saves if not history.was_disk_lost(name, 0.0, epoch.time)]
-        for neighbour in epoch.committed.keys() & intact:
-            for result in history.results.get((neighbour, epoch.number), ())[:1]:
-                old = [
-                    (each.revision, answer)
-                    for each in history.iterate_states(neighbour, previous)
-                    for answer in history.results.get((neighbour, each.epoch.number), ())
-                    if answer.channels
-                ][:1]
-                for operator in set(result.unverified).intersection(intact):
-                    told = [
-                        each
-                        for each in history.iterate_states(operator, epoch)
-                        if (operator, each.epoch.number) in history.results
-                        and (operator, each.epoch.number) not in history.unsynced_results
-                    ][:1]
-                    if (
-                        old
-                        and told
-                        and not history.was_revoked(operator, 0.0, epoch.time)
-                        and (conflict := _find_conflict(told[0], epoch.in_force[neighbour], result))
-                        and not _find_conflict(told[0], *old[0])
-                    ):
-                        yield f"{result} moved into a conflict with the intact {operator}: {conflict}"
+        for operator in epoch.committed:
+            states = history.list_current_states(operator, previous)
+            yield from _check_moves(history, epoch, operator, states)
+            yield from _check_locks(history, epoch, operator, states)
+            yield from _check_band_plan(history, epoch, operator, states)
 
 
-def _check_locks(history: History) -> Iterator[str]:
-    for time, operator, revision, cell, channel in history.locks:
-        commits = [each for each in history.epochs if operator in each.committed and each.time < time]
-        if any(
-            each.committed[operator].get(cell) != channel and history.was_disk_lost(operator, each.time, time)
-            for each in commits[-1:]
-        ):
-            continue  # The locked channel is that of an old disk, and is not in force.
-        lifted_at = min(
-            (
-                saved_at
-                for saved_at, each in history.saves[operator]
-                if each.number > revision and each.document["cells"].get(cell, {}).get("locked") != channel
-            ),
-            default=inf,
-        )
-        for epoch in history.epochs:
-            if not time < epoch.time < lifted_at or operator not in epoch.committed:
-                continue
-            is_lost = history.was_disk_lost(operator, time, epoch.time)
-            if epoch.committed[operator].get(cell) != channel and not is_lost:
-                yield f"epoch {epoch.number} moves {operator}/{cell}, locked on {channel} at {time} s"
+def _evaluate_link(document: JsonObject, channels: dict[str, int], other: OperatorState) -> Constraints:
+    operator, problem = document["operator"], build_problem([document, other.revision.document])
+    values = [(channels if name == operator else other.channels).get(cell) for name, cell in problem.cells]
+    constraints: Constraints = {}
+    for declarer, entry, cells, definition in problem.relations:
+        if entry.startswith("constraints."):
+            pair = [value for index in cells if (value := values[index]) is not None]
+            cell = problem.cells[cells[declarer != operator]][1]
+            constraints[declarer, entry.removeprefix("constraints.")] = (
+                cell,
+                len(pair) < 2 or is_satisfied(definition, pair),
+            )
+    return constraints
 
 
-def _check_band_plans(history: History) -> Iterator[str]:
-    for (start, withdrawn), (end, _) in pairwise([*history.band_plans, (inf, frozenset[int]())]):
-        for epoch in history.epochs:
-            if withdrawn and start + MAX_TRANSACTION_S < epoch.time < end:
-                yield from (
-                    f"epoch {epoch.number} moves {cell} onto the withdrawn channel {channel}"
-                    for cell, channel in _iterate_moves(history, epoch)
-                    if channel in withdrawn
-                )
-
-
-def _iterate_moves(history: History, epoch: Epoch) -> Iterator[tuple[str, int]]:
-    for operator, channels in epoch.committed.items():
-        states = (each for each in history.iterate_states(operator, epoch) if each.epoch != epoch)
-        # If its disk and the registry both went back, an earlier state is the last that anybody knows.
-        is_unknown = history.has_lost_state(operator, history.epochs[history.epochs.index(epoch) - 1])
-        earlier = list(
-            islice(states, None if is_unknown and history.was_registry_lost(0.0, epoch.time) else 1)
-        )
-        for cell, channel in channels.items():
-            if all(state.channels.get(cell) != channel for state in earlier):
-                yield f"{operator}/{cell}", channel
+def _list_told_states(history: History, operator: str, epoch: Epoch) -> list[OperatorState]:
+    """Return the states that `operator` may have in `epoch`, unless a revocation has ended them."""
+    states = history.list_current_states(operator, epoch)
+    return [] if states and history.was_revoked(operator, states[-1].epoch.time, epoch.time) else states
 
 
 def _check_told_channels(history: History) -> Iterator[str]:
-    epochs = {epoch.number: epoch for epoch in history.epochs}
-    told: dict[str, list[Read]] = {}
+    """A member that was told channels gives no later result without any, unless it is revoked."""
+    told: dict[str, Read] = {}
     for read in history.reads:
         operator = read.result.operator
         if read.result.channels is not None:
-            told.setdefault(operator, []).append(read)
-        elif operator in told and not _may_have_lost_channels(history, told[operator][-1], read, epochs):
-            yield f"{read.result} has no channels, but its disk holds those of {told[operator][-1].result}"
+            told[operator] = read
+        elif operator in told:
+            decided = history.find_last_epoch(told[operator].started_at)
+            since = decided.time if decided else 0.0
+            if not (
+                history.was_revoked(operator, since, read.ended_at)
+                or has_undetectable_fault(history, operator, since, read.ended_at)
+            ):
+                yield f"{read.result} has no channels, after {told[operator].result}"
 
 
-def _check_told_states(history: History) -> Iterator[str]:
-    told: dict[str, set[int]] = {}
-    for read in history.reads:
-        if read.result.channels is not None:
-            told.setdefault(read.result.operator, set()).add(read.result.epoch)
-    for epoch in history.epochs:
-        for operator, told_epochs in told.items():
-            numbers = [number for number in told_epochs if number <= epoch.number]
-            states = _list_uncovered_states(history, operator, max(numbers), epoch) if numbers else []
-            if states:
-                yield from _check_neighbours(history, epoch, operator, states)
-
-
-def _check_lost_consent(history: History) -> Iterator[str]:
-    """An older revision that an old disk brings back withdraws no consent from an intact neighbour.
-
-    A silent rollback and an unrecorded neighbour are known issues.
-    """
-    for operator, (*_, restored_at) in history.lost_disks.items():
-        before = [each for each in history.epochs if each.time < restored_at]
-        for neighbour in history.saves.keys() - history.lost_disks.keys() if not history.rollbacks else ():
-            read_epochs = {each.result.epoch for each in history.reads if each.result.operator == neighbour}
-            told = [each for each in before if each.number in read_epochs and operator in each.in_force][-1:]
-            for old, epoch in product(told, history.epochs[len(before) :]):
-                if conflict := _find_lost_constraint(history, operator, neighbour, old, epoch):
-                    yield f"epoch {epoch.number} drops the consent of {operator} to {neighbour}: {conflict}"
-
-
-def _find_lost_constraint(
-    history: History, operator: str, neighbour: str, old: Epoch, epoch: Epoch
-) -> str | None:
-    lost, revision = old.in_force[operator], epoch.in_force.get(operator)
-    if (
-        revision is None
-        or neighbour not in old.in_force.keys() & epoch.in_force.keys()
-        or history.get_save_time(operator, revision) >= history.get_save_time(operator, lost)
-        or any(history.was_revoked(name, old.time, epoch.time) for name in (operator, neighbour))
-        or any(operator in each.unverified for each in history.results.get((neighbour, old.number), ()))
-    ):
-        return None
-    # Any of the lost revisions may have withdrawn the consent.
-    revisions = [
-        each.in_force[operator]
-        for each in history.epochs
-        if old.time <= each.time < history.lost_disks[operator][-1] and operator in each.in_force
-    ]
-    for result in history.results.get((operator, epoch.number), ())[:1]:
-        for state in islice(history.iterate_states(neighbour, epoch), 1):
-            conflicts = [_find_conflict(state, each, result, checks_rules=False) for each in revisions]
-            if result.channels and neighbour not in result.unverified and all(conflicts):
-                return conflicts[0]
-    return None
-
-
-def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs: dict[int, Epoch]) -> bool:
-    operator, epoch = read.result.operator, epochs.get(earlier.result.epoch)
-    return history.was_disk_lost(operator, earlier.ended_at, read.ended_at) or history.was_revoked(
-        operator, epoch.time if epoch else 0.0, read.ended_at
-    )
-
-
-def _list_uncovered_states(
-    history: History, operator: str, told_epoch: int, epoch: Epoch
-) -> list[OperatorState]:
-    """Return the state that `operator` was told and the later ones, unless P1 covers it in `epoch`.
-
-    A later state was decided, but its agent may not have heard of it before the registry was lost.
-    """
-    states = list(
-        takewhile(lambda each: each.epoch.number >= told_epoch, history.iterate_states(operator, epoch))
-    )
-    if not states or history.was_revoked(operator, states[0].epoch.time, epoch.time):
-        return []
-    is_covered = states[0].epoch.history_id == epoch.history_id and operator in epoch.in_force
-    return [] if is_covered else states
-
-
-def _check_neighbours(
-    history: History, epoch: Epoch, operator: str, states: list[OperatorState]
-) -> Iterator[str]:
-    for neighbour, revision in epoch.in_force.items():
-        for result in history.results.get((neighbour, epoch.number), ())[:1]:
-            if neighbour != operator and result.channels and operator not in result.unverified:
-                conflicts = [_find_conflict(state, revision, result) for state in states]
+def _check_results(history: History, epoch: Epoch) -> Iterator[str]:
+    """A result lists each neighbour whose state from before a registry fault conflicts with it."""
+    for operator in history.saves:
+        states = _list_told_states(history, operator, epoch)
+        if not states or (states[0].epoch.history_id == epoch.history_id and operator in epoch.in_force):
+            continue
+        for neighbour, revision in epoch.in_force.items():
+            for result in history.results.get((neighbour, epoch.number), ())[:1]:
+                if neighbour == operator or not result.channels or operator in result.unverified:
+                    continue
+                listed = {
+                    tuple(name.split("/")) if "/" in name else (neighbour, name) for name in result.excluded
+                }
+                links = [_evaluate_link(revision.document, result.channels, state) for state in states]
+                conflicts = [
+                    [key for key, (_, holds) in each.items() if not holds and key not in listed]
+                    for each in links
+                ]
                 if all(conflicts):
                     yield f"{result} does not protect the channels that {operator} was told: {conflicts[-1]}"
 
 
-def _find_conflict(
-    state: OperatorState, revision: SavedRevision, result: Result, checks_rules: bool = True
-) -> str | None:
-    """A constraint that `result` lists as unbound or excluded is not claimed to hold."""
-    problem = build_problem([state.revision.document, revision.document])
-    channels = [
-        (result.channels or {} if operator == result.operator else state.channels).get(cell)
-        for operator, cell in problem.cells
-    ]
-    listed = {
-        (name.split("/")[0] if "/" in name else result.operator, f"constraints.{name.split('/')[-1]}")
-        for name in (*result.unbound, *result.excluded)
-    }
-    problem.relations[:] = [each for each in problem.relations if (each.operator, each.entry) not in listed]
-    if not checks_rules:
-        problem.relations[:] = [each for each in problem.relations if not each.entry.startswith("rules.")]
-    return next(check_relations(problem, channels), None)
+def _check_moves(history: History, epoch: Epoch, operator: str, states: list[OperatorState]) -> Iterator[str]:
+    """No listing excuses a move into a conflict, under a constraint that bound before and is still saved."""
+    revision, channels = epoch.in_force[operator], epoch.committed[operator]
+    if not states or history.was_revoked(operator, states[-1].epoch.time, epoch.time):
+        return
+    saves = history.saves[operator][states[-1].revision.save_index : revision.save_index + 1]
+    may_defer = any(save.request and save.request.defers_offline for save in saves)
+    document = revision.document if may_defer else history.get_save(operator, revision).revision.document
+    document = document | {SUPERSEDED: revision.document[SUPERSEDED]}
+    for peer in sorted(history.saves.keys() - epoch.committed.keys()):
+        peer_states = _list_told_states(history, peer, epoch)
+        conflicts = [
+            [
+                key
+                for key, (cell, holds) in _evaluate_link(document, channels, other).items()
+                if not holds
+                and cell in before
+                and state.channels.get(cell) != channels[cell]
+                and key in before[cell]
+            ]
+            for other in peer_states
+            for state in states
+            for before in [_index_by_cell(_evaluate_link(state.revision.document, state.channels, other))]
+        ]
+        if conflicts and all(conflicts):
+            since = min(states[-1].epoch.time, peer_states[-1].epoch.time)
+            if not any(has_undetectable_fault(history, name, since, epoch.time) for name in (operator, peer)):
+                yield f"epoch {epoch.number} moves {operator} to {channels}, onto the channels of {peer}: {conflicts[-1]}"
+
+
+def _index_by_cell(constraints: Constraints) -> dict[str, set[tuple[str, str]]]:
+    """Return the constraints that hold, by the first member's cell."""
+    keys: dict[str, set[tuple[str, str]]] = {}
+    for key, (cell, holds) in constraints.items():
+        if holds:
+            keys.setdefault(cell, set()).add(key)
+    return keys
+
+
+def _check_locks(history: History, epoch: Epoch, operator: str, states: list[OperatorState]) -> Iterator[str]:
+    saves = list_binding_saves(history, operator, epoch.time, is_confirmed=True)
+    if not (saves and states) or history.was_revoked(operator, states[-1].epoch.time, epoch.time):
+        return
+    for cell, channel in states[0].channels.items():
+        if (
+            epoch.committed[operator].get(cell, channel) != channel
+            and all(state.channels.get(cell) == channel for state in states)
+            and all(save.revision.document["cells"].get(cell, {}).get("locked") == channel for save in saves)
+            and not has_undetectable_fault(history, operator, states[-1].epoch.time, epoch.time)
+        ):
+            yield f"epoch {epoch.number} moves {operator}/{cell}, locked on {channel} at {saves[0].confirmed_at} s"
+
+
+def _check_band_plan(
+    history: History, epoch: Epoch, operator: str, states: list[OperatorState]
+) -> Iterator[str]:
+    for (start, withdrawn), (end, _) in pairwise([*history.band_plans, (inf, frozenset[int]())]):
+        if not start + MAX_TRANSACTION_S < epoch.time < end:
+            continue
+        for cell, channel in epoch.committed[operator].items():
+            if channel in withdrawn and all(state.channels.get(cell) != channel for state in states):
+                since = states[-1].epoch.time if states else 0.0
+                if not has_undetectable_fault(history, operator, since, epoch.time):
+                    yield f"epoch {epoch.number} moves {operator}/{cell} onto the withdrawn channel {channel}"

@@ -38,7 +38,7 @@ def _list_in_force(history: History, epoch: Epoch) -> dict[str, JsonObject]:
 
 def _check_epoch(history: History, epoch: Epoch) -> Iterator[str]:
     withdrawn, in_force = _list_withdrawn(history, epoch), _list_in_force(history, epoch)
-    refuted = {name: restrict_document(each.document, withdrawn) for name, each in epoch.refuted.items()}
+    refuted = {name: restrict_document(each.strictest, withdrawn) for name, each in epoch.refuted.items()}
     if is_satisfiable((in_force | refuted).values()):
         yield f"epoch {epoch.number} refutes {sorted(refuted)}, whose revisions are satisfiable"
     elif _are_saves_satisfiable(history, epoch, withdrawn):
@@ -51,35 +51,47 @@ def _check_epoch(history: History, epoch: Epoch) -> Iterator[str]:
 def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn: set[int]) -> JsonObject:
     """The channels of a lost epoch belong to its revisions, and not to those that `epoch` judges."""
     revision, states = epoch.in_force[operator], history.iterate_states(operator, epoch)
-    state = next((each for each in states if not history.is_hidden_from(each.epoch, epoch)), None)
+    state = next((each for each in states if each.revision.save_index == revision.save_index), None)
     later = [
-        each.document
-        for time, each in history.saves[operator]
-        if time <= epoch.time and each.number > revision.number
+        each.revision.document
+        for each in history.saves[operator][revision.save_index + 1 :]
+        if each.time <= epoch.time
     ]
-    return restrict_document(revision.document, withdrawn, state.channels if state else None, later)
+    return restrict_document(revision.strictest, withdrawn, state.channels if state else None, later)
 
 
 def _are_saves_satisfiable(history: History, epoch: Epoch, withdrawn: set[int]) -> bool:
     """Return whether each combination of saves that the leader may take for the latest is satisfiable."""
-    covered = {name: each.whole or each for name, each in (epoch.in_force | epoch.refuted).items()}
+    covered = {name: each.save_index for name, each in (epoch.in_force | epoch.refuted).items()}
     saves = {name: _list_latest(history, epoch, name) for name in covered}
-    options = [sorted(saves[name], key=covered[name].__ne__) for name in covered]
+    options = [_move_to_front(saves[name], covered[name]) for name in covered]
     newest = product(*(each[-1:] for each in saves.values()))
     return all(
-        is_satisfiable(restrict_document(each.document, withdrawn) for each in revisions)
+        is_satisfiable(restrict_document(each.strictest, withdrawn) for each in revisions)
         for revisions in chain(newest, islice(product(*options), _MAX_COMBINATION_COUNT))
     )
 
 
+def _move_to_front(revisions: list[SavedRevision], save_index: int) -> list[SavedRevision]:
+    return sorted(revisions, key=lambda each: each.save_index != save_index)
+
+
 def _list_latest(history: History, epoch: Epoch, operator: str) -> list[SavedRevision]:
-    """Return the saves of `operator` before `epoch`, from the newest that a read has told the leader of."""
-    hidden = {each.number for each in history.epochs if history.is_hidden_from(each, epoch)}
-    reads = [
-        read
-        for read in history.reads
-        if read.result.operator == operator and read.ended_at < epoch.time and read.result.epoch not in hidden
-    ]
-    is_known = reads and not history.was_disk_lost(operator, 0.0, epoch.time)
-    number = reads[-1].acknowledged_revision if is_known else 0
-    return [each for time, each in history.saves[operator] if time < epoch.time and each.number >= number]
+    """Return the saves of `operator` before `epoch`, from the newest that a read has told the leader of.
+
+    The leader may take any for the latest if a store or the registry has gone back since that read.
+    """
+    saves = [each for each in history.saves[operator] if each.time < epoch.time]
+    read = history.find_last_read(operator, epoch.time)
+    if (
+        read is None
+        or history.was_disk_lost(operator, read.started_at, epoch.time)
+        or history.was_registry_lost(read.started_at, epoch.time)
+    ):
+        return [each.revision for each in saves]
+    told = (
+        index
+        for index, each in enumerate(saves)
+        if each.acknowledged_at <= read.started_at and index <= read.save_index
+    )
+    return [each.revision for each in saves[max(told, default=0) :]]

@@ -1,7 +1,6 @@
 """P1: the channels in force satisfy the revisions in force, and each status says what is left out."""
 
 from collections.abc import Hashable, Iterator
-from math import inf
 
 from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms
@@ -17,16 +16,16 @@ def check_validity(history: History) -> Iterator[str]:
     for snapshot in history.settled:
         for operator, result in snapshot.results.items():
             peers = [name.removesuffix("/*") for name in result.excluded if name.endswith("/*")]
-            if not all(snapshot.has_lost_end(operator, peer) for peer in peers):
+            if not snapshot.frozen.issuperset(peers):
                 yield f"{operator} reports excluded {result.excluded}, although all members are online"
 
 
 def _find_channels(history: History, operator: str, epoch: Epoch) -> dict[str, int] | None:
     """Return None unless the registry's present history has committed them, or their agent gave them."""
     state = next(history.iterate_states(operator, epoch), None)
-    is_known = state and (state.epoch.history_id, state.revision) == (
+    is_known = state and (state.epoch.history_id, state.revision.save_index) == (
         epoch.history_id,
-        epoch.in_force[operator],
+        epoch.in_force[operator].save_index,
     )
     return state.channels if state and is_known else None
 
@@ -43,16 +42,10 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
         for result in history.results.get((operator, epoch.number), ())[:1]:
             yield from _check_channels(history, epoch, result, assignment)
             for peer in result.unverified:
-                is_deferred = peer in revision.deferred or (
-                    peer in epoch.in_force
-                    and operator in epoch.in_force[peer].deferred
-                    and peer in list_named_neighbours(revision.document)
-                )
-                is_explained = is_deferred or history.may_hide_state(peer, epoch.time)
-                if not (is_explained or _has_lost_state(history, epoch, (operator, peer))):
+                if not _may_list(history, epoch, operator, peer):
                     yield f"{operator} has an unverified link to {peer}, but no state was lost"
             if operator not in epoch.refuted:
-                yield from _check_status(epoch, result, problem, whole)
+                yield from _check_status(history, epoch, result, problem, whole)
     channels = [(assignments[operator] or {}).get(cell) for operator, cell in problem.cells]
     for (operator, cell), domain, channel in zip(problem.cells, problem.domains, channels, strict=True):
         if channel is not None and channel not in domain:
@@ -63,16 +56,9 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
 def _check_channels(
     history: History, epoch: Epoch, result: Result, assignment: dict[str, int] | None
 ) -> Iterator[str]:
-    """Only its disk holds the channels of an operator's private cells, so they can be lost with it."""
     operator = result.operator
     if result.channels is None:
-        saved_at = history.get_save_time(operator, epoch.in_force[operator])
-        # A registry that goes back forgets a revocation or a reset. P12 checks the channels that were told.
-        is_lost = history.was_disk_lost(operator, saved_at, inf) or history.was_registry_lost(
-            saved_at, epoch.time
-        )
-        if operator not in epoch.refuted or not is_lost:
-            yield f"{operator} reports no channels for its revision in force"
+        yield f"{operator} reports no channels for its revision in force"
         return
     earlier = next((each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None)
     if operator not in epoch.committed and earlier and earlier.epoch.history_id == epoch.history_id:
@@ -81,17 +67,29 @@ def _check_channels(
         yield f"{operator} reports {result.channels}, but the epochs have committed {assignment}"
 
 
-def _has_lost_state(history: History, epoch: Epoch, ends: tuple[str, str]) -> bool:
-    return history.was_registry_lost(0.0, epoch.time) or any(
-        history.was_disk_lost(name, 0.0, epoch.time) or history.was_revoked(name, 0.0, epoch.time)
-        for name in ends
+def _may_list(history: History, epoch: Epoch, operator: str, peer: str) -> bool:
+    """Only a deferral, a cold start, a lost disk or a revocation makes a link unverified."""
+    revision, other = epoch.in_force[operator], epoch.in_force.get(peer)
+    is_deferred = (
+        other is not None and operator in other.deferred and peer in list_named_neighbours(revision.document)
+    )
+    return (
+        is_deferred
+        or peer in revision.deferred
+        or history.has_cold_start(0.0, epoch.time)
+        or any(
+            history.was_disk_lost(name, 0.0, epoch.time) or history.was_revoked(name, 0.0, epoch.time)
+            for name in (operator, peer)
+        )
     )
 
 
-def _check_status(epoch: Epoch, result: Result, problem: Problem, whole: Problem) -> Iterator[str]:
+def _check_status(
+    history: History, epoch: Epoch, result: Result, problem: Problem, whole: Problem
+) -> Iterator[str]:
     operator = result.operator
     revision = epoch.in_force[operator]
-    declared = (revision.whole or revision).document.get("constraints", {})
+    declared = history.get_save(operator, revision).revision.document.get("constraints", {})
     deferred = {name for name, each in declared.items() if get_neighbour(each) in revision.deferred}
     if not (deferred.issubset(result.unbound) and set(revision.deferred).issubset(result.unverified)):
         yield f"{result} does not list the deferred {revision.deferred} and their constraints"
@@ -101,21 +99,31 @@ def _check_status(epoch: Epoch, result: Result, problem: Problem, whole: Problem
     )
     if reported != expected:
         yield f"{operator} reports unbound {reported}, expected {expected}"
-    left_out = _list_constraints(whole, operator) - _list_constraints(problem, operator)
     unnamed = {name.removesuffix("/*") for name in result.excluded if name.endswith("/*")}
     inexact = unnamed | set(result.unverified)
-    expected = sorted(name for peer, name, _ in left_out if peer not in inexact)
     reported = sorted(
         name
         for name in result.excluded
         if (name.split("/")[0] if "/" in name else get_neighbour(declared[name])) not in inexact
     )
+    expected = _list_excluded(operator, problem, whole, inexact)
+    if reported != expected:  # After a lost disk, some earlier terms may bind or not.
+        problems = (
+            build_problem(each.strictest for each in revisions.values())
+            for revisions in (epoch.in_force, epoch.in_force | epoch.refuted)
+        )
+        expected = _list_excluded(operator, next(problems), next(problems), inexact)
     if reported != expected or not all(_may_leave_out(epoch, operator, peer) for peer in unnamed):
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
     if result.status != (
         "incomplete" if result.unbound or result.excluded or result.unverified else "solved"
     ):
         yield f"the status of {result} contradicts its lists"
+
+
+def _list_excluded(operator: str, problem: Problem, whole: Problem, inexact: set[str]) -> list[str]:
+    left_out = _list_constraints(whole, operator) - _list_constraints(problem, operator)
+    return sorted(name for peer, name, _ in left_out if peer not in inexact)
 
 
 def _may_leave_out(epoch: Epoch, operator: str, owner: str) -> bool:

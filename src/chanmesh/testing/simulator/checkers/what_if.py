@@ -4,7 +4,6 @@ import re
 from collections.abc import Iterator, Mapping
 from math import ceil
 
-from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import JsonObject, build_problem, is_shared
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.what_if import WhatIfBudget
@@ -25,13 +24,10 @@ def _check_what_if(what_if: WhatIf) -> Iterator[str]:
     if result is None or result.status == "undecided":
         words = set(re.findall(r"\w+", result.reason)) if result else set()
         named = words & budgets.keys()
-        # After a lost registry, a name that is no member looks like an offline one until it is removed.
-        unknown = words.intersection(list_named_neighbours(document)) - before.removed
-        needs_unknown = before.is_registry_lost and unknown and words.isdisjoint(before.saved)
         is_refused = any(
             _is_over_budget(budgets[name], before.saved[name].document, operator) for name in named
         )
-        if result is None or not (may_time_out or is_refused or needs_unknown):
+        if result is None or not (may_time_out or is_refused):
             yield "every agent was online, and within its budget"
         return
     if (result.status == "unsatisfiable") != (after_save.results[operator].status == "unsatisfiable"):
