@@ -8,7 +8,7 @@ import contextlib
 import os
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from chanmesh.agent import backup_checks as checks
@@ -16,7 +16,9 @@ from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.store import (
     DatabaseReader,
     StorageError,
+    create_tables,
     lock_directory,
+    open_existing,
     read_store_owner,
     remove_wal_files,
 )
@@ -35,22 +37,21 @@ from chanmesh.files import (
     sync_path,
     write_private_file,
 )
+from chanmesh.model.glossary import FROZEN_REASON
+from chanmesh.model.result import SecondCopy
 from chanmesh.net import pki
+from chanmesh.agent.recovery_key import save_key_file
+from chanmesh.agent.store_setup import read_store_key
 
 # The identity file is last, because it marks a directory as enrolled.
 _FILE_NAMES = (pki.AUTHORITY_FILE, pki.COORDINATORS_FILE, checks.TOKEN_FILE, pki.IDENTITY_FILE)
 _READ_ERRORS = (sqlite3.Error, ChanmeshError, OSError, KeyError, ValueError, TypeError)
 
 
-def _open_existing(path: Path, mode: str) -> contextlib.closing[sqlite3.Connection]:
-    uri = f"{path.absolute().as_uri()}?mode={mode}"
-    return contextlib.closing(sqlite3.connect(uri, uri=True, isolation_level=None))
-
-
 @contextlib.contextmanager
 def _copy_database(source: sqlite3.Connection, path: Path) -> Iterator[tuple[sqlite3.Connection, Path]]:
     """Yield a snapshot of `source` in a temporary file beside `path`."""
-    with create_temporary_file(path.parent) as temporary_path, _open_existing(temporary_path, "rw") as copy:
+    with create_temporary_file(path.parent) as temporary_path, open_existing(temporary_path) as copy:
         source.backup(copy)
         copy.execute("PRAGMA journal_mode = DELETE")
         yield copy, temporary_path
@@ -60,13 +61,32 @@ def _read_files(backup: sqlite3.Connection) -> dict[str, bytes]:
     return dict(backup.execute("SELECT name, content FROM files"))
 
 
+def read_credential_files(directory: OperatorDirectory) -> dict[str, bytes]:
+    return {name: (directory.path / name).read_bytes() for name in _FILE_NAMES}
+
+
+def _add_files(backup: sqlite3.Connection, files: Mapping[str, bytes]) -> None:
+    backup.execute("CREATE TABLE files (name TEXT PRIMARY KEY, content BLOB NOT NULL)")
+    backup.executemany("INSERT INTO files VALUES (?, ?)", files.items())
+    backup.execute("INSERT INTO files VALUES (?, ?)", (checks.CHECKSUM_NAME, checks.compute_checksum(backup)))
+
+
+def build_backup(operator: str, rows: Mapping[str, bytes], files: Mapping[str, bytes]) -> sqlite3.Connection:
+    """Return a backup in memory."""
+    backup = sqlite3.connect(":memory:", isolation_level=None)
+    create_tables(backup, operator)
+    backup.executemany("INSERT INTO entries VALUES (?, ?)", ((key.encode(), row) for key, row in rows.items()))
+    _add_files(backup, files)
+    return backup
+
+
 def _load_earlier_backup(path: Path, directory: OperatorDirectory) -> Agent | None:
     """Return None if `path` is absent or empty. Raise unless it is a backup of the member in `directory`."""
     identity, advice = pki.Credentials.load(directory.path).identity, "delete it or choose another path"
     try:
         if not path.exists() or not path.stat().st_size:
             return None
-        with _open_existing(path, "ro") as backup:
+        with open_existing(path, "ro") as backup:
             files, agent = _read_files(backup), checks.load_agent(backup, path)
         cooperative_id = pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])
         generation = checks.parse_identity_file(files[pki.IDENTITY_FILE]).generation
@@ -83,11 +103,8 @@ def _load_earlier_backup(path: Path, directory: OperatorDirectory) -> Agent | No
 
 def _check_snapshot(snapshot: Agent, earlier: Agent | None, backup_path: Path) -> None:
     """Raise `ConflictError` if `snapshot` lacks a revision that the registry or the `earlier` backup has."""
-    if lost := snapshot.get_status().lost_revisions:
-        raise ConflictError(
-            f"the store lacks revision {lost[1]}, so no backup was written; run `chanmesh restore`, or apply "
-            "the whole document"
-        )
+    if snapshot.needs_replacement:
+        raise ConflictError(f"no backup was written: {FROZEN_REASON}")
     if earlier is None or earlier.saved_revision < snapshot.saved_revision:
         return
     if (earlier.saved_revision, earlier.document) != (snapshot.saved_revision, snapshot.document):
@@ -111,31 +128,40 @@ def create_backup(directory: OperatorDirectory, backup_path: Path) -> tuple[str,
     earlier = _load_earlier_backup(backup_path, directory)
     try:
         with (
-            _open_existing(directory.store_path, "rw") as store,
+            open_existing(directory.store_path) as store,
             _copy_database(store, backup_path) as (copy, temporary_path),
         ):
             checks.check_integrity(copy, directory.store_path)
             snapshot = checks.load_agent(copy, directory.store_path)
             _check_snapshot(snapshot, earlier, backup_path)
-            files = {name: (directory.path / name).read_bytes() for name in _FILE_NAMES}
+            files = read_credential_files(directory)
             checks.check_credentials(files, copy, snapshot.operator)
             if earlier is not None:
                 checks.check_rows(copy, snapshot)
-            copy.execute("CREATE TABLE files (name TEXT PRIMARY KEY, content BLOB NOT NULL)")
-            copy.executemany("INSERT INTO files VALUES (?, ?)", files.items())
-            checksum = checks.compute_checksum(copy)
-            copy.execute("INSERT INTO files VALUES (?, ?)", (checks.CHECKSUM_NAME, checksum))
+            _add_files(copy, files)
             copy.close()
             publish_file(temporary_path, backup_path)
     except (sqlite3.Error, OSError, StorageError) as error:
         raise StorageError(f"cannot back up {directory.path} to {backup_path}: {error}") from error
+    with contextlib.suppress(OSError):  # A backup is most needed when the store's disk is full or failing.
+        is_same_disk = backup_path.stat().st_dev == directory.store_path.stat().st_dev
+        directory.write_last_backup(
+            SecondCopy("backup", str(backup_path), snapshot.saved_revision, time.time(), is_same_disk)
+        )
     return operator, snapshot.saved_revision
+
+
+@contextlib.contextmanager
+def _report_unusable(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except _READ_ERRORS as error:
+        raise InputError(f"{path} is not a usable backup: {error}") from error
 
 
 def _verify_backup(backup: sqlite3.Connection, path: Path) -> tuple[str, dict[str, bytes]]:
     """Return the operator and the files of an intact backup. Otherwise raise one of `_READ_ERRORS`."""
     operator = read_store_owner(backup, path)
-    checks.check_file_size(backup, path)
     checks.check_integrity(backup, path)
     files = _read_files(backup)
     has_checksum = bool(files.keys() - _FILE_NAMES)
@@ -160,7 +186,7 @@ def _list_damaged_credentials(
         enrolled = directory.read_operator() if directory.is_enrolled else operator
     except ChanmeshError as error:
         errors[pki.IDENTITY_FILE] = error
-        with contextlib.suppress(*_READ_ERRORS), _open_existing(directory.store_path, "rw") as store:
+        with contextlib.suppress(*_READ_ERRORS), open_existing(directory.store_path) as store:
             enrolled = read_store_owner(store, directory.store_path)
     try:
         if (directory.path / pki.AUTHORITY_FILE).exists():
@@ -179,7 +205,7 @@ def _list_damaged_credentials(
 
 def _collect_added_rows(store_path: Path, backup: sqlite3.Connection) -> dict[str, bytes]:
     """Return the marker of a restore, with the disclosure rows of the store at `store_path` if readable."""
-    with contextlib.suppress(*_READ_ERRORS), _open_existing(store_path, "rw") as store:
+    with contextlib.suppress(*_READ_ERRORS), open_existing(store_path) as store:
         if (rows := collect_disclosure_rows(DatabaseReader(store), DatabaseReader(backup))) is not None:
             return rows | {RESTORED_KEY: RESTORED_WITH_DISCLOSURE}
     return build_loss_rows(time.time()) | {RESTORED_KEY: b"1"}
@@ -188,7 +214,7 @@ def _collect_added_rows(store_path: Path, backup: sqlite3.Connection) -> dict[st
 def _compare_with_store(backup: sqlite3.Connection, backup_path: Path, store_path: Path) -> None:
     """Raise `InputError` if a readable store at `store_path` has other content for a revision of `backup`."""
     try:
-        with _open_existing(store_path, "rw") as store:
+        with open_existing(store_path) as store:
             stored = checks.load_agent(store, store_path)
     except _READ_ERRORS:
         return
@@ -199,29 +225,45 @@ def _compare_with_store(backup: sqlite3.Connection, backup_path: Path, store_pat
         )
 
 
+def _may_hold_revisions(store_path: Path) -> bool:
+    with contextlib.suppress(*_READ_ERRORS), open_existing(store_path) as store:
+        return bool(checks.load_agent(store, store_path).saved_revision)
+    return store_path.exists()
+
+
 def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: bool = False) -> str:
-    """Restore into a directory whose agent is stopped, and return the operator's name.
+    """Restore into a directory whose agent is stopped, and return the operator's name."""
+    with contextlib.ExitStack() as resources:
+        with _report_unusable(backup_path):
+            backup = resources.enter_context(open_existing(backup_path, "ro"))
+            backup.execute("BEGIN")  # The copy reads the snapshot that is verified.
+            read_store_owner(backup, backup_path)
+            checks.check_file_size(backup, backup_path)
+        return restore_database(backup, backup_path, directory, is_forced)
+
+
+def restore_database(
+    backup: sqlite3.Connection, backup_path: Path, directory: OperatorDirectory, is_forced: bool
+) -> str:
+    """Verify `backup`, and make it the marked store of `directory`. Return the operator's name.
 
     Existing credentials and an existing token are kept, because they are at least as new as the backup's.
-    With `is_forced`, an existing store is replaced, and so are credentials that cannot be loaded.
+    With `is_forced`, a store with revisions is replaced, and so are credentials that cannot be loaded.
     """
-    with contextlib.ExitStack() as resources:
-        try:
-            backup = resources.enter_context(_open_existing(backup_path, "ro"))
-            backup.execute("BEGIN")  # The copy below reads the snapshot that is verified here.
-            operator, files = _verify_backup(backup, backup_path)
-        except _READ_ERRORS as error:
-            raise InputError(f"{backup_path} is not a usable backup: {error}") from error
-        cooperative_id = pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])
-        damaged = _list_damaged_credentials(directory, backup_path, operator, cooperative_id)
-        if damaged and not is_forced:
-            raise InputError(
-                f"{directory.path / min(damaged)}: cannot load; pass --force to replace it by the backup's"
-            )
-        try:
+    with _report_unusable(backup_path):
+        operator, files = _verify_backup(backup, backup_path)
+        key = read_store_key(DatabaseReader(backup))
+    cooperative_id = pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])
+    damaged = _list_damaged_credentials(directory, backup_path, operator, cooperative_id)
+    if damaged and not is_forced:
+        raise InputError(
+            f"{directory.path / min(damaged)}: cannot load; pass --force to replace it by the backup's"
+        )
+    try:
+        with contextlib.ExitStack() as resources:
             directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
             resources.callback(os.close, lock_directory(directory.path))
-            if directory.store_path.exists() and not is_forced:
+            if not is_forced and _may_hold_revisions(directory.store_path):
                 raise ConflictError(
                     f"{directory.store_path} exists and may hold newer revisions; pass --force to replace it"
                 )
@@ -229,21 +271,28 @@ def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: b
             store_path = resolve_output_path(directory.store_path)
             if checks.CHECKSUM_NAME not in files:
                 _compare_with_store(backup, backup_path, store_path)
-            with _copy_database(backup, store_path) as (copy, temporary_path):
-                copy.execute("DROP TABLE files")
-                for key, value in _collect_added_rows(store_path, copy).items():
-                    copy.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key.encode(), value))
-                copy.close()
-                sync_path(temporary_path)
-                # In this order, a crash leaves no store, never one without its log.
-                store_path.unlink(missing_ok=True)
-                remove_wal_files(store_path)
-                sync_path(store_path.parent)
-                publish_file(temporary_path, store_path)
+            _replace_store(backup, store_path)
+            directory.last_backup_path.unlink(missing_ok=True)
+            if key is not None:
+                save_key_file(directory.path, operator, key)
             for name in _FILE_NAMES:
                 if name in damaged or not (directory.path / name).exists():
                     write_private_file(directory.path / name, files[name])
             sync_path(directory.path.absolute().parent)
-        except (sqlite3.Error, OSError) as error:
-            raise StorageError(f"cannot restore into {directory.path}: {error}") from error
+    except (sqlite3.Error, OSError) as error:
+        raise StorageError(f"cannot restore into {directory.path}: {error}") from error
     return operator
+
+
+def _replace_store(backup: sqlite3.Connection, store_path: Path) -> None:
+    with _copy_database(backup, store_path) as (copy, temporary_path):
+        copy.execute("DROP TABLE files")
+        for key, value in _collect_added_rows(store_path, copy).items():
+            copy.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key.encode(), value))
+        copy.close()
+        sync_path(temporary_path)
+        # In this order, a crash leaves no store, never one without its log.
+        store_path.unlink(missing_ok=True)
+        remove_wal_files(store_path)
+        sync_path(store_path.parent)
+        publish_file(temporary_path, store_path)

@@ -38,7 +38,7 @@ _CONTENT_QUERIES = (
 
 
 @contextlib.contextmanager
-def _report_damage(subject: str) -> Iterator[None]:
+def report_damage(subject: str) -> Iterator[None]:
     """Damaged bytes can cause any exception in the code that interprets them. Its text may be private."""
     try:
         yield
@@ -72,7 +72,7 @@ def check_file_size(connection: sqlite3.Connection, path: Path) -> None:
 
 def load_agent(connection: sqlite3.Connection, path: Path) -> Agent:
     """Return the state that a store or backup holds. The agent is never stepped, so it writes nothing."""
-    with _report_damage("the store"):
+    with report_damage("the store"):
         return Agent(read_store_owner(connection, path), ConvertedStore(DatabaseReader(connection)))
 
 
@@ -82,14 +82,14 @@ def parse_identity_file(content: bytes) -> pki.Identity:
 
 def check_credentials(files: Mapping[str, bytes], connection: sqlite3.Connection, operator: str) -> None:
     """Check that `files` are intact, and belong to the store `connection` of `operator`."""
-    with _report_damage(pki.AUTHORITY_FILE):
+    with report_damage(pki.AUTHORITY_FILE):
         issuers = x509.load_pem_x509_certificates(files[pki.AUTHORITY_FILE])
         for issuer in issuers:
             issuer.verify_directly_issued_by(issuer)
         cooperative_id = pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])
     if read_cooperative_id(connection) not in (None, cooperative_id):
         raise StorageError(f"the store and {pki.AUTHORITY_FILE} name different cooperatives")
-    with _report_damage(pki.IDENTITY_FILE):
+    with report_damage(pki.IDENTITY_FILE):
         certificate = x509.load_pem_x509_certificate(files[pki.IDENTITY_FILE])
         key = pki.decode_key(files[pki.IDENTITY_FILE])
         name = parse_identity_file(files[pki.IDENTITY_FILE]).name
@@ -99,14 +99,14 @@ def check_credentials(files: Mapping[str, bytes], connection: sqlite3.Connection
             if issuer.subject == certificate.issuer:
                 certificate.verify_directly_issued_by(issuer)
     for file_name in (pki.COORDINATORS_FILE, TOKEN_FILE):
-        with _report_damage(file_name):
+        with report_damage(file_name):
             if "\0" in files[file_name].decode():
                 raise StorageError(f"{file_name} holds a zero byte")
 
 
 def check_rows(connection: sqlite3.Connection, agent: Agent) -> None:
     """Check that every row is well-formed, and that the copies of the channels in force agree."""
-    with _report_damage("the store"):
+    with report_damage("the store"):
         cooperative_id = read_cooperative_id(connection)
         for key, value in connection.execute("SELECT key, value FROM entries"):
             # A search has its own encoding, and so has the marker of a restore.

@@ -10,6 +10,7 @@ import msgspec
 from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
 from chanmesh.model.parsing import validate_operator_name
+from chanmesh.model.result import SecondCopy
 from chanmesh.net.pki import IDENTITY_FILE, Credentials
 
 _MIN_TOKEN_LENGTH = 16
@@ -38,6 +39,10 @@ class OperatorDirectory:
     @property
     def endpoints_path(self) -> Path:
         return self.path / "endpoints.json"
+
+    @property
+    def last_backup_path(self) -> Path:
+        return self.path / "last-backup.json"
 
     @property
     def is_enrolled(self) -> bool:
@@ -69,6 +74,14 @@ class OperatorDirectory:
 
     def write_endpoints(self, endpoints: Endpoints) -> None:
         write_private_file(self.endpoints_path, msgspec.json.encode(endpoints), is_durable=False)
+
+    def read_last_backup(self) -> SecondCopy | None:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode(self.last_backup_path.read_bytes(), type=SecondCopy)
+        return None
+
+    def write_last_backup(self, backup: SecondCopy) -> None:
+        write_private_file(self.last_backup_path, msgspec.json.encode(backup), is_durable=False)
 
     @staticmethod
     def _read_file(path: Path) -> bytes:

@@ -12,7 +12,7 @@ import fcntl
 import os
 import shutil
 import sqlite3
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from chanmesh.errors import ChanmeshError, ConflictError
@@ -32,7 +32,7 @@ MAX_VACUUMED_BYTES = 128 * 2**20
 RESERVED_DISK_BYTES = 512 * 2**20
 
 _COOPERATIVE_KEY = "cooperative"
-_TOMBSTONE_PREFIX = "tombstone/"
+TOMBSTONE_PREFIX = "tombstone/"
 _TOMBSTONE_VALUE = b"\xc0"  # A backup's rows must be valid MessagePack.
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
 
@@ -68,6 +68,8 @@ PRAGMA shrink_memory;
 PRAGMA wal_autocheckpoint = 100;
 PRAGMA journal_size_limit = 1048576;
 """
+
+CommitTracker = Callable[[Iterable[str]], contextlib.AbstractContextManager[object]]
 
 
 class StorageError(ChanmeshError):
@@ -124,13 +126,22 @@ def remove_wal_files(path: Path) -> None:
         Path(f"{path}{suffix}").unlink(missing_ok=True)
 
 
+def open_existing(path: Path, mode: str = "rw") -> contextlib.closing[sqlite3.Connection]:
+    uri = f"{path.absolute().as_uri()}?mode={mode}"
+    return contextlib.closing(sqlite3.connect(uri, uri=True, isolation_level=None))
+
+
+def create_tables(connection: sqlite3.Connection, operator: str) -> None:
+    connection.executescript(_SCHEMA)
+    connection.execute("INSERT INTO owner VALUES (?)", (operator,))
+
+
 def _create_store(path: Path, operator: str, cooperative_id: bytes) -> None:
     """The file must be durable before its first commit: SQLite deletes the log of an empty database."""
     temporary_path = path.with_name(f".{path.name}.new")
     os.close(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
     with contextlib.closing(sqlite3.connect(temporary_path, isolation_level=None)) as connection:
-        connection.executescript(_SCHEMA)
-        connection.execute("INSERT INTO owner VALUES (?)", (operator,))
+        create_tables(connection, operator)
         bind_cooperative(connection, path, cooperative_id)
         connection.execute("PRAGMA journal_mode = WAL")
     sync_path(temporary_path)
@@ -165,6 +176,8 @@ class Store:
         """A store that names no cooperative yet is bound to `cooperative_id`."""
         self.path = path
         self.staged_bytes = 0
+        self.track_commit: CommitTracker = contextlib.nullcontext
+        """Entered around each commit, with the keys that it writes."""
         self._staged_prefixes: list[str] = []
         self._staged: dict[str, bytes | None] = {}
         with self._translate_errors(), contextlib.ExitStack() as resources:
@@ -193,7 +206,7 @@ class Store:
                 raise StorageError(f"{path} is the store of operator {owner!r}, expected {operator!r}")
             self._cooperative_id, self._is_upgraded = cooperative_id, False
             self._tombstones = [
-                key.removeprefix(_TOMBSTONE_PREFIX) for key, _ in self._committed.scan(_TOMBSTONE_PREFIX)
+                key.removeprefix(TOMBSTONE_PREFIX) for key, _ in self._committed.scan(TOMBSTONE_PREFIX)
             ]
             if read_cooperative_id(self._connection) is not None:
                 bind_cooperative(self._connection, path, cooperative_id)
@@ -234,7 +247,7 @@ class Store:
     def scan(self, prefix: str) -> list[tuple[str, bytes]]:
         with self._translate_errors():
             stored = self._committed.scan(prefix)
-        deleted = (*self._staged_prefixes, *self._tombstones, _TOMBSTONE_PREFIX)
+        deleted = (*self._staged_prefixes, *self._tombstones, TOMBSTONE_PREFIX)
         rows: dict[str, bytes | None] = {key: value for key, value in stored if not key.startswith(deleted)}
         rows.update((key, value) for key, value in self._staged.items() if key.startswith(prefix))
         return sorted((key, value) for key, value in rows.items() if value is not None)
@@ -254,7 +267,7 @@ class Store:
         """Make the staged writes durable, all or none. They are no longer staged, also after a failure."""
         prefixes, writes = list(dict.fromkeys(self._staged_prefixes + self._tombstones)), self._staged
         self.discard_staged_writes()
-        with self._translate_errors(), self._connection:
+        with self.track_commit(writes), self._translate_errors(), self._connection:
             self._check_file_identity()
             rows, tombstones = self._plan_deletions(prefixes, writes)
             rows += [
@@ -292,7 +305,7 @@ class Store:
         rows, tombstones = [], []
         query = "SELECT key FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT 1 OFFSET ?"
         for prefix in prefixes:
-            start, tombstone_key = prefix.encode(), (_TOMBSTONE_PREFIX + prefix).encode()
+            start, tombstone_key = prefix.encode(), (TOMBSTONE_PREFIX + prefix).encode()
             end, row_count = _get_prefix_end(start), max(MAX_DELETED_ROW_COUNT // len(prefixes), 1)
             remaining = self._connection.execute(query, (start, end, row_count)).fetchall()
             # A tombstone would also hide new rows with its prefix.

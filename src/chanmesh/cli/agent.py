@@ -10,7 +10,8 @@ import uvloop
 
 from chanmesh.agent.directory import OperatorDirectory, find_operator_directory, refuse_parent_directory
 from chanmesh.agent.process import catch_stop_signals, disable_system_certificates, tune_interpreter
-from chanmesh.cli.parameters import get_environment_operator
+from chanmesh.cli.parameters import DIRECTORY, get_environment_operator
+from chanmesh.cli.recovery_key import add_recovery_key_option
 from chanmesh.cli.settings import (
     ADDRESS,
     SEARCH_PRESETS,
@@ -49,6 +50,12 @@ logger = logging.getLogger(__name__)
     multiple=True,
     help="A coordinator replica, in order of preference. Overrides the addresses saved at enrolment.",
 )
+@add_setting(
+    "--mirror-dir",
+    "mirror_directory",
+    type=DIRECTORY,
+    help="A directory on a second disk. A save is acknowledged once an encrypted copy is there too.",
+)
 @click.option("--search", type=click.Choice(list(SEARCH_PRESETS)), default="default", hidden=True)
 @add_logging_options
 @partial(add_conditions_options, is_hidden=True)
@@ -58,6 +65,7 @@ def agent_command(
     advertise: str | None,
     api_listen: str,
     coordinators: tuple[str, ...],
+    mirror_directory: Path | None,
     search: str,
     conditions: NetworkConditions,
 ) -> None:
@@ -70,7 +78,7 @@ def agent_command(
     from chanmesh.agent.host import Host, HostSettings
 
     options = AgentOptions(search=SEARCH_PRESETS[search])
-    settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, options)
+    settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, options, mirror_directory=mirror_directory)
     raise_open_file_limit()
     if conditions.is_enabled:
         from chanmesh.testing.injection import InjectingHost
@@ -108,16 +116,26 @@ def backup_command(backup_path: Path, data_directory: Path) -> None:
 
 
 @click.command("restore")
-@click.argument("backup_path", metavar="FILE", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("source", type=click.Path(exists=True, path_type=Path))
 @add_data_directory_option
+@add_recovery_key_option("Opens a mirror, if the data directory no longer has the key.")
 @click.option("--force", is_flag=True, help="Replace an existing store, with the revisions that it holds.")
-def restore_command(backup_path: Path, data_directory: Path, force: bool) -> None:
-    """Restore an operator's data directory from FILE. The agent must be stopped.
+def restore_command(source: Path, data_directory: Path, key_text: str | None, force: bool) -> None:
+    """Restore an operator's data directory. The agent must be stopped.
 
-    At its next start the agent catches up, and `chanmesh status` names any revisions that FILE lacks.
+    SOURCE is a file that `chanmesh backup` wrote, or the directory of `agent --mirror-dir`. At its next
+    start the agent catches up. If `chanmesh status` then says frozen, apply the whole document.
     """
     from chanmesh.agent.backup import restore_backup
+    from chanmesh.agent.mirror.restoring import is_mirror, restore_mirror
 
     refuse_parent_directory(data_directory)
-    operator = restore_backup(backup_path, OperatorDirectory(data_directory), force)
-    click.echo(f"Restored {operator} into {data_directory}. Start `chanmesh agent` to catch up.")
+    directory = OperatorDirectory(data_directory)
+    if is_mirror(source):
+        operator = restore_mirror(source, directory, key_text, force)
+    else:
+        operator = restore_backup(source, directory, force)
+    click.echo(
+        f"Restored {operator} into {data_directory}. Start `chanmesh agent` to catch up. "
+        "If `chanmesh status` then says frozen, apply the whole document."
+    )

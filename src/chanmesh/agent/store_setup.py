@@ -1,0 +1,66 @@
+"""Gives a data directory its store and its recovery key, at `join` and at each start of the agent."""
+
+import contextlib
+import logging
+import os
+import sqlite3
+
+from chanmesh.agent.backup_checks import report_damage
+from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.recovery_key import load_key_file, save_key_file
+from chanmesh.agent.store import DatabaseReader, StorageError, Store, open_existing
+from chanmesh.core.io import StoreReader
+from chanmesh.core.recovery.marks import build_join_rows, create_recovery_key, read_recovery_key
+from chanmesh.errors import InputError
+from chanmesh.migration.store import ConvertedStore
+from chanmesh.net import pki
+
+logger = logging.getLogger(__name__)
+
+
+def read_store_key(store: StoreReader) -> bytes | None:
+    with report_damage("the store"):
+        return read_recovery_key(ConvertedStore(store))
+
+
+def find_stored_key(directory: OperatorDirectory) -> bytes | None:
+    """Return the key of the directory's store, if it has a readable one. Its agent may be running."""
+    with contextlib.suppress(sqlite3.Error, StorageError), open_existing(directory.store_path) as connection:
+        return read_store_key(DatabaseReader(connection))
+    return None
+
+
+def open_store(directory: OperatorDirectory, operator: str, is_first: bool = False) -> tuple[Store, bytes]:
+    """Return the store and its recovery key. A new store is marked, unless `is_first`."""
+    store = Store(directory.store_path, operator, pki.read_cooperative_id(directory.path))
+    try:
+        if (key := read_store_key(store)) is None:
+            key = load_key_file(directory.path, operator) or create_recovery_key(os.urandom)
+            store.stage((), build_join_rows(key, is_first))
+            store.commit()
+    except BaseException:
+        store.close()
+        raise
+    try:
+        save_key_file(directory.path, operator, key, is_durable=False)  # The next start would repair it.
+    except OSError as error:
+        logger.error("cannot write the recovery key", extra={"operator": operator, "error": str(error)})
+    return store, key
+
+
+def select_join_key(directory: OperatorDirectory, operator: str, given_key: bytes | None) -> bytes:
+    """Return the recovery key for a `join` into `directory`. It changes nothing."""
+    stored_key = find_stored_key(directory)
+    if given_key is not None and stored_key not in (None, given_key):
+        raise InputError(
+            f"{directory.store_path} has another recovery key than --recovery-key; omit the option to keep "
+            "that store, or stop the agent and move the store away"
+        )
+    return stored_key or given_key or load_key_file(directory.path, operator) or create_recovery_key(os.urandom)
+
+
+def complete_join(directory: OperatorDirectory, operator: str, key: bytes, is_first: bool) -> None:
+    """Write `key`. A first member gets its store now, since it has nothing to recover and may save at once."""
+    save_key_file(directory.path, operator, key)
+    if is_first and not os.path.lexists(directory.store_path):
+        open_store(directory, operator, is_first=True)[0].close()
