@@ -7,7 +7,6 @@ async with AgentClient("http://127.0.0.1:7400", "op17", token) as client:
 
 import asyncio
 import contextlib
-import functools
 import math
 import secrets
 import time
@@ -118,6 +117,10 @@ class AgentClient:
         except ValueError:
             raise ChanmeshError(f"the ETag from {self.url} is {etag!r}; expected a revision") from None
 
+    async def get_draft(self) -> Document:
+        """Return what a frozen agent knows of its lost document. Raise `ConflictError` for any other agent."""
+        return (await self._send_request("GET", "draft", Document))[0]
+
     async def replace_document(
         self,
         document: Document | Mapping[str, object],
@@ -125,13 +128,17 @@ class AgentClient:
         if_match: int | None = None,
         idempotency_key: str | None = None,
         force: bool = False,
+        defer_offline: bool = False,
     ) -> int:
         """Return the new revision, which is durable. With `if_match`, that must be the saved revision.
 
         The saved `accepted` and `declined` stay if a mapping omits them, or if a `Document` has no entries
-        there. Without `force`, a change of consent raises `ConsentChangeError`.
+        there. Without `force`, a change of consent raises `ConsentChangeError`. With `defer_offline`, a frozen
+        agent does not wait for its offline neighbours, whose channels may then conflict with its own.
         """
-        reply = await self.write_document("PUT", "document", document, if_match, idempotency_key, force)
+        reply = await self.write_document(
+            "PUT", "document", document, if_match, idempotency_key, force, defers_offline=defer_offline
+        )
         return reply.revision
 
     async def patch_document(
@@ -306,8 +313,9 @@ class AgentClient:
         if_match: int | None = None,
         idempotency_key: str | None = None,
         is_forced: bool = False,
-        is_unsharing: bool = False,
+        *,
         reverted_to: int | None = None,
+        defers_offline: bool = False,
     ) -> WriteReply:
         """Send any write, such as "PATCH" of "document", and return its whole reply."""
         # aiohttp repeats a PUT whose connection drops. Without a key, the repeat would be a second write.
@@ -317,16 +325,14 @@ class AgentClient:
         if if_match is not None:
             headers["If-Match"] = f'"{if_match}"'
         query = {"force": "true"} if is_forced else {}
-        added = {"unshare": "true"} if is_unsharing else {}
+        if defers_offline:
+            query["defer_offline"] = "true"
         if reverted_to is not None:
-            added["revision"] = str(reverted_to)
-        send = functools.partial(self._send_request, method, resource, WriteReply, headers=headers, body=body)
-        try:
-            return (await send(query=query | added))[0]
-        except InputError as error:
-            if not (added and str(error).startswith("unknown query parameter")):
-                raise
-        return (await send(query=query))[0]  # The agent still runs 0.5.0.
+            query["revision"] = str(reverted_to)
+        reply, _ = await self._send_request(
+            method, resource, WriteReply, query=query, headers=headers, body=body
+        )
+        return reply
 
     async def _send_request(
         self,

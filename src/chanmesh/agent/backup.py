@@ -13,6 +13,7 @@ from pathlib import Path
 
 from chanmesh.agent import backup_checks as checks
 from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.recovery_key import save_key_file
 from chanmesh.agent.store import (
     DatabaseReader,
     StorageError,
@@ -22,6 +23,7 @@ from chanmesh.agent.store import (
     read_store_owner,
     remove_wal_files,
 )
+from chanmesh.agent.store_setup import read_store_key
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.disclosure import (
     RESTORED_WITH_DISCLOSURE,
@@ -40,8 +42,6 @@ from chanmesh.files import (
 from chanmesh.model.glossary import FROZEN_REASON
 from chanmesh.model.result import SecondCopy
 from chanmesh.net import pki
-from chanmesh.agent.recovery_key import save_key_file
-from chanmesh.agent.store_setup import read_store_key
 
 # The identity file is last, because it marks a directory as enrolled.
 _FILE_NAMES = (pki.AUTHORITY_FILE, pki.COORDINATORS_FILE, checks.TOKEN_FILE, pki.IDENTITY_FILE)
@@ -75,7 +75,9 @@ def build_backup(operator: str, rows: Mapping[str, bytes], files: Mapping[str, b
     """Return a backup in memory."""
     backup = sqlite3.connect(":memory:", isolation_level=None)
     create_tables(backup, operator)
-    backup.executemany("INSERT INTO entries VALUES (?, ?)", ((key.encode(), row) for key, row in rows.items()))
+    backup.executemany(
+        "INSERT INTO entries VALUES (?, ?)", ((key.encode(), row) for key, row in rows.items())
+    )
     _add_files(backup, files)
     return backup
 

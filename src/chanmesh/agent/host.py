@@ -16,10 +16,14 @@ from aiohttp import web
 from chanmesh.agent.api import create_application
 from chanmesh.agent.commit_pool import THREAD_COUNT, CommitPool
 from chanmesh.agent.directory import Endpoints, OperatorDirectory, find_operator_directories
+from chanmesh.agent.mirror.disk import MirrorDisk
+from chanmesh.agent.mirror.restoring import open_mirrored_store
+from chanmesh.agent.mirror.sync import Mirror
 from chanmesh.agent.runner import AgentRunner, Runtime
 from chanmesh.agent.scheduler import Scheduler
 from chanmesh.agent.service import AgentService
 from chanmesh.agent.store import Store
+from chanmesh.agent.store_setup import open_store
 from chanmesh.control_client.client import ControlClient
 from chanmesh.control_protocol.band_plan_file import read_versioned_plan
 from chanmesh.control_protocol.policy import Policy
@@ -51,6 +55,7 @@ class HostSettings:
     """In order of preference. If empty, the addresses in the data directory."""
     agent: AgentOptions = field(default_factory=AgentOptions)
     mesh: MeshOptions = field(default_factory=MeshOptions)
+    mirror_directory: Path | None = None
 
 
 class Host:
@@ -224,19 +229,25 @@ class Host:
 
     async def _start_runners(self, credentials: list[pki.Credentials]) -> None:
         """Every store that opened gets a runner, which closes it if another one failed."""
-        loop = asyncio.get_running_loop()
+        loop, mirror_directory = asyncio.get_running_loop(), self._settings.mirror_directory
+        disk = None
+        if mirror_directory is not None:
+            disk = MirrorDisk(mirror_directory, self._settings.data_directory)
+            self._resources.callback(disk.close)
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            openings = [loop.run_in_executor(executor, _open_files, entry) for entry in credentials]
+            openings = [loop.run_in_executor(executor, _open_files, entry, disk) for entry in credentials]
             results = await asyncio.gather(*openings, return_exceptions=True)
         errors = [result for result in results if isinstance(result, BaseException)]
         for entry, result in zip(credentials, results, strict=True):
             if not isinstance(result, BaseException):
-                store, token = result
+                store, token, mirror = result
+                if mirror is not None:
+                    await self._resources.enter_async_context(mirror)
                 runner = self.runners[entry.operator] = AgentRunner(entry.operator, store, self._runtime)
                 with contextlib.suppress(ChanmeshError):  # The coordinator replaces a damaged copy.
                     runner.set_band_plan(read_versioned_plan(entry.directory))
                 self.services[entry.operator] = AgentService(
-                    runner, token, entry.directory, partial(self.get_connectivity, entry.operator)
+                    runner, token, entry.directory, partial(self.get_connectivity, entry.operator), mirror
                 )
         if errors:
             raise errors[0]
@@ -252,11 +263,14 @@ class Host:
         return await start_http_server(runner, self._settings.api_listen, self._resources)
 
 
-def _open_files(credentials: pki.Credentials) -> tuple[Store, str]:
+def _open_files(credentials: pki.Credentials, disk: MirrorDisk | None) -> tuple[Store, str, Mirror | None]:
     directory = OperatorDirectory(credentials.directory)
     try:
         directory.path.chmod(0o700)
         token = directory.create_token()
     except OSError as error:
         raise ChanmeshError(f"{directory.path}: {error}") from error
-    return Store(directory.store_path, credentials.operator, pki.read_cooperative_id(directory.path)), token
+    if disk is None:
+        return open_store(directory, credentials.operator)[0], token, None
+    store, mirror = open_mirrored_store(directory, credentials.operator, disk)
+    return store, token, mirror

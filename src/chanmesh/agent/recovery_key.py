@@ -63,7 +63,9 @@ def load_key_file(directory: Path, operator: str) -> bytes | None:
     try:
         return decode_key(text, operator)
     except InputError as error:
-        raise InputError(f"{path}: {error}; correct the file, or delete it to go on without the key") from None
+        raise InputError(
+            f"{path}: {error}; correct the file, or delete it to go on without the key"
+        ) from None
 
 
 def save_key_file(directory: Path, operator: str, key: bytes, is_durable: bool = True) -> None:

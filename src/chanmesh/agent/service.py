@@ -3,73 +3,54 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
-from itertools import islice
+from collections.abc import Callable, Iterator
+from itertools import chain, islice
 from pathlib import Path
 from typing import get_args
 
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from chanmesh.agent import consent, protections
-from chanmesh.agent.api.backend import Edit, Idempotency
-from chanmesh.agent.memory import estimate_growth_bytes, require_memory, translate_memory_error
+from chanmesh.agent.api.backend import FrozenError
+from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.mirror.sync import Mirror
+from chanmesh.agent.protections import get_committed_values
 from chanmesh.agent.reads import add_durable_state, establish_read, list_durable_retunings, read_result
 from chanmesh.agent.runner import AgentRunner
-from chanmesh.agent.write_effects import load_changes, store_changes
+from chanmesh.agent.writes import (
+    REFRESH_TIMEOUT_S,
+    DocumentWriter,
+    limit_memory,
+    refresh_links,
+    wait_for_draft,
+)
 from chanmesh.control_protocol.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
-from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
-from chanmesh.model.band_plan import BandPlan, check_document
-from chanmesh.model.connectivity import REPLACED_KEY_REASON, UNKNOWN_NAME_REASON, Connectivity, RefusalKind
-from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeError, IncomingConstraint
+from chanmesh.core.agent.editing import Edit, Idempotency, create_replacement
+from chanmesh.core.agent.link.state import UNKNOWN_END
+from chanmesh.core.consent.draft_document import build_draft_document
+from chanmesh.errors import ChanmeshError, ConflictError, UndecidedError
+from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.connectivity import UNKNOWN_NAME_REASON, Connectivity, RefusalKind
+from chanmesh.model.consent import CellDisclosure, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
+from chanmesh.model.glossary import FROZEN_REASON
 from chanmesh.model.parsing import apply_patch
-from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
-from chanmesh.model.restrictions import apply_band_plan, may_state_lock
+from chanmesh.model.replies import WriteReply
+from chanmesh.model.restrictions import apply_band_plan
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.net.removal_marker import delete_removal_markers, has_removal_marker
 
-MAX_LISTED_VIOLATION_COUNT = 20
-WITHDRAWAL_TIMEOUT_S = 3.0
-"""How long the reply to a withdrawal of consent waits for its verdict."""
 REVOKED_READ_TIMEOUT_S = 0.1
 """No answer from the registry is expected."""
 
-REFRESH_TIMEOUT_S = 2.0
-"""How long a guard or a what-if waits for the latest links, before it takes them as unknown."""
 LINK_TIMEOUT_S = 3.0
 """How long a what-if waits for a neighbour to create its link. It does so a second after this agent joins."""
 
 _REMOVAL_RETRY_INTERVAL_S = 1.0
-_WITHDRAWALS_KEY = "withdrawals"
-
-
-def _load_withdrawals(core: Agent) -> set[consent.Grant]:
-    data = core.metadata.get(_WITHDRAWALS_KEY)
-    return set() if data is None else msgpack.decode(data, type=set[consent.Grant])
-
-
-def _get_committed_values(core: Agent) -> dict[str, int]:
-    return {} if core.in_force is None else core.in_force.assignment
-
-
-def _list_pending_withdrawals(core: Agent) -> list[str]:
-    return list(protections.describe_withdrawals(core))
-
-
-def _list_stale_peers(core: Agent, is_refreshed: bool) -> Collection[str]:
-    """Return the neighbours that may have a constraint in force which `core.links` lacks."""
-    if is_refreshed:
-        with contextlib.suppress(UndecidedError):
-            result = core.get_result()
-            peers = core.links.keys() & result.unverified
-            if result.channels is None:  # A refutation without channels lists no unverified peer.
-                peers.update(peer for peer, link in core.links.items() if link.state)
-            return {peer for peer in peers if not core.links[peer].is_assumed}
-    return core.links.keys() | core.list_voted_peers()
+_REVOKED_STATES = ("revoked", "replaced")
 
 
 def _list_refuted_deferrers(core: Agent) -> set[str]:
@@ -98,28 +79,26 @@ def _describe_stale_links(core: Agent, is_refreshed: bool) -> str:
 
 class AgentService:
     def __init__(
-        self, runner: AgentRunner, token: str, directory: Path, get_connectivity: Callable[[], Connectivity]
+        self,
+        runner: AgentRunner,
+        token: str,
+        directory: Path,
+        get_connectivity: Callable[[], Connectivity],
+        mirror: Mirror | None = None,
     ) -> None:
         self.operator = runner.operator
         self.token = token
         self._runner = runner
         self._directory = directory
         self._get_connectivity = get_connectivity
+        self._mirror = mirror
+        self._writer = DocumentWriter(runner, mirror, get_connectivity)
         self._local_what_if_lock = asyncio.Lock()
         self._local_what_if: asyncio.Task[WhatIfResult] | None = None
 
     @property
     def is_ready(self) -> bool:
         return self._runner.core is not None and self._runner.core.is_ready
-
-    @property
-    def has_lost_revisions(self) -> bool:
-        core = self._runner.get_core()
-        try:
-            core.get_result()  # Far cheaper than the status of a hub.
-        except UndecidedError:
-            return core.get_status().lost_revisions is not None
-        return False
 
     @property
     def counters(self) -> dict[str, int]:
@@ -148,16 +127,15 @@ class AgentService:
     # Reads
 
     def get_status(self) -> AgentStatus:
-        core, plan = self._runner.get_core(), self.get_band_plan()
+        core, plan, mirror = self._runner.get_core(), self.get_band_plan(), self._mirror
         status = core.get_status()
-        violations = (
-            ()
-            if plan is None
-            else protections.describe_violations(plan, core.document, _get_committed_values(core))
+        violations = () if plan is None else protections.describe_violations(plan, core)
+        withdrawals = core.editor.list_pending_withdrawals()
+        pending = chain(
+            protections.describe_withdrawals(withdrawals),
+            protections.describe_pending_locks(core),
+            protections.describe_pending_acceptances(core),
         )
-        pending = _list_pending_withdrawals(core)
-        pending += protections.describe_pending_locks(core.document, _get_committed_values(core))
-        pending += protections.describe_pending_acceptances(core)
         connectivity = self._get_connectivity()
         # After a lost registry, the protocol has to take a mistyped name for that of an offline member.
         neighbours = {
@@ -167,7 +145,7 @@ class AgentService:
         }
         status = replace(status, neighbours=status.neighbours | neighbours)
         causes = consent.classify_unbound(core.document_in_force, core.links, status)
-        state = "revoked" if connectivity.coordinator == "revoked" else status.state
+        state = "revoked" if connectivity.coordinator in _REVOKED_STATES else status.state
         status = add_durable_state(self._runner, status)
         is_current = connectivity.coordinator == "connected" and core.is_ready
         is_removed = not is_current and has_removal_marker(self._directory)
@@ -179,27 +157,32 @@ class AgentService:
             ),
             declined=causes.get("declined", ()),
             unbound_causes=causes,
-            has_unconfirmed_lock=self._has_unconfirmed_lock(core),
-            has_withdrawn_acceptance=any(grant.name for grant in _load_withdrawals(core)),
+            has_unconfirmed_lock=self._writer.has_unconfirmed_lock(core),
+            has_withdrawn_acceptance=core.editor.withdrawals.has_acceptance,
             last_known=None
-            if state == "revoked" or is_removed or status.lost_revisions or status.is_restored
+            if state == "revoked" or is_removed or core.is_frozen or status.is_restored
             else status.last_known,
             first_epoch=None if (first := core.history.find_next_result(0)) is None else first.epoch,
             connectivity=connectivity,
             band_plan=plan,
-            band_plan_violations=tuple(islice(violations, MAX_LISTED_VIOLATION_COUNT)),
-            pending_protections=tuple(pending[:MAX_LISTED_VIOLATION_COUNT]),
-            pending_withdrawals=tuple(protections.find_pending_withdrawals(core)),
+            band_plan_violations=tuple(islice(violations, protections.MAX_LISTED_COUNT)),
+            pending_protections=tuple(islice(pending, protections.MAX_LISTED_COUNT)),
+            pending_withdrawals=tuple(withdrawals),
+            needs_replacement=core.needs_replacement,
+            second_copy=(mirror and mirror.copy) or OperatorDirectory(self._directory).read_last_backup(),
+            has_mirror=mirror is not None,
+            mirror_error=mirror.error if mirror else "",
         )
 
     def list_neighbour_constraints(self) -> list[IncomingConstraint]:
         core = self._runner.get_core()
         counts = Counter(cause for retuning in core.history.list_retunings() for cause in retuning.causes)
-        copied = core.copied_links
-        lost_peers = copied.keys() if self.has_lost_revisions else ()
-        return consent.list_incoming_constraints(
-            core.declarations, {**core.links, **copied}, counts, lost_peers
-        )
+        ends = {peer: (link.own.declaration, link.peer.declaration) for peer, link in core.links.items()}
+        if (draft := core.build_draft()) is not None:
+            empty = UNKNOWN_END.declaration
+            ends = {peer: (draft.ends.get(peer, empty), other) for peer, other in draft.peer_ends.items()}
+        index = None if core.needs_replacement else core.declarations
+        return consent.list_incoming_constraints(index, ends, counts)
 
     def list_retunings(self) -> list[Retuning]:
         return list_durable_retunings(self._runner)
@@ -219,9 +202,18 @@ class AgentService:
         """Return the revision that the latest epoch puts in force, and its document. Revision 0 is empty."""
         with self._explain_refusal():
             core = await establish_read(self._runner)
-        if core.in_force is None and self.has_lost_revisions:
-            core.get_result()  # Raises `UndecidedError`, which names the lost revision.
+        if core.is_frozen:
+            raise FrozenError(FROZEN_REASON if core.needs_replacement else "the revision in force is lost")
         return (0 if core.in_force is None else core.in_force.revision), core.document_in_force
+
+    async def get_draft(self) -> Document:
+        """Return what a frozen member's replacement is compared with."""
+        await refresh_links(self._runner)
+        await wait_for_draft(self._runner)
+        core = self._runner.get_core()
+        if not core.needs_replacement or (draft := core.build_draft()) is None:
+            raise ConflictError("the agent waits for no replacement of lost revisions, so it has no draft")
+        return build_draft_document(core.document, draft.ends, draft.channels)
 
     async def read_assignment(
         self,
@@ -230,7 +222,7 @@ class AgentService:
         revision: int | None = None,
         timeout_s: float | None = None,
     ) -> Result:
-        if self._get_connectivity().coordinator == "revoked":
+        if self._get_connectivity().coordinator in _REVOKED_STATES:
             timeout_s = REVOKED_READ_TIMEOUT_S
         with self._explain_refusal():
             return await read_result(self._runner, epoch, after, revision, timeout_s)
@@ -255,147 +247,20 @@ class AgentService:
     async def replace_document(
         self, document: Document, if_match: int | None = None, idempotency: Idempotency | None = None
     ) -> int:
-        edit = Edit(lambda _: document, is_replacement=True)
-        return (await self.edit_document(edit, if_match, idempotency)).revision
+        edit = create_replacement(document)._replace(if_match=if_match, idempotency=idempotency)
+        return (await self.edit_document(edit)).revision
 
     async def patch_document(
         self, patch: object, if_match: int | None = None, idempotency: Idempotency | None = None
     ) -> int:
-        edit = Edit(lambda saved: apply_patch(saved, patch))
-        return (await self.edit_document(edit, if_match, idempotency)).revision
+        edit = Edit(lambda saved: apply_patch(saved, patch), if_match=if_match, idempotency=idempotency)
+        return (await self.edit_document(edit)).revision
 
-    async def edit_document(
-        self, edit: Edit, if_match: int | None = None, idempotency: Idempotency | None = None
-    ) -> WriteReply:
-        """Return once the new revision is durable. The reply warns of a pending withdrawal or lock."""
-        runner = self._runner
-        earlier = _list_pending_withdrawals(runner.get_core())
-        try:
-            reply = await self._save_edit(edit, if_match, idempotency)
-        except UndecidedError:
-            # A restored store saves nothing until it has caught up.
-            with contextlib.suppress(UndecidedError):
-                await establish_read(runner)
-            reply = await self._save_edit(edit, if_match, idempotency)
-        core = runner.get_core()
-        await runner.wait_until_durable()
-        if self._has_unconfirmed_lock(core) and may_state_lock(edit.apply, core.document):
-            await self._confirm_locks(reply.revision)
-        if core.is_ready and set(_list_pending_withdrawals(core)).difference(earlier):
-            with contextlib.suppress(ChanmeshError, TimeoutError):
-                async with asyncio.timeout(WITHDRAWAL_TIMEOUT_S):
-                    await read_result(runner, None, None, reply.revision, None)
-        core = runner.core or core
-        pending = _list_pending_withdrawals(core)
-        pending += protections.describe_pending_locks(core.document, _get_committed_values(core))
-        if core.has_unconfirmed_lock:
-            pending.insert(0, "An earlier lock is not confirmed: its cell may have moved.")
-        return replace(reply, warning=" ".join(pending[:MAX_LISTED_VIOLATION_COUNT]))
+    async def edit_document(self, edit: Edit) -> WriteReply:
+        return await self._writer.save_edit(edit)
 
     def is_repeat(self, idempotency: Idempotency) -> bool:
-        return self._runner.get_core().revisions.find_idempotent_revision(*idempotency) is not None
-
-    def _has_unconfirmed_lock(self, core: Agent) -> bool:
-        """After a key replacement, an agent with another store can move a cell that this one locks."""
-        return core.has_unconfirmed_lock or (
-            self._get_connectivity().reason == REPLACED_KEY_REASON
-            and any(cell.locked is not None for cell in core.document.cells.values())
-        )
-
-    async def _confirm_locks(self, revision: int) -> None:
-        """Wait until the leader has withdrawn or committed the votes that would move a locked cell."""
-        try:
-            await establish_read(self._runner)
-        except UndecidedError:
-            raise UndecidedError(describe_unconfirmed_lock(revision)) from None
-
-    async def _refresh_links(self, timeout_s: float) -> bool:
-        """Return whether the links are those of the latest epoch. A session alone does not show that."""
-        if self.is_ready:
-            with contextlib.suppress(UndecidedError):
-                return (await establish_read(self._runner, timeout_s)).is_ready
-        return False
-
-    async def _save_edit(
-        self,
-        edit: Edit,
-        if_match: int | None,
-        idempotency: Idempotency | None,
-        is_refreshed: bool | None = None,
-    ) -> WriteReply:
-        """`is_refreshed` is None until the edit turns out to depend on the latest links."""
-        if edit.is_replacement and self.has_lost_revisions:
-            await protections.wait_for_copies(self._runner.get_core())
-        core = self._runner.get_core()
-        if (
-            idempotency is not None
-            and (revision := core.revisions.find_idempotent_revision(*idempotency)) is not None
-        ):
-            return WriteReply(self.operator, revision, changes=load_changes(core, revision))
-        if if_match is not None and if_match != core.saved_revision:
-            raise RevisionMismatchError(f"the saved revision is {core.saved_revision}, not {if_match}")
-        in_force = 0 if core.in_force is None else core.in_force.revision
-        if edit.revision_in_force not in (None, in_force):
-            raise RevisionMismatchError(f"the revision in force is {in_force}, not {edit.revision_in_force}")
-        document, changes = self._check_edit(core, edit, bool(is_refreshed))
-        if is_refreshed is None and consent.depends_on_links(core.document, document):
-            is_refreshed = await self._refresh_links(REFRESH_TIMEOUT_S)
-            return await self._save_edit(edit, if_match, idempotency, is_refreshed)
-        if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
-            raise ConsentChangeError([change for change in changes if change.kind not in edit.confirmed])
-        withdrawals = _load_withdrawals(core)
-        updated = consent.update_withdrawals(withdrawals, core.declarations, document, core.links)
-        revision = core.save_document(
-            document,
-            idempotency,
-            edit.is_replacement,
-            edit.keeps_consent,
-            edit.keeps_refusals,
-            "unbind" in edit.confirmed,
-            is_unsharing=edit.is_unsharing,
-        )
-        if updated != withdrawals:
-            core.metadata.put(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
-        if changes and idempotency is not None:
-            store_changes(core, revision, changes)
-        return WriteReply(self.operator, revision, changes=tuple(changes))
-
-    def _check_edit(
-        self, core: Agent, edit: Edit, is_refreshed: bool
-    ) -> tuple[Document, list[ConsentChange]]:
-        """Return the valid document that `edit` makes, and its effects on consent and locks."""
-        saved = core.document
-        with translate_memory_error("the change"):
-            document = edit.apply(saved)
-        require_memory(estimate_growth_bytes(saved, document), "the change")
-        if document.operator != self.operator:
-            raise InputError(f"operator is {document.operator!r}; expected {self.operator!r}")
-        lacks_document = self.has_lost_revisions or (core.in_force is None and core.state_epoch)
-        if not (edit.is_replacement and lacks_document):  # A lost document may list withdrawn channels.
-            check_document(self.get_band_plan(), document, saved, core.document_in_force)
-        is_strict = edit.is_replacement or not is_refreshed  # A replacement can withdraw by omission.
-        stale_peers = _list_stale_peers(core, is_refreshed)
-        if self.has_lost_revisions:  # The copies know more than `saved`, unless its state is in force.
-            is_strict, stale_peers = core.in_force is not None, core.list_uncopied_peers()
-        changes = consent.find_consent_changes(
-            core.declarations,
-            document,
-            core.links,
-            _load_withdrawals(core),
-            is_strict,
-            stale_peers,
-            core.list_outdated_peers() if is_refreshed else core.links,
-        )
-        changes += protections.find_dropped(saved, document)
-        if edit.is_replacement:
-            changes += protections.find_removed_cells(
-                document, core, saved if self.has_lost_revisions else None
-            )
-        if edit.is_replacement and self.has_lost_revisions:
-            changes += protections.find_lost_entries(document, core, edit.keeps_consent)
-            changes += core.list_resharings(document, edit.keeps_consent)
-            changes = list(dict.fromkeys(changes))
-        return document, changes
+        return self._runner.get_core().editor.find_repeat(idempotency) is not None
 
     # What-ifs
 
@@ -422,18 +287,18 @@ class AgentService:
         from chanmesh.agent.what_if import answer_locally, find_unlinked_peers, list_disclosures
 
         timeout_s = deadline - asyncio.get_running_loop().time()
-        is_refreshed = await self._refresh_links(min(REFRESH_TIMEOUT_S, timeout_s / 2))
+        is_refreshed = await refresh_links(self._runner, timeout_s / 2)
+        if edit.is_replacement:
+            await wait_for_draft(self._runner)
         try:
             async with asyncio.timeout_at(deadline), self._local_what_if_lock:
                 if self._local_what_if is not None:
                     await asyncio.wait([self._local_what_if])  # Its thread outlasts a timeout.
                 core = self._runner.get_core()
-                if self.has_lost_revisions and not edit.is_replacement:
-                    raise ConflictError(_describe_stale_links(core, is_refreshed))
-                document, changes = self._check_edit(core, edit, is_refreshed)
+                document, _, changes = core.editor.check_edit(limit_memory(edit), is_refreshed)
                 document = apply_band_plan(document, self.get_band_plan())
                 revision = core.saved_revision
-                links, values = dict(core.links), _get_committed_values(core)
+                links, values = dict(core.links), get_committed_values(core)
                 state = links, values, core.applied_epoch, revision
                 is_first, doubt = core.in_force is None, _describe_stale_links(core, is_refreshed)
                 self._local_what_if = asyncio.create_task(
@@ -481,7 +346,7 @@ class AgentService:
                 remaining_s = deadline - asyncio.get_running_loop().time()
                 async with asyncio.timeout(min(REFRESH_TIMEOUT_S, remaining_s)):
                     await self._runner.wait_until_durable()
-        return replace(result, consent_changes=tuple(changes))
+        return replace(result, consent_changes=changes)
 
     async def _wait_for_links(self, core: Agent, peers: set[str], deadline: float) -> str:
         """Wait for a link to each of `peers` that shares a cell. Return "", or why one may be missing."""
@@ -511,7 +376,7 @@ class AgentService:
             async with asyncio.timeout_at(deadline):
                 while runner.core is core:
                     if (result := what_if.result) is not None:
-                        return add_retunings(result, document, _get_committed_values(core))
+                        return add_retunings(result, document, get_committed_values(core))
                     await runner.wait_for_progress()
             return WhatIfResult("undecided", reason="the agent restarted during the search")
         except TimeoutError:

@@ -56,7 +56,9 @@ def select_join_key(directory: OperatorDirectory, operator: str, given_key: byte
             f"{directory.store_path} has another recovery key than --recovery-key; omit the option to keep "
             "that store, or stop the agent and move the store away"
         )
-    return stored_key or given_key or load_key_file(directory.path, operator) or create_recovery_key(os.urandom)
+    return (
+        stored_key or given_key or load_key_file(directory.path, operator) or create_recovery_key(os.urandom)
+    )
 
 
 def complete_join(directory: OperatorDirectory, operator: str, key: bytes, is_first: bool) -> None:

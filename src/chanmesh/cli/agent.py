@@ -78,7 +78,15 @@ def agent_command(
     from chanmesh.agent.host import Host, HostSettings
 
     options = AgentOptions(search=SEARCH_PRESETS[search])
-    settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, options, mirror_directory=mirror_directory)
+    settings = HostSettings(
+        data_directory,
+        listen,
+        advertise,
+        api_listen,
+        coordinators,
+        options,
+        mirror_directory=mirror_directory,
+    )
     raise_open_file_limit()
     if conditions.is_enabled:
         from chanmesh.testing.injection import InjectingHost

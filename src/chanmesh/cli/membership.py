@@ -9,8 +9,8 @@ import click
 from chanmesh.agent.directory import OperatorDirectory, find_operator_directory, refuse_parent_directory
 from chanmesh.agent.recovery_key import KEY_FILE, decode_key, encode_key
 from chanmesh.agent.store_setup import complete_join, select_join_key
-from chanmesh.cli.recovery_key import add_recovery_key_option
 from chanmesh.cli.parameters import create_timeout_option, get_environment_operator
+from chanmesh.cli.recovery_key import add_recovery_key_option
 from chanmesh.cli.settings import add_data_directory_option
 from chanmesh.control_client.enrolment import Token, join_cooperative, leave_cooperative
 from chanmesh.errors import ChanmeshError
@@ -47,7 +47,9 @@ def join_command(token_text: str, data_directory: Path, key_text: str | None, ti
     try:
         complete_join(directory, operator, key, token.is_first and key_text is None)
     except OSError as error:
-        raise ChanmeshError(f"{error}; write the recovery key into {key_path} before the first start") from error
+        raise ChanmeshError(
+            f"{error}; write the recovery key into {key_path} before the first start"
+        ) from error
 
 
 @click.command()

@@ -1,6 +1,6 @@
 """An operator's consent to its neighbours' constraints: what it reads, and the edits that change it."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Literal, get_args
 
 from msgspec import Struct
@@ -109,36 +109,10 @@ def keep_consent(document: Document, saved: Document, sections: Collection[str])
     return replace(document, accepted=accepted, declined=declined)
 
 
-def restore_accepted(
-    document: Document,
-    held: Mapping[str, Iterable[tuple[str, Constraint]]],
-    old_accepted: Collection[str],
-    old_declined: Collection[str],
-) -> Document:
-    """Return `document` with the (name, entry) pairs that it had accepted from each peer in `held`.
-
-    They replace the entries that `old_accepted` and `old_declined` name, which are from an old store. They
-    replace no other, and are dropped as in `keep_consent`.
-    """
-    returned = {f"{peer}/{name}": entry for peer, entries in held.items() for name, entry in entries}
-    outdated = {key for key in old_accepted if split_reference(key)[0] in held}
-    accepted = returned | {key: entry for key, entry in document.accepted.items() if key not in outdated}
-    declined = dict(document.declined)
-    for key in declined.keys() & set(old_declined):
-        if have_same_terms(returned.get(key), declined[key]):
-            del declined[key]
-    restored = keep_consent(
-        replace(document, declined=declined), replace(document, accepted=accepted), ("accepted",)
-    )
-    return document if restored.accepted == document.accepted else _validate_edit(document, restored)
-
-
-def describe_recovery(document: Document, keeps_consent: bool) -> str:
-    """Return what replacing lost revisions by `document` can cost. The agent has no links to tell exactly."""
-    exception = ", except those that you had accepted" if keeps_consent else ""
+def describe_recovery(document: Document) -> str:
+    """Return what replacing lost revisions by `document` can cost, beyond what the guards can list."""
     warning = (
-        "The agent lost revisions. "
-        f"Constraints that this document does not consent to become unbound{exception}. "
+        "This document replaces lost revisions, whose private entries cannot be compared with it. "
         "Cells that no neighbour sees go to their `current`, so check that it is the channel on the air."
     )
     names = [name for name, cell in document.cells.items() if cell.current is None and len(cell.domain) > 1]

@@ -21,6 +21,7 @@ AgentState = Literal[
     "cancelled",
     "refuted",
     "recovering",
+    "frozen",
     "unavailable",
     "revoked",
 ]
@@ -118,6 +119,18 @@ class ReplayBounds(Struct, frozen=True):
     """Up to and including this one, another unit or origin was recorded."""
 
 
+class SecondCopy(Struct, frozen=True):
+    """The latest copy of the store that the agent knows of."""
+
+    kind: Literal["mirror", "backup"]
+    path: str
+    revision: int
+    time: float
+    """When it was written, in seconds since 1970."""
+    is_same_disk: bool
+    """It is on the store's file system, so one failure can destroy both."""
+
+
 class AgentStatus(Struct, frozen=True):
     operator: str
     state: AgentState
@@ -130,7 +143,7 @@ class AgentStatus(Struct, frozen=True):
     """Neighbour name to "online", "offline", "absent", or "unknown" without a coordinator."""
     waiting_for: tuple[str, ...]
     lost_revisions: tuple[int, int] | None
-    """With state `recovering`: the first and last revision that the registry names and the store lacks."""
+    """With state `frozen`: the first and last revision that the registry names and the store lacks."""
     unbound: tuple[str, ...]
     consent_requests: tuple[ConsentRequest, ...]
     retuned: dict[str, tuple[int, int]]
@@ -161,15 +174,24 @@ class AgentStatus(Struct, frozen=True):
     earlier_terms: dict[str, Constraint] = {}
     """For the edited constraints in `unbound`: the accepted terms that bind in their place."""
     has_withdrawn_acceptance: bool = False
-    """An export must then state an empty `accepted`, or a neighbour could return the entry after a loss."""
+    """An export must then state an empty `accepted`, or it could take the entry from an outdated draft."""
     has_unconfirmed_lock: bool = False
     """A vote that moves a locked cell may still commit."""
     has_unknown_channels: bool = False
     """The store was restored or has lost its state, so other channels than it has may be in force."""
-    loss_cause: str = ""
-    """With `lost_revisions`: a clause that says what a neighbour has shown to be missing, if one has."""
+    needs_replacement: bool = False
+    """The agent is frozen, and takes no write but a whole document. False once that is saved."""
     replay_bounds: ReplayBounds = ReplayBounds()
     is_restored: bool = False
-    """The store is a backup that has reached no coordinator yet, so it may lack revisions."""
+    """The store is a backup or is new, and has reached no coordinator yet, so it may lack revisions."""
     is_out_of_force: bool = False
     """The coordinator has confirmed that no revision is in force, not even a lost one."""
+    second_copy: SecondCopy | None = None
+    has_mirror: bool = False
+    mirror_error: str = ""
+    """Why the last write to the mirror failed. Saves are refused until one succeeds."""
+
+    @property
+    def uncopied_revision_count(self) -> int:
+        """How many saved revisions only the store has."""
+        return max(self.saved_revision - (self.second_copy.revision if self.second_copy else 0), 0)

@@ -95,6 +95,7 @@ def create_application(
             web.get(f"{OPERATOR_PATH}/document", protect(documents.get_document)),
             web.put(f"{OPERATOR_PATH}/document", protect(documents.replace_document)),
             web.patch(f"{OPERATOR_PATH}/document", protect(documents.patch_document)),
+            web.get(f"{OPERATOR_PATH}/draft", protect(documents.get_draft)),
             web.post(f"{OPERATOR_PATH}/consent", protect(documents.decide_consent)),
             web.post(f"{OPERATOR_PATH}/revert", protect(documents.revert_document)),
             web.post(f"{OPERATOR_PATH}/what-if", protect(documents.run_what_if)),

@@ -1,35 +1,20 @@
 """What the HTTP API needs from one operator's agent."""
 
-from collections.abc import Callable
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
+from chanmesh.core.agent.editing import Edit, Idempotency
+from chanmesh.errors import UndecidedError
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.consent import CellDisclosure, ChangeKind, IncomingConstraint
+from chanmesh.model.consent import CellDisclosure, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.replies import WriteReply
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 
-Idempotency = tuple[str, bytes]
-"""(Idempotency-Key, fingerprint of the request)."""
 
-
-class Edit(NamedTuple):
-    apply: Callable[[Document], Document]
-    """Returns the new document, given the saved one."""
-    is_replacement: bool = False
-    """The new document is whole, so an agent that lost revisions can take it."""
-    confirmed: tuple[ChangeKind, ...] = ()
-    """The kinds of consent change that the operator has confirmed."""
-    keeps_consent: bool = False
-    """The replacement has no section `accepted`, so the earlier entries stay, also if they were lost."""
-    keeps_refusals: bool = False
-    """The replacement has no section `declined`."""
-    revision_in_force: int | None = None
-    """The edit gets `RevisionMismatchError` unless this revision is in force at the time of the save."""
-    is_unsharing: bool = False
-    """Removing a neighbour's last acceptance on a cell also withdraws those that only lost revisions have."""
+class FrozenError(UndecidedError):
+    """The agent is frozen, and the document of the revision in force is lost."""
 
 
 class Backend(Protocol):
@@ -39,18 +24,15 @@ class Backend(Protocol):
     @property
     def is_ready(self) -> bool: ...
 
-    @property
-    def has_lost_revisions(self) -> bool: ...
-
     async def get_document(self) -> tuple[int, Document]: ...
 
     def is_repeat(self, idempotency: Idempotency) -> bool: ...
 
     async def get_document_in_force(self) -> tuple[int, Document]: ...
 
-    async def edit_document(
-        self, edit: Edit, if_match: int | None, idempotency: Idempotency | None
-    ) -> WriteReply:
+    async def get_draft(self) -> Document: ...
+
+    async def edit_document(self, edit: Edit) -> WriteReply:
         """Return once the new revision is durable."""
 
     async def run_what_if(

@@ -6,9 +6,8 @@ from functools import partial
 
 import msgspec
 from aiohttp import web
-from msgspec.structs import replace
 
-from chanmesh.agent.api.backend import Backend, Edit
+from chanmesh.agent.api.backend import Backend, FrozenError
 from chanmesh.agent.api.requests import (
     WriteRequest,
     check_query,
@@ -18,6 +17,7 @@ from chanmesh.agent.api.requests import (
     read_write_request,
 )
 from chanmesh.agent.memory import require_channel_memory, translate_memory_error
+from chanmesh.core.agent.editing import Edit, create_replacement
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model import consent
 from chanmesh.model.band_plan import BandPlan
@@ -33,19 +33,16 @@ THREADED_EDIT_BYTES = 2_048
 """Each 30 bytes of a patch can expand to 4,096 channels."""
 THREADED_EDIT_ATTEMPT_COUNT = 3
 """After this many concurrent saves, the converted patch is applied on the event loop."""
+_WRITE_FLAGS = {"PUT": ("defer_offline",), "PATCH": ("unshare",)}
+"""By method. `unshare` changes nothing, because the saved document has every acceptance."""
 
 
 def _parse_replacement(operator: str, data: object) -> Edit:
     document = parse_document(data)
     if document.operator != operator:
         raise InputError(f"operator is {document.operator!r}; expected {operator!r}, as in the URL")
-    omitted = set(CONSENT_SECTIONS).difference(require_object(data, "the document"))
-    return Edit(
-        lambda saved: consent.keep_consent(document, saved, omitted),
-        is_replacement=True,
-        keeps_consent="accepted" in omitted,
-        keeps_refusals="declined" in omitted,
-    )
+    sections = require_object(data, "the document")
+    return create_replacement(document, [name for name in CONSENT_SECTIONS if name not in sections])
 
 
 def _parse_patch(plan: BandPlan | None, data: object) -> Edit:
@@ -115,25 +112,27 @@ async def _write_document(
     request: web.Request, operator: str, service: Backend, parse_edit: Callable[[object], Edit]
 ) -> web.Response:
     """Save the edit that `parse_edit` makes of the body."""
-    check_query(request, ("force", "unshare") if request.method == "PATCH" else ("force",))
-    is_forced, is_unsharing = parse_flag(request, "force"), parse_flag(request, "unshare")
+    check_query(request, ("force", *_WRITE_FLAGS.get(request.method, ())))
+    flags = {name: parse_flag(request, name) for name in request.query}
     write = await read_write_request(request)
     edit = await _prepare_edit(service, write, parse_edit)
-    return await _save_edit(service, write, edit._replace(is_unsharing=is_unsharing), is_forced)
+    edit = edit._replace(defers_offline=flags.get("defer_offline", False))
+    return await _save_edit(service, write, edit, flags.get("force", False))
 
 
 async def _save_edit(service: Backend, write: WriteRequest, edit: Edit, is_forced: bool) -> web.Response:
-    if is_forced:
-        edit = edit._replace(confirmed=consent.CHANGE_KINDS)
-    is_recovery = edit.is_replacement and service.has_lost_revisions
+    confirmed = consent.CHANGE_KINDS if is_forced else edit.confirmed
+    edit = edit._replace(confirmed=confirmed, if_match=write.if_match, idempotency=write.idempotency)
     try:
-        reply = await service.edit_document(edit, write.if_match, write.idempotency)
+        reply = await service.edit_document(edit)
     except consent.ConsentChangeError as error:
         return create_json_response(ErrorReply(str(error), "consent_change", error.changes), 409)
-    if is_recovery:
-        warning = consent.describe_recovery((await service.get_document())[1], edit.keeps_consent)
-        reply = replace(reply, warning=f"{warning} {reply.warning}".rstrip())
     return create_json_response(reply, revision=reply.revision)
+
+
+async def get_draft(request: web.Request, operator: str, service: Backend) -> web.Response:
+    check_query(request)
+    return create_json_response(await service.get_draft())
 
 
 async def get_document(request: web.Request, operator: str, service: Backend) -> web.Response:
@@ -158,13 +157,8 @@ async def decide_consent(request: web.Request, operator: str, service: Backend) 
 async def _get_revert_target(service: Backend) -> tuple[int, Document]:
     try:
         return await service.get_document_in_force()
-    except UndecidedError:
-        if not service.has_lost_revisions:
-            raise
-        raise ConflictError(
-            "the store lacks revisions, so there is none to return to: "
-            "restore a newer backup, or replace the whole document"
-        ) from None
+    except FrozenError as error:
+        raise ConflictError(f"there is no revision to return to: {error}") from None
 
 
 async def revert_document(request: web.Request, operator: str, service: Backend) -> web.Response:

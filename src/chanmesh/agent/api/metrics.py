@@ -20,7 +20,7 @@ class StatusCollector(Collector):
         self._status = status
 
     def collect(self) -> Iterator[Metric]:
-        status = self._status
+        status, copy = self._status, self._status.second_copy
         offline_count = sum(presence != "online" for presence in status.neighbours.values())
         gauges = (
             ("epoch", "The last epoch that this agent applied.", status.epoch),
@@ -31,6 +31,17 @@ class StatusCollector(Collector):
             ("offline_neighbours", "Neighbours that are offline or absent.", offline_count),
             ("unbound_constraints", "Own constraints that do not bind.", len(status.unbound)),
             ("consent_requests", "Neighbours' constraints that need consent.", len(status.consent_requests)),
+            ("uncopied_revisions", "Saved revisions in no mirror or backup.", status.uncopied_revision_count),
+            (
+                "copy_timestamp_seconds",
+                "When the last mirror or backup was written.",
+                copy.time if copy else 0,
+            ),
+            (
+                "mirror_failed",
+                "1 while the mirror fails, so that saves are refused.",
+                bool(status.mirror_error),
+            ),
         )
         for name, description, value in gauges:
             gauge = GaugeMetricFamily(f"chanmesh_agent_{name}", description, labels=["operator"])

@@ -28,7 +28,7 @@ _ERROR_DESCRIPTIONS = {
     412: "If-Match does not name the saved revision.",
     413: f"The body exceeds {limits.MAX_DOCUMENT_BYTES} bytes.",
     429: "A limit on the request rate or on concurrent requests was reached.",
-    503: "The latest epoch cannot be established, or the store failed.",
+    503: "The latest epoch cannot be established, or the store or its mirror failed.",
 }
 _WRITE_ERRORS = (400, 408, 409, 412, 413)
 
@@ -121,18 +121,20 @@ def _describe_writes() -> dict[str, Json]:
     revert = describe_write("revertDocument", "Save the document in force again")
     expected = _describe_parameter("query", "revision", _COUNTER, "Fail unless this revision is in force.")
     patch = describe_write("patchDocument", "Apply a JSON Merge Patch", patch_body)
-    unshare = _describe_parameter("query", "unshare", _FLAG, "Withdraw the cell's lost acceptances too.")
+    unshare = _describe_parameter("query", "unshare", _FLAG, "Has no effect.")
+    put = describe_write("replaceDocument", "Replace the document", _describe_body(_refer_to(Document)))
+    defer = _describe_parameter("query", "defer_offline", _FLAG, "If frozen, leave out offline neighbours.")
+    draft = _describe_response("What a replacement is compared with.", _refer_to(Document))
     decision_body = _describe_body(_refer_to(ConsentDecision))
     return {
         "document": {
             "get": _describe_operation(
                 "getDocument", "Read the document", document, (400,), parameters=query
             ),
-            "put": describe_write(
-                "replaceDocument", "Replace the document", _describe_body(_refer_to(Document))
-            ),
+            "put": {**put, "parameters": [*parameters, defer]},
             "patch": {**patch, "parameters": [*parameters, unshare]},
         },
+        "draft": {"get": _describe_operation("getDraft", "Read a frozen agent's draft", draft, (400, 409))},
         "consent": {"post": describe_write("decideConsent", "Accept or decline constraints", decision_body)},
         "revert": {"post": {**revert, "parameters": [*parameters, expected]}},
     }

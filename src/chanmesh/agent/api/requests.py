@@ -10,8 +10,8 @@ from typing import TypeVar
 from aiohttp import web
 
 from chanmesh import limits
-from chanmesh.agent.api.backend import Idempotency
 from chanmesh.agent.memory import estimate_decoded_bytes, require_memory, translate_memory_error
+from chanmesh.core.agent.editing import Idempotency
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.parsing import decode_json, decode_toml

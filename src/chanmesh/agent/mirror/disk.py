@@ -1,11 +1,14 @@
 """The threads that use the mirror directory. They are daemons, so that a hung disk cannot delay an exit."""
 
+import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, TypeVar
+
+from chanmesh.errors import InputError
 
 T = TypeVar("T")
 
@@ -14,8 +17,10 @@ TIMEOUT_S = 10.0
 
 
 class MirrorDisk:
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, data_directory: Path) -> None:
+        self.directory = Path(os.path.abspath(directory))  # It reads no file, since the disk may hang.
+        if self.directory.is_relative_to(os.path.abspath(data_directory)):
+            raise InputError(f"--mirror-dir {directory} is inside the data directory; choose another disk")
         self._has_timed_out = False
         self._jobs: SimpleQueue[tuple[Callable[[], Any], Future[Any]] | None] = SimpleQueue()
         for _ in range(THREAD_COUNT):

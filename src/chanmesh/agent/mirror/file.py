@@ -126,7 +126,9 @@ class MirrorFile:
     def _read_value(self, name: str) -> bytes | None:
         sealed_name = self._seal_name(name)
         with self._connect() as connection:
-            row = connection.execute("SELECT value FROM sealed_rows WHERE name = ?", (sealed_name,)).fetchone()
+            row = connection.execute(
+                "SELECT value FROM sealed_rows WHERE name = ?", (sealed_name,)
+            ).fetchone()
             return None if row is None else self._open_value(sealed_name, row[0])
 
     @contextlib.contextmanager
@@ -135,7 +137,9 @@ class MirrorFile:
             with open_existing(self.path) as connection:
                 yield connection
         except (InvalidTag, TypeError, UnicodeError) as error:
-            raise DamagedMirrorError(f"{self.path} is damaged, or sealed under another recovery key") from error
+            raise DamagedMirrorError(
+                f"{self.path} is damaged, or sealed under another recovery key"
+            ) from error
         except sqlite3.Error as error:
             code = getattr(error, "sqlite_errorcode", 0) & 0xFF
             is_damaged = code in (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)

@@ -9,7 +9,8 @@ from chanmesh.agent.backup import build_backup, restore_database
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.mirror.disk import MirrorDisk
 from chanmesh.agent.mirror.file import SUFFIX, MirrorContent, MirrorFile, format_file_name, parse_operator
-from chanmesh.agent.mirror.writer import is_ahead, read_identifiers
+from chanmesh.agent.mirror.sync import Mirror
+from chanmesh.agent.mirror.writer import MirrorWriter, is_ahead, read_identifiers
 from chanmesh.agent.recovery_key import decode_key, load_key_file
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.agent.store_setup import find_stored_key, open_store
@@ -26,7 +27,9 @@ def _find_key(directory: OperatorDirectory, operator: str, key_text: str | None)
     if key_text is not None:
         return decode_key(key_text, operator)
     if (key := load_key_file(directory.path, operator) or find_stored_key(directory)) is None:
-        raise InputError(f"a mirror is encrypted, and {directory.path} has no recovery key; pass --recovery-key")
+        raise InputError(
+            f"a mirror is encrypted, and {directory.path} has no recovery key; pass --recovery-key"
+        )
     return key
 
 
@@ -72,7 +75,16 @@ def restore_mirror(source: Path, directory: OperatorDirectory, key_text: str | N
     return operator
 
 
-def open_mirrored_store(directory: OperatorDirectory, operator: str, disk: MirrorDisk) -> tuple[Store, bytes]:
+def open_mirrored_store(
+    directory: OperatorDirectory, operator: str, disk: MirrorDisk
+) -> tuple[Store, Mirror]:
+    store, key = _open_latest_store(directory, operator, disk)
+    writer = MirrorWriter(directory, operator, key, disk.directory)
+    store.track_commit = writer.track_commit
+    return store, Mirror(operator, writer, disk)
+
+
+def _open_latest_store(directory: OperatorDirectory, operator: str, disk: MirrorDisk) -> tuple[Store, bytes]:
     """Like `open_store`, but first return the acknowledged revisions that only the mirror still has.
 
     An unreadable mirror does not prevent the start. Its first write reports the failure.

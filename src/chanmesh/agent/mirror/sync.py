@@ -15,6 +15,7 @@ logger = logging.getLogger(__name__)
 
 REFRESH_INTERVAL_S = 30.0
 """Between two saves, new channels, results and credentials reach the mirror after at most this time."""
+_CLOSE_TIMEOUT_S = 2.0
 
 
 class MirrorError(ChanmeshError):
@@ -32,6 +33,14 @@ class Mirror:
         self._disk = mirror_disk
         self._job: asyncio.Future[SecondCopy] | None = None
 
+    async def __aenter__(self) -> None:
+        self._refresh_task = asyncio.create_task(self._refresh_forever())
+
+    async def __aexit__(self, *exception: object) -> None:
+        self._refresh_task.cancel()
+        if self._job is not None:
+            await asyncio.wait([self._job], timeout=_CLOSE_TIMEOUT_S)
+
     async def sync(self) -> None:
         """Return once the mirror has every commit of the store so far. Concurrent calls share one write."""
         try:
@@ -46,7 +55,7 @@ class Mirror:
             self._record_error(error)
             raise MirrorError(self.error) from None
 
-    async def refresh_forever(self) -> None:
+    async def _refresh_forever(self) -> None:
         while True:
             with contextlib.suppress(MirrorError):
                 await self.sync()

@@ -53,7 +53,9 @@ def _read_all_rows(connection: sqlite3.Connection) -> dict[str, bytes | None]:
 class MirrorWriter:
     """`track_commit` runs on the store's commit thread, and `write_copy` on one mirror thread at a time."""
 
-    def __init__(self, directory: OperatorDirectory, operator: str, key: bytes, mirror_directory: Path) -> None:
+    def __init__(
+        self, directory: OperatorDirectory, operator: str, key: bytes, mirror_directory: Path
+    ) -> None:
         self._directory = directory
         self._file = MirrorFile(mirror_directory / format_file_name(operator, key), key)
         self._commit_lock = threading.Lock()
@@ -96,7 +98,9 @@ class MirrorWriter:
 
     def _write_snapshot(self) -> SecondCopy:
         file, manifest = self._file, self._file.read_manifest()
-        rows, identifiers, is_whole = self._read_store(manifest is None or manifest.write_id != self._write_id)
+        rows, identifiers, is_whole = self._read_store(
+            manifest is None or manifest.write_id != self._write_id
+        )
         if manifest is not None and not _is_contained(manifest, identifiers):
             if is_ahead(file, manifest, identifiers):
                 raise StorageError(

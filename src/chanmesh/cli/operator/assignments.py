@@ -10,7 +10,7 @@ import click
 import msgspec
 
 from chanmesh.cli.operator import output
-from chanmesh.cli.operator.changes import RESTORED_REASON, print_pending_protections
+from chanmesh.cli.operator.changes import print_pending_protections
 from chanmesh.cli.operator.connection import (
     STATUS_EXIT_CODES,
     add_epoch_option,
@@ -30,6 +30,7 @@ from chanmesh.files import write_private_file
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section, refresh_current_channels
 from chanmesh.model.frequencies import UNIT_EXPONENTS, FrequencyUnit, format_decimal
+from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
 from chanmesh.model.result import ConsentRequest, Result, compare_assignments
 from chanmesh.model.tables import format_csv
 
@@ -41,7 +42,7 @@ async def read_last_known(client: AgentClient, timeout_s: float | None = None) -
     except UndecidedError as error:
         status = await client.get_status()
         if status.is_restored:
-            raise UndecidedError(f"{RESTORED_REASON}, so its channels are unknown: {error}") from None
+            raise UndecidedError(f"{MARKED_REASON}, so its channels are unknown: {error}") from None
         if (known := status.last_known) is None:
             raise
         output.print_line(f"Warning: {error}", is_error=True)
@@ -60,6 +61,10 @@ async def _list_requests(client: AgentClient) -> tuple[ConsentRequest, ...]:
     return (await client.get_status()).consent_requests
 
 
+def _print_indented(data: object) -> None:
+    click.echo(json.dumps(data, indent=2, ensure_ascii=False))
+
+
 _LISTINGS: dict[
     str, tuple[Callable[[AgentClient], Awaitable[Any]], Callable[[Any, BandPlan | None], None]]
 ] = {
@@ -67,6 +72,7 @@ _LISTINGS: dict[
     "neighbour-constraints": (AgentClient.list_neighbour_constraints, output.print_neighbour_constraints),
     "retunings": (AgentClient.list_retunings, output.print_retunings),
     "disclosure": (AgentClient.get_disclosure, lambda disclosure, _: output.print_disclosure(disclosure)),
+    "draft": (AgentClient.get_draft, lambda draft, _: _print_indented(msgspec.to_builtins(draft))),
     "band-plan": (AgentClient.get_band_plan, lambda plan, _: output.print_band_plan(plan)),
 }
 """The resources of `get` that are no part of the document, each with its reader and its printer."""
@@ -79,7 +85,7 @@ async def _confirm_latest_epoch(client: AgentClient) -> str:
     except UndecidedError as error:
         status = await client.get_status()
         is_connected = status.connectivity is not None and status.connectivity.coordinator == "connected"
-        return "" if status.lost_revisions and is_connected else str(error)
+        return "" if status.state == "frozen" and is_connected else str(error)
     return ""
 
 
@@ -120,7 +126,7 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         if is_json:
             output.print_json(data)
         else:
-            click.echo(json.dumps(data, indent=2, ensure_ascii=False))
+            _print_indented(data)
     elif is_json:
         output.print_json(get_section(document, resource))
     elif resource == "cells":
@@ -130,12 +136,10 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         if resource == "constraints" and (incoming := await client.list_neighbour_constraints()):
             click.echo("\nThe neighbours' constraints on your cells:")
             output.print_neighbour_constraints(incoming, plan)
-    if status.lost_revisions:
-        raise UndecidedError(
-            f"this document is outdated: the store lacks revision {status.lost_revisions[1]}"
-        )
+    if status.needs_replacement:
+        raise UndecidedError(f"this document may be outdated: {FROZEN_REASON}")
     if status.is_restored:
-        raise UndecidedError(f"this document may be outdated: {RESTORED_REASON}")
+        raise UndecidedError(f"this document may be outdated: {MARKED_REASON}")
     if doubt:
         raise UndecidedError(f"the neighbours' constraints may be outdated: {doubt}")
 

@@ -41,13 +41,14 @@ from chanmesh.errors import (
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, describe_recovery
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
+from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
 from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
 from chanmesh.model.restrictions import may_state_lock
+from chanmesh.model.result import AgentStatus
 
 MAX_WRITE_ATTEMPT_COUNT = 8
 VERDICT_TIMEOUT_S = 3.0
 """How long a command waits for a revision that may put an earlier withdrawal in force."""
-RESTORED_REASON = "the store was restored from a backup and has reached no coordinator yet"
 
 _SAVED_KEY = "chanmesh.is_saved"
 """Set in click's context once the document has the change. Only then may the command exit with 4."""
@@ -130,8 +131,8 @@ class _Change:
     patch: Patch
     is_replacement: bool
     kept_sections: tuple[str, ...]
-    is_unsharing: bool
     reverted_to: int | None
+    defers_offline: bool
 
     def get_replaced_sections(self) -> dict[str, Any]:
         return {name: each for name, each in asdict(self.new).items() if name not in self.kept_sections}
@@ -206,19 +207,31 @@ async def _verify_server(client: AgentClient) -> None:
     await client.get_band_plan()
 
 
-async def _require_whole_document(client: AgentClient) -> None:
-    """Raise if the agent has lost revisions, since the document that it shows is then not the saved one."""
+async def _read_settled_status(client: AgentClient) -> AgentStatus:
+    """Return the status, after a short wait for an agent that has yet to compare its store with the registry."""
     status = await client.get_status()
-    if status.state in ("connecting", "recovering") and not status.lost_revisions:
+    if status.state in ("connecting", "recovering"):
         await refresh_local_state(client)
         status = await client.get_status()
-    if status.lost_revisions:
-        raise ConflictError(
-            f"the store lacks revision {status.lost_revisions[1]}: restore a newer backup, or replace the "
-            "whole document with `chanmesh apply`, which needs --replace for tables"
-        )
+    return status
+
+
+async def _require_whole_document(client: AgentClient) -> AgentStatus:
+    """Raise if the document that the agent shows may not be the saved one."""
+    status = await _read_settled_status(client)
+    if status.needs_replacement:
+        raise ConflictError(f"{FROZEN_REASON}, which needs --replace for tables")
     if status.is_restored:
-        raise ConflictError(f"{RESTORED_REASON}, so it may lack revisions; nothing was saved")
+        raise ConflictError(f"{MARKED_REASON}, so it may lack revisions; nothing was saved")
+    return status
+
+
+def _require_mirrored(status: AgentStatus) -> None:
+    """A command that finds its change already saved acknowledges it, so the mirror must have it too."""
+    if status.mirror_error and status.uncopied_revision_count:
+        raise ChanmeshError(
+            f"{status.mirror_error}; revision {status.saved_revision} may be only on one disk"
+        )
 
 
 async def _confirm_locks(client: AgentClient, revision: int) -> str:
@@ -253,23 +266,23 @@ async def _save_change(
             )
         if change.is_replacement:
             return await client.write_document(
-                "PUT", "document", change.get_replaced_sections(), change.revision, is_forced=is_forced
+                "PUT",
+                "document",
+                change.get_replaced_sections(),
+                change.revision,
+                is_forced=is_forced,
+                defers_offline=change.defers_offline,
             )
         return await client.write_document(
-            "PATCH",
-            "document",
-            change.patch,
-            change.revision,
-            is_forced=is_forced,
-            is_unsharing=change.is_unsharing,
+            "PATCH", "document", change.patch, change.revision, is_forced=is_forced
         )
 
-    if change.is_replacement and (await client.get_status()).lost_revisions:
-        warning = describe_recovery(change.new, "accepted" in change.kept_sections)
-        if options.is_forced or not is_interactive():
-            print_line(warning, is_error=True)
-        elif not _ask_to_save(warning):
-            raise click.Abort
+    is_recovery = False
+    if change.is_replacement:
+        status = await client.get_status()
+        is_recovery = (await _read_settled_status(client) if status.is_restored else status).needs_replacement
+    if is_recovery:
+        print_line(describe_recovery(change.new), is_error=True)
     may_contradict = any(any(change.patch.get(section, {}).values()) for section in ("cells", "rules"))
     reason = describe_contradiction(change.new) if may_contradict and not options.is_forced else None
     if reason and _is_only_locking(change) and describe_contradiction(change.old):
@@ -284,7 +297,12 @@ async def _save_change(
             unconfirmed = [item for item in error.changes if item.kind not in confirmed and item not in shown]
         if all(item.kind == "drop" for item in unconfirmed):
             return await write_change(is_forced=True)
-        if not _ask_to_save(f"This change {format_names([item.message for item in unconfirmed])}."):
+        if is_recovery:  # The confirmation is final, so no effect is left out.
+            for item in unconfirmed:
+                print_line(f"This change {item.message}.", is_error=True)
+            if not _ask_to_save("The confirmed document is final."):
+                raise InputError("nothing was saved; check the list above, and pass --force to confirm")
+        elif not _ask_to_save(f"This change {format_names([item.message for item in unconfirmed])}."):
             raise ConsentChangeError(unconfirmed, "pass --force to confirm")
         shown.update(unconfirmed)
 
@@ -322,17 +340,16 @@ async def submit_change(
     confirmed: tuple[ChangeKind, ...] = (),
     kept_sections: tuple[str, ...] = (),
     refresh_input: Callable[[], Awaitable[bool]] | None = None,
-    is_unsharing: bool = False,
     reverted_to: int | None = None,
     may_withdraw: bool = False,
+    defers_offline: bool = False,
 ) -> ExitCode:
     """Save `edit` of the current document. If another client writes in between, edit its revision instead.
 
-    A replacement is saved even if it changes nothing: an agent that lost its disk waits for one.
+    A replacement is saved even if it changes nothing: a frozen agent waits for one.
     `confirmed` are the kinds of consent change that the command itself asks for. A replacement leaves
-    its `kept_sections` to the agent, which also recovers the entries of a lost disk.
+    its `kept_sections` to the agent, which takes them from its draft if it is frozen.
     After a save with a warning, `refresh_input` returns whether `edit` was outdated and has to be repeated.
-    With `is_unsharing`, no neighbour returns a lost acceptance on a cell whose consent the edit withdraws.
     With `reverted_to`, `edit` returns that revision's document, which is saved only while it is in force.
     With `may_withdraw`, `edit` can repeat a saved withdrawal, so any that is not in force is reported.
     """
@@ -355,8 +372,8 @@ async def submit_change(
             create_patch(old, new),
             is_replacement,
             kept_sections,
-            is_unsharing,
             reverted_to,
+            defers_offline,
         )
         if options.is_dry_run:
             return await _try_change(client, change, options)
@@ -366,7 +383,7 @@ async def submit_change(
                 reply = await _save_change(client, change, options, confirmed)
                 revision, consent_changes, warning = reply.revision, reply.changes, reply.warning
             else:
-                await _require_whole_document(client)
+                _require_mirrored(await _require_whole_document(client))
                 warning = ""
             context.meta[_SAVED_KEY] = True
             # The patch lacks a lock that is already saved.

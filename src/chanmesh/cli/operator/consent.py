@@ -78,7 +78,6 @@ async def unshare_command(
         options,
         edit_document,
         confirmed=() if is_keeping else ("unbind",),
-        is_unsharing=not is_keeping,
         may_withdraw=True,
     )
     for item in () if is_keeping else await client.list_neighbour_constraints():

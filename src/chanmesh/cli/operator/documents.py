@@ -67,6 +67,12 @@ def validate_command(files: InputFiles, operator: str | None, plan_path: Path | 
 @add_file_parameters
 @click.option("--replace", "is_replacing", is_flag=True, help="Make the tables the whole document.")
 @click.option("--unshare", "is_unsharing", is_flag=True, help="Withdraw consent that the files do not list.")
+@click.option(
+    "--defer-offline",
+    "defers_offline",
+    is_flag=True,
+    help="If the agent is frozen, do not wait for offline neighbours, whose channels may then conflict.",
+)
 @add_change_options
 @pass_client
 async def apply_command(
@@ -74,6 +80,7 @@ async def apply_command(
     files: InputFiles,
     is_replacing: bool,
     is_unsharing: bool,
+    defers_offline: bool,
     options: ChangeOptions,
 ) -> ExitCode:
     """Save a document, or load CSV and .xlsx tables into the saved one.
@@ -96,7 +103,14 @@ async def apply_command(
 
         confirmed: tuple[ChangeKind, ...] = ("unbind",) if is_unsharing else ()
         return await submit_change(
-            client, options, edit_document, is_replacement, confirmed, kept, may_withdraw=True
+            client,
+            options,
+            edit_document,
+            is_replacement,
+            confirmed,
+            kept,
+            may_withdraw=True,
+            defers_offline=defers_offline,
         )
 
     loaded = load_files(files)
@@ -108,6 +122,8 @@ async def apply_command(
         return await submit_document(lambda _: document, is_replacement=True, stated=loaded.sections)
     if is_unsharing and not is_replacing:
         raise InputError("--unshare needs the whole document; pass --replace, or run `chanmesh unshare`")
+    if defers_offline and not is_replacing:
+        raise InputError("--defer-offline needs the whole document; pass --replace")
     numbers = NumberFormat(await client.get_band_plan(), comma=files.comma)
     if is_replacing:
         document = merge_tables(Document(client.operator, {}), loaded, numbers)

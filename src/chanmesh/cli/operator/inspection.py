@@ -3,6 +3,7 @@
 import contextlib
 import html
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -18,9 +19,22 @@ from chanmesh.client import AgentClient
 from chanmesh.errors import EpochUnavailableError, ExitCode, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.explanation import Explanation
-from chanmesh.model.glossary import AGENT_STATES
+from chanmesh.model.glossary import AGENT_STATES, FROZEN_REMEDY
 from chanmesh.model.notation import describe_relation
 from chanmesh.model.result import AgentStatus, Result
+
+
+def _describe_second_copy(status: AgentStatus) -> str:
+    advice = "" if status.has_mirror else "; run `chanmesh backup`, or start the agent with --mirror-dir"
+    if (copy := status.second_copy) is None:
+        return f"none, so a lost disk loses your private entries{advice}"
+    written_at = time.strftime("%Y-%m-%d %H:%M", time.localtime(copy.time))
+    text = f"revision {copy.revision} in the {copy.kind} {copy.path}, written {written_at}"
+    if copy.is_same_disk:
+        text += "; it is on the same disk as the store"
+    if count := status.uncopied_revision_count:
+        text += f"; it lacks {output.format_count(count, 'later revision')}{advice}"
+    return text
 
 
 def _describe_status(
@@ -51,12 +65,15 @@ def _describe_status(
     if status.waiting_for:
         yield "Waiting for", output.format_waiting_for(status.waiting_for)
     if status.lost_revisions:
-        first, last = status.lost_revisions
-        cause = status.loss_cause and f", {status.loss_cause}"
-        yield (
-            "Lost",
-            f"revisions {first} to {last}{cause}: restore a backup, or apply the whole document again",
-        )
+        yield "Lost", "revisions {} to {}".format(*status.lost_revisions)
+    if status.needs_replacement:
+        yield "Remedy", f"{FROZEN_REMEDY}; `chanmesh get draft` prints what is known of it"
+    elif status.state == "frozen" and status.waiting_for:
+        yield "Remedy", "wait, or repeat `chanmesh apply` with --defer-offline and risk a conflict with them"
+    if status.mirror_error:
+        yield "Mirror", f"saves are refused, because {status.mirror_error}"
+    if status.saved_revision and not status.needs_replacement:
+        yield "Second copy", _describe_second_copy(status)
     for text in output.describe_unbound(status.unbound_causes):
         yield "Unbound", text
     for name, terms in status.earlier_terms.items():

@@ -86,7 +86,6 @@ async def _read_channels_in_force(client: AgentClient) -> dict[str, int]:
         if channels:
             return dict(channels)
         status = await client.get_status()
-        # An agent of 0.5.0 never sets `has_unknown_channels`.
         if not status.has_unknown_channels and (status.last_known or not status.solved_revision):
             return dict(status.last_known.assignment) if status.last_known else {}
     raise ConflictError(

@@ -22,6 +22,7 @@ from chanmesh.client import (
 from chanmesh.errors import UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.connectivity import REPLACED_AUTHORITY_HINT
+from chanmesh.model.glossary import FROZEN_REASON
 from chanmesh.model.result import AgentStatus, InForce, Result
 
 STATUS_INTERVAL_S = 1.0
@@ -56,11 +57,8 @@ def _find_loss(status: AgentStatus, result: Result | None = None) -> Loss | None
     """`result`, if given, was read before `status`."""
     if status.state == "revoked" and (connectivity := status.connectivity) is not None:
         return Loss(f"the coordinator refuses this agent: {connectivity.reason}", connectivity.is_removed)
-    if status.lost_revisions is not None:
-        return Loss(
-            f"the store lacks revision {status.lost_revisions[1]}: "
-            "restore a newer backup, or replace the whole document"
-        )
+    if status.needs_replacement:
+        return Loss(FROZEN_REASON)
     if result is None or result.channels is not None:
         return None
     if result.status == "unsatisfiable" and not (status.solved_revision or status.unverified):
@@ -89,7 +87,7 @@ def _explain_failed_read(status: AgentStatus) -> Loss | None:
 
 
 def _build_last_known(status: AgentStatus) -> Result | None:
-    if (known := status.last_known) is None or status.lost_revisions is not None:
+    if (known := status.last_known) is None:
         return None
     return Result(status.operator, status.epoch, known.revision, "unconfirmed", in_force=known)
 

@@ -4,23 +4,23 @@ The guards compare a write with the saved document. A frozen member has lost tha
 compared with the draft. Once that is saved it is the saved document, and no later copy changes it.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.storage.revisions import IDEMPOTENCY_KEY_COUNT
 from chanmesh.core.consent import guards
+from chanmesh.core.consent.draft_document import add_draft_decisions
 from chanmesh.core.consent.grants import GrantDiff, GrantKey, diff_draft, diff_indexes
 from chanmesh.core.consent.withdrawal_log import WithdrawalLog
 from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model.band_plan import check_document
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, keep_consent
-from chanmesh.model.document import Document, split_reference
+from chanmesh.model.document import Document
 from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
 from chanmesh.model.replies import WriteReply
-from chanmesh.wire.declaration import Declaration
 
 if TYPE_CHECKING:
     from chanmesh.core.agent.state_machine import Agent
@@ -69,39 +69,31 @@ class CheckedEdit(NamedTuple):
     changes: tuple[ConsentChange, ...]
 
 
-def _build_draft_decisions(saved: Document, ends: Mapping[str, Declaration]) -> Document:
-    """Return a document with the decisions in `ends`, and the refusals of `saved` towards other peers."""
-    accepted = {f"{peer}/{name}": terms for peer, end in ends.items() for name, terms in end.accepted}
-    declined = {key: terms for key, terms in saved.declined.items() if split_reference(key)[0] not in ends}
-    declined |= {f"{peer}/{name}": terms for peer, end in ends.items() for name, terms in end.refusals}
-    return Document(saved.operator, {}, accepted=accepted, declined=declined)
-
-
 class DocumentEditor:
     def __init__(self, agent: "Agent", context: AgentContext) -> None:
         self._agent = agent
         self._restrictions = context.committed.restrictions
-        self._withdrawals = WithdrawalLog(context.transaction)
+        self.withdrawals = WithdrawalLog(context.transaction)
         self._effects = Table(context.transaction, EFFECTS_PREFIX, int, tuple[ConsentChange, ...])
         """By revision: the effects of a write with an idempotency key, for the reply to its repeat."""
 
     def needs_current_links(self, edit: Edit) -> bool:
         agent = self._agent
-        if self._find_repeat(edit) is not None or agent.needs_replacement:
+        if self.find_repeat(edit.idempotency) is not None or agent.needs_replacement:
             return False
         self._check_preconditions(edit)
         return guards.depends_on_links(self._diff_document(edit.build_document(agent.document)))
 
     def submit_edit(self, edit: Edit, has_current_links: bool) -> WriteReply:
         agent = self._agent
-        if (revision := self._find_repeat(edit)) is not None:
+        if (revision := self.find_repeat(edit.idempotency)) is not None:
             return WriteReply(agent.operator, revision, changes=self._effects.get(revision, ()))
         self._check_preconditions(edit)
         document, diff, changes = self.check_edit(edit, has_current_links)
         if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
             raise ConsentChangeError([change for change in changes if change.kind not in edit.confirmed])
         revision = agent.save_document(document, edit.idempotency, edit.defers_offline)
-        self._withdrawals.record_diff(diff, document.cells)
+        self.withdrawals.record_diff(diff, document.cells)
         if changes and edit.idempotency is not None:
             self._store_effects(revision, changes)
         return WriteReply(agent.operator, revision, changes=changes)
@@ -111,7 +103,7 @@ class DocumentEditor:
         agent, saved = self._agent, self._agent.document
         self._check_replaceable(edit)
         draft = agent.build_draft() if agent.needs_replacement else None
-        document = edit.build_document(saved if draft is None else _build_draft_decisions(saved, draft.ends))
+        document = edit.build_document(saved if draft is None else add_draft_decisions(saved, draft.ends))
         if document.operator != agent.operator:
             raise InputError(f"operator is {document.operator!r}; expected {agent.operator!r}")
         if not (edit.is_replacement and agent.is_frozen):  # A lost document may list withdrawn channels.
@@ -122,6 +114,8 @@ class DocumentEditor:
         else:
             diff = diff_draft(draft.ends, draft.peer_ends, agent.declarations.derive_index(document))
             changes = list(guards.find_draft_changes(diff, document.cells, draft.unanswered, draft.is_exact))
+            if "accepted" in edit.kept_sections and not draft.is_exact:
+                changes += guards.find_inherited_acceptances(diff)
         changes += guards.find_dropped_decisions(saved, document)
         if edit.defers_offline and agent.is_frozen:
             changes.append(DEFERRAL_WARNING)
@@ -147,9 +141,9 @@ class DocumentEditor:
             ]
         return sorted({grant.key for diff in diffs for grant in diff.list_withdrawals()})
 
-    def _find_repeat(self, edit: Edit) -> int | None:
-        revisions = self._agent.revisions
-        return None if edit.idempotency is None else revisions.find_idempotent_revision(*edit.idempotency)
+    def find_repeat(self, idempotency: Idempotency | None) -> int | None:
+        """Return the revision that the same request has saved."""
+        return None if idempotency is None else self._agent.revisions.find_idempotent_revision(*idempotency)
 
     def _check_replaceable(self, edit: Edit) -> None:
         if self._agent.needs_replacement and not edit.is_replacement:
@@ -178,7 +172,7 @@ class DocumentEditor:
             is_strict = edit.is_replacement or not has_current_links  # A file can withdraw by omission.
             stale_peers = self._find_stale_peers({grant.peer for grant in diff.dropped}, has_current_links)
             changes += guards.find_unbindings(diff, document.cells if is_strict else (), stale_peers)
-        for cell, peer in self._withdrawals.find_repeats(diff):
+        for cell, peer in self.withdrawals.find_repeats(diff):
             message = f"shares {cell!r} with {peer} again, after that consent was withdrawn"
             changes.append(ConsentChange("reshare", message))
         if edit.is_replacement:

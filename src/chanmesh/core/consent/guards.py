@@ -110,3 +110,10 @@ def find_draft_changes(
         else:
             continue
         yield ConsentChange("reshare", f"{effect}, which a lost revision may have withdrawn")
+
+
+def find_inherited_acceptances(diff: GrantDiff) -> Iterator[ConsentChange]:
+    """Yield the acceptances that a file without that section takes from a draft which may be outdated."""
+    for peer, cell, _, name, _ in select_grants(diff.kept, "accepted"):
+        message = f"keeps your acceptance of constraint {name!r} of {peer} on {cell!r}, which the file omits"
+        yield ConsentChange("recovery", message)

@@ -13,6 +13,10 @@ class WithdrawalLog:
         self._rows = Table(transaction, WITHDRAWAL_PREFIX, str, tuple[tuple[str, str], ...])
         """By peer: the sorted (cell, name) of each withdrawn grant."""
 
+    @property
+    def has_acceptance(self) -> bool:
+        return any(name for row in self._rows.values() for _, name in row)
+
     def find_repeats(self, diff: GrantDiff) -> list[tuple[str, str]]:
         """Return each (cell, peer) for which `diff` repeats a withdrawn consent, or shows its cell again."""
         if not self._rows:

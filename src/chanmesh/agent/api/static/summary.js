@@ -39,8 +39,8 @@ function describeAgent(status) {
     coordinator !== "connected" &&
       `No session with the coordinator (${coordinator.replace("_", " ")})${reason ? `: ${reason}` : ""}.`,
     status.waiting_for.length && `Waiting for ${formatWaitingFor(status.waiting_for)}.`,
-    status.lost_revisions &&
-      `Revisions ${status.lost_revisions.join(" to ")} are lost. Restore a backup, or apply the whole document.`,
+    status.needs_replacement && "The agent is frozen. Restore a newer backup, or apply the whole document.",
+    status.mirror_error && `Saves are refused, because ${status.mirror_error}.`,
     ...status.pending_protections,
     ...status.band_plan_violations,
   ];

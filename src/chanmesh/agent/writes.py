@@ -1,0 +1,130 @@
+"""The waits around a write: for the leader, the latest links, the disk, the mirror and the verdict.
+
+`core.agent.editing` has the guards themselves.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from chanmesh.agent import protections
+from chanmesh.agent.memory import estimate_growth_bytes, require_memory, translate_memory_error
+from chanmesh.agent.mirror.sync import Mirror, MirrorError
+from chanmesh.agent.reads import establish_read, read_result
+from chanmesh.agent.runner import AgentRunner
+from chanmesh.core.agent import Agent
+from chanmesh.core.agent.editing import Edit
+from chanmesh.errors import ChanmeshError, UndecidedError
+from chanmesh.model.connectivity import Connectivity
+from chanmesh.model.consent import describe_recovery
+from chanmesh.model.document import Document
+from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
+from chanmesh.model.restrictions import may_state_lock
+
+WITHDRAWAL_TIMEOUT_S = 3.0
+"""How long the reply to a withdrawal of consent waits for its verdict."""
+REFRESH_TIMEOUT_S = 2.0
+"""How long a guard or a what-if waits for the latest links, before it takes them as unknown."""
+DRAFT_TIMEOUT_S = 5.0
+"""How long a frozen member's replacement waits for the copies of its online neighbours."""
+_DRAFT_POLL_INTERVAL_S = 0.1
+
+
+def limit_memory(edit: Edit) -> Edit:
+    """Return `edit` with a check of the memory that it needs. It is applied once to each saved document."""
+    last: tuple[Document, Document] | None = None
+
+    def apply_edit(saved: Document) -> Document:
+        nonlocal last
+        if last is None or last[0] is not saved:
+            with translate_memory_error("the change"):
+                document = edit.apply(saved)
+            require_memory(estimate_growth_bytes(saved, document), "the change")
+            last = saved, document
+        return last[1]
+
+    return edit._replace(apply=apply_edit)
+
+
+async def refresh_links(runner: AgentRunner, timeout_s: float = math.inf) -> bool:
+    """Return whether the links are those of the latest epoch. A session alone does not show that."""
+    if runner.core is not None and runner.core.is_ready:
+        with contextlib.suppress(UndecidedError):
+            return (await establish_read(runner, min(timeout_s, REFRESH_TIMEOUT_S))).is_ready
+    return False
+
+
+def _awaits_copies(core: Agent) -> bool:
+    draft = core.build_draft() if core.needs_replacement else None
+    return draft is not None and bool(draft.awaited)
+
+
+async def wait_for_draft(runner: AgentRunner) -> None:
+    """Wait until a frozen member has heard from its online neighbours. The draft names any that has not."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(DRAFT_TIMEOUT_S):
+            while _awaits_copies(runner.get_core()):
+                await asyncio.sleep(_DRAFT_POLL_INTERVAL_S)
+
+
+class DocumentWriter:
+    def __init__(
+        self, runner: AgentRunner, mirror: Mirror | None, get_connectivity: Callable[[], Connectivity]
+    ) -> None:
+        self._runner = runner
+        self._mirror = mirror
+        self._get_connectivity = get_connectivity
+
+    def has_unconfirmed_lock(self, core: Agent) -> bool:
+        """After a key replacement, an agent with another store can move a cell that this one locks."""
+        return core.has_unconfirmed_lock or (
+            self._get_connectivity().coordinator == "replaced"
+            and any(cell.locked is not None for cell in core.document.cells.values())
+        )
+
+    async def save_edit(self, edit: Edit) -> WriteReply:
+        """Return once the new revision is durable. The reply warns of a pending withdrawal or lock."""
+        runner, limited = self._runner, limit_memory(edit)
+        if runner.get_core().is_marked:
+            with contextlib.suppress(UndecidedError):
+                await establish_read(runner)
+        if edit.is_replacement:
+            await wait_for_draft(runner)
+        if self._mirror is not None and runner.get_core().editor.find_repeat(edit.idempotency) is None:
+            await self._sync_mirror("nothing was saved")
+        has_current_links = runner.get_core().needs_current_links(limited) and await refresh_links(runner)
+        core = runner.get_core()
+        earlier, is_recovery = core.editor.list_pending_withdrawals(), core.needs_replacement
+        reply = core.submit_edit(limited, has_current_links)
+        warnings = [describe_recovery(core.document)] if is_recovery else []
+        await runner.wait_until_durable()
+        await self._sync_mirror(f"revision {reply.revision} is only on the first disk, so repeat the write")
+        if self.has_unconfirmed_lock(core) and may_state_lock(edit.apply, core.document):
+            await self._confirm_locks(reply.revision)
+        if core.is_ready and set(core.editor.list_pending_withdrawals()).difference(earlier):
+            with contextlib.suppress(ChanmeshError, TimeoutError):
+                async with asyncio.timeout(WITHDRAWAL_TIMEOUT_S):
+                    await read_result(runner, None, None, reply.revision, None)
+        core = runner.core or core
+        if core.has_unconfirmed_lock:
+            warnings.append("An earlier lock is not confirmed: its cell may have moved.")
+        warnings += protections.describe_withdrawals(core.editor.list_pending_withdrawals())
+        warnings += protections.describe_pending_locks(core)
+        return replace(reply, warning=" ".join(warnings[: protections.MAX_LISTED_COUNT]))
+
+    async def _sync_mirror(self, consequence: str) -> None:
+        try:
+            if self._mirror is not None:
+                await self._mirror.sync()
+        except MirrorError as error:
+            raise MirrorError(f"{error}; {consequence}") from None
+
+    async def _confirm_locks(self, revision: int) -> None:
+        """Wait until the leader has withdrawn or committed the votes that would move a locked cell."""
+        try:
+            await establish_read(self._runner)
+        except UndecidedError:
+            raise UndecidedError(describe_unconfirmed_lock(revision)) from None
