@@ -6,7 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh.model.rules import Constraint
-from chanmesh.wire.declaration import Declaration, NamedConstraints
+from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.fields import Channel, Codebook, Counter, NogoodId, OperatorNames
 from chanmesh.wire.search import Nogood, SearchItem
 
@@ -39,8 +39,8 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     """Empty if the attempt covers the whole cooperative."""
     retry_count: Annotated[int, Meta(ge=0, le=16)] = 0
     """How many earlier attempts at the same revisions timed out. Timeouts double with it."""
-    yield_count: Annotated[int, Meta(ge=0, le=MAX_YIELD_COUNT)] | bool = 0
-    """How many turns of its initiator have yielded to a joint attempt. 0.4.0 stored a flag here."""
+    yield_count: Annotated[int, Meta(ge=0, le=MAX_YIELD_COUNT)] = 0
+    """How many turns of its initiator have yielded to a joint attempt."""
 
     def __post_init__(self) -> None:
         if self.kind is AttemptKind.WHAT_IF and len(self.initiators) != 1:
@@ -64,6 +64,16 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
         return self.cluster_id.to_bytes(8) + self.number.to_bytes(8)
 
 
+class EndOrigin(Struct, frozen=True, array_like=True, gc=False):
+    """What the sender knows of the receiver's committed end, which the receiver's store may lack."""
+
+    stamp: Annotated[bytes, Meta(max_length=32)]
+    """The stamp of the receiver's state when an epoch last wrote that end. Empty if it is unknown."""
+    epoch: Counter
+    terms: tuple[str, ...]
+    """The entries for the declared and the earlier terms of that end's constraints."""
+
+
 class LinkHandshake(Struct, frozen=True, array_like=True, gc=False):
     """How the sender's end of the link differs from the committed one. It replaces any earlier handshake."""
 
@@ -72,8 +82,8 @@ class LinkHandshake(Struct, frozen=True, array_like=True, gc=False):
     is_full: bool = False
     """The sender uses no committed link, so both ends send everything and both vote."""
     needs_reply: bool = False
-    recovery_key: Digest = b""
-    """With `is_full`: the key of the sender's fingerprint, which the receiver keeps for it."""
+    origin: EndOrigin | None = None
+    """With `is_full`, if the sender holds the receiver's end."""
 
 
 class Frame(Struct, array_like=True, tag=0, gc=False):
@@ -137,44 +147,26 @@ class NonceMessage(Struct, frozen=True, array_like=True, tag=3, gc=False):
     nonce: Digest | None = None
 
 
+End = tuple[Declaration, tuple[Channel, ...]]
+"""One end of a link: its declaration, and the channels of that declaration's cells."""
+
+
 class CopyRequest(Struct, frozen=True, array_like=True, tag=4, gc=False):
-    """Asks for the sender's own end of the link, which it has lost, as of `epoch` or later."""
+    """Asks for the link as the receiver holds it in `epoch` or later. One of the two ends is frozen."""
 
     epoch: Counter
-    recovery_key: Digest = b""
-    """From a sender that has lost nothing: its present key, which the reply confirms."""
+    sender_end: End | None = None
+    """The sender's end in force, if it knows that end."""
 
 
 class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
-    """The receiver's end of the link, as the sender holds it after applying `epoch`."""
+    """The link as the sender holds it after applying `epoch`. An end is None if the sender lacks it."""
 
     epoch: Counter
-    declaration: Declaration | None = None
-    """None if the sender does not know that end."""
-    values: tuple[Channel, ...] = ()
-    recovery_key: Digest = b""
-    is_unlinked: bool = False
-    """The sender holds its state in force, and that has no link with the receiver."""
-    held_epoch: Counter = 0
-    """The last epoch before the sender's latest recovery. An unverified link has no later change."""
-    dropped_consent: NamedConstraints = ()
-    """With `is_unlinked`: the receiver's `accepted` from a link that 0.3.0 dropped after a lost disk."""
-    sender_declaration: Declaration | None = None
-    """The other end, for the receiver's listings until the link is verified."""
-    admitted_epoch: Counter = 0
-    """The epoch that last brought the sender into force, or 0 if unknown. It may lack any earlier link."""
+    sender_end: End | None = None
+    receiver_end: End | None = None
     written_epoch: Counter = 0
-    """The last epoch that committed a vote of the receiver for this end, or 0 if unknown."""
-    verified_epoch: Counter = 0
-    """If `written_epoch` is unknown: an epoch in which the sender held this end as verified, or 0."""
-    gap_epoch: Counter = 0
-    """If the sender has missed epochs and not verified the link since: the last one before them."""
-    unlinked_epoch: Counter | None = None
-    """With `is_unlinked`: the last epoch that is known to have had no link, or 0. None before 0.6.0."""
-
-    def is_unlinked_after(self, epoch: int) -> bool:
-        """Return whether the link is known to have been absent later than `epoch`."""
-        return self.is_unlinked and (self.unlinked_epoch is None or self.unlinked_epoch > epoch)
+    """The last epoch that wrote `receiver_end`, or 0 if that is unknown."""
 
 
 CopyMessage = CopyRequest | CopyReply

@@ -14,6 +14,7 @@ from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import AgentOptions
+from chanmesh.core.recovery.stamps import StampLog
 from chanmesh.core.transaction import Transaction
 
 
@@ -35,9 +36,10 @@ class AgentContext:
         self.output = AgentOutput()
         """That of the running step, or of the next one."""
         self.transaction = transaction = Transaction(self.store)
-        self.revisions = RevisionLog(operator, transaction, random_bytes)
+        self.stamps = StampLog(transaction, random_bytes)
+        self.revisions = RevisionLog(operator, transaction)
         self.disclosure = DisclosureLog(transaction)
-        self.committed = CommittedState(transaction, self.revisions, self.disclosure, random_bytes)
+        self.committed = CommittedState(transaction, self.revisions, self.disclosure, self.stamps, random_bytes)
         self.history = History(operator, transaction, options.history_length)
         self.rows = AttemptRows(transaction)
         self.peers = PeerDirectory()

@@ -74,7 +74,4 @@ class PeerDirectory:
 
     def is_stateless(self, peer: str) -> bool:
         """Return whether `peer` has reported that it holds no state, so that waiting for it gains nothing."""
-        return self.presence.get(peer) in (Presence.RECOVERING, Presence.UNRECORDED, Presence.JOINING)
-
-    def is_unrecorded(self, peer: str) -> bool:
-        return self.presence.get(peer) is Presence.UNRECORDED
+        return self.presence.get(peer) in (Presence.RECOVERING, Presence.JOINING)

@@ -1,16 +1,21 @@
 """What a document discloses to each neighbour: its end of every link, apart from values."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from hashlib import blake2b
+from itertools import chain
 
 from chanmesh.core.consent.superseded import Entries, update_entries
 from chanmesh.model.derived_dict import derive_dict, find_changed_names
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.rules import Constraint
-from chanmesh.wire.declaration import OUTDATED, SUSPENDED, Declaration, NamedConstraints, encode_superseded
+from chanmesh.wire.declaration import SUSPENDED, Declaration, NamedConstraints
 
 _Changes = dict[str, Constraint | None]
 """The new entry for each changed name, or None for a removed one."""
+
+
+def derive_nonce(secret: bytes, peer: str) -> bytes:
+    return blake2b(peer.encode(), key=secret, digest_size=16).digest()
 
 
 def _group_changes(
@@ -84,16 +89,14 @@ class DeclarationIndex:
             constraints = _apply_changes(old.constraints, declared.get(peer))
             consents = _apply_changes(old.accepted, accepted.get(peer))
             restricted = {entry.cells[0] for _, entry in constraints + consents} - cells
-            refused = _apply_changes(old.refusals, declined.get(peer))
-            if constraints or consents or OUTDATED in superseded.get(peer, ()):
-                refused = (encode_superseded(superseded.get(peer, ()), peer), *refused)
             new = Declaration(
                 old.nonce,
                 tuple(sorted(cells | restricted)),
                 constraints,
                 tuple(sorted(restricted)),
                 consents,
-                refused,
+                _apply_changes(old.declined, declined.get(peer)),
+                superseded.get(peer, ()) if constraints else (),
             )
             linked[peer] = new if new.cells else None
             if new.declined or old.declined:
@@ -115,8 +118,20 @@ class DeclarationIndex:
     def get_declaration(self, peer: str) -> Declaration:
         if found := self.declarations.get(peer) or (peer not in self._suspended and self._refusals.get(peer)):
             return found
-        nonce = blake2b(peer.encode(), key=self._secret, digest_size=16).digest()
-        return Declaration(nonce, (), (), SUSPENDED if peer in self._suspended else ())
+        restricted = SUSPENDED if peer in self._suspended else ()
+        return Declaration(derive_nonce(self._secret, peer), (), (), restricted)
+
+    @property
+    def peer_count(self) -> int:
+        return len(self.declarations) + len(self._refusals)
+
+    def has_peer(self, peer: str) -> bool:
+        """Return whether the document shares a cell with `peer`, or declines one of its constraints."""
+        return peer in self.declarations or peer in self._refusals
+
+    def iterate_peers(self) -> Iterator[str]:
+        """Yield the peers for which `has_peer` is true."""
+        return chain(self.declarations, self._refusals)
 
     def find_changed_peers(self, other: "DeclarationIndex") -> list[str]:
         """Return the peers for which `get_declaration` differs from that of `other`."""

@@ -11,7 +11,6 @@ constraint in force while a revision is refuted.
 
 from collections.abc import Iterable, Mapping
 from hashlib import blake2b
-from typing import Literal
 
 from msgspec.msgpack import encode
 from msgspec.structs import replace
@@ -20,6 +19,7 @@ from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.rules import Allowed, Constraint, Forbidden
 from chanmesh.model.terms import have_same_terms
+from chanmesh.wire.declaration import Declaration
 
 DIGEST_BYTES = 12
 
@@ -34,13 +34,9 @@ def build_entry(name: str, terms: Constraint) -> str:
     return blake2b(encode(terms), digest_size=DIGEST_BYTES).hexdigest() + name
 
 
-def build_withdrawal_mark(kind: Literal["standing", "accepted", "mirrored"], name: str) -> str:
-    """Return the entry that voids standing consent on the cell `name`, or the acceptance of `name`.
-
-    With "mirrored", the own constraint `name` neither gives nor gets consent by its equal terms.
-    Only an outdated end has it (`outdated_ends.py`). It is shorter than a digest, so it names no constraint.
-    """
-    return "!" + blake2b(encode((kind, name)), digest_size=DIGEST_BYTES - 1).hexdigest()
+def list_end_entries(end: Declaration) -> Entries:
+    """Return the entries for all the terms that the constraints of `end` have had, and for their own."""
+    return (*end.superseded, *(build_entry(name, terms) for name, terms in end.constraints))
 
 
 def get_entry_name(entry: str) -> str:

@@ -1,35 +1,25 @@
 """Encrypts what one end of a link sends to the other through the registry's log."""
 
 from hashlib import blake2b
-from typing import TypeVar
 
 import msgspec
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESSIV
-from msgspec.msgpack import encode
 
 from chanmesh.core.agent.link.state import Link, LinkEnd, derive_key
 from chanmesh.core.consent.binding import validate_declaration
+from chanmesh.core.sealing import open_content, seal_content
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.control import UNSEALED_WITHOUT_CONSTRAINTS
 from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.fields import Channel
-from chanmesh.wire.peer import Digest
 
-BLOCK_BYTES = 256
-UNSEALED_UPDATE = b"\0"
-"""Stands for the new end of a link that its sender has not verified. The receiver unverifies it too."""
 UNKNOWN_CONSENT = Declaration(bytes(16), (), ())
 """Stands for a refuted declaration of which it is only known that it has no constraint."""
-
-T = TypeVar("T")
 
 
 class _EndUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     declaration: Declaration | None
     """None when it is unchanged."""
     values: tuple[Channel, ...]
-    recovery_key: Digest = b""
 
 
 class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -40,53 +30,32 @@ class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The receiver's link may lack it after a loss."""
 
 
-def _seal_content(key: bytes, context: object, content: object, block_bytes: int = BLOCK_BYTES) -> bytes:
-    data = encode(content) + b"\x80"
-    return AESSIV(key).encrypt(data + bytes(-len(data) % block_bytes), [encode(context)])
-
-
-def _open_content(key: bytes, context: object, sealed: bytes, content_type: type[T]) -> T:
-    try:
-        padded = AESSIV(key).decrypt(sealed, [encode(context)])
-        return msgspec.msgpack.decode(padded.rstrip(b"\0")[:-1], type=content_type)
-    except (InvalidTag, ValueError, msgspec.MsgspecError) as error:
-        raise PeerProtocolError(f"the sealed content of {context!r} cannot be opened") from error
+def build_checked_end(declaration: Declaration, values: tuple[int, ...], receiver: str) -> LinkEnd:
+    """Raise `PeerProtocolError` unless a valid document can have this end on its link with `receiver`."""
+    validate_declaration(declaration, receiver)
+    if len(values) != len(declaration.cells):
+        raise PeerProtocolError(f"an end has {len(values)} values for {len(declaration.cells)} cells")
+    return LinkEnd(declaration, values)
 
 
 def _derive_update_key(link: Link) -> bytes:
-    return derive_key(link.own.declaration, link.peer.declaration, b"mail")
+    return derive_key(link.own.declaration, link.peer.declaration, b"update")
 
 
-def seal_link_update(base: Link, end: LinkEnd, sender: str, recovery_key: bytes, attempt_tag: bytes) -> bytes:
+def seal_link_update(base: Link, end: LinkEnd, sender: str, attempt_tag: bytes) -> bytes:
     """Seal the own `end` that replaces that of `base`. The tag makes equal ends look different."""
     declaration = None if end.declaration == base.own.declaration else end.declaration
-    return _seal_content(
-        _derive_update_key(base), sender, (declaration, end.values, recovery_key, attempt_tag)
-    )
+    return seal_content(_derive_update_key(base), sender, (declaration, end.values, attempt_tag))
 
 
-def open_link_update(base: Link, sealed: bytes, sender: str, receiver: str, old_epoch: int | None) -> Link:
-    """Return `base` with the new end of `sender`. `old_epoch` is that of an update of format 1."""
-    context = sender if old_epoch is None else (old_epoch, sender)
-    update = _open_content(_derive_update_key(base), context, sealed, _EndUpdate)
+def open_link_update(base: Link, sealed: bytes, sender: str, receiver: str) -> LinkEnd:
+    """Return the end of `sender` that replaces that of `base`."""
+    update = open_content(_derive_update_key(base), sender, sealed, _EndUpdate)
     if update.declaration is not None:
-        validate_declaration(update.declaration, receiver)
-    end = LinkEnd(update.declaration or base.peer.declaration, update.values)
-    if len(end.values) != len(end.declaration.cells):
+        return build_checked_end(update.declaration, update.values, receiver)
+    if len(update.values) != len(base.peer.values):
         raise PeerProtocolError(f"the link update from {sender!r} has the wrong number of values")
-    return Link(base.own, end, recovery_key=update.recovery_key)
-
-
-def seal_recovery_key(link: Link, sender: str, recovery_key: bytes) -> bytes:
-    """Its length is fixed, so it needs no padding."""
-    return _seal_content(_derive_update_key(link), ("recovery", sender), recovery_key, block_bytes=1)
-
-
-def open_recovery_key(link: Link, sealed: bytes, sender: str) -> bytes:
-    key = _open_content(_derive_update_key(link), ("recovery", sender), sealed, bytes)
-    if len(key) != 16:
-        raise PeerProtocolError(f"the recovery key from {sender!r} has {len(key)} bytes instead of 16")
-    return key
+    return LinkEnd(base.peer.declaration, update.values)
 
 
 def _derive_exclusion_key(receiver_nonce: bytes) -> bytes:
@@ -98,14 +67,14 @@ def seal_exclusion(exclusion: Exclusion, receiver_nonce: bytes | None, sender: s
     suffix = b"" if exclusion.refuted and exclusion.refuted.constraints else UNSEALED_WITHOUT_CONSTRAINTS
     if receiver_nonce is None:
         return suffix
-    return _seal_content(_derive_exclusion_key(receiver_nonce), sender, exclusion) + suffix
+    return seal_content(_derive_exclusion_key(receiver_nonce), sender, exclusion) + suffix
 
 
 def open_exclusion(sealed: bytes, own: Declaration, sender: str, receiver: str) -> Exclusion:
     """The declarations of `sender` are unknown if the sender or this agent lacked the key."""
     length = len(sealed) - len(sealed) % 2  # Only the suffix makes it odd.
     try:
-        exclusion = _open_content(_derive_exclusion_key(own.nonce), sender, sealed[:length], Exclusion)
+        exclusion = open_content(_derive_exclusion_key(own.nonce), sender, sealed[:length], Exclusion)
         for declaration in filter(None, (exclusion.refuted, exclusion.in_force)):
             validate_declaration(declaration, receiver)
     except PeerProtocolError:

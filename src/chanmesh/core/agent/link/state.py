@@ -23,19 +23,20 @@ class LinkState(IntEnum):
     """Both ends hold the same link once they have applied the same epoch."""
     UNVERIFIED = 1
     """The other end is the last one that this agent knew, or `UNKNOWN_END`. Its owner may rely on the own
-    end, which therefore changes only with that operator's vote, unless that operator has lost its state."""
+    end, so that end changes only with its vote, or by a removal."""
+    UNREPORTED = 2
+    """The link was verified, but a lost epoch may have changed the other end. It is treated as unverified
+    until the leader has compared it, which needs no vote."""
 
 
 class Link(Struct, frozen=True, array_like=True, gc=False):
     own: LinkEnd
     peer: LinkEnd
     state: LinkState = LinkState.VERIFIED
-    recovery_key: bytes = b""
-    """The peer's. Empty in a link of format 1, until the peer changes it."""
+    peer_stamp: bytes = b""
+    """The stamp of the peer's state in `peer_epoch`, or empty if it is unknown."""
     peer_epoch: int = 0
-    """As `CopyReply.written_epoch`."""
-    verified_epoch: int = 0
-    """The last epoch before the gap that unverified this link, or 0 if unknown."""
+    """The last epoch that wrote the peer's end, or 0 if that is unknown."""
 
     @property
     def is_assumed(self) -> bool:
@@ -69,8 +70,7 @@ def derive_literal_key(first: Declaration, second: Declaration) -> bytes:
 def compute_link_digest(operator: str, peer: str, own: LinkEnd, other: LinkEnd, attempt_tag: bytes) -> bytes:
     """Return a keyed hash of a link, which is equal at both its ends.
 
-    The encoding is frozen, because neighbours may run different releases: a new field of a declaration or a
-    constraint must be omitted at its default. `tests/core/test_links.py` holds the expected digests.
+    A change of the encoding needs a new protocol version. `tests/core/test_links.py` has expected digests.
     """
     first, second = (own, other) if operator < peer else (other, own)
     key = first.declaration.nonce + second.declaration.nonce

@@ -1,7 +1,6 @@
 """The operator's saved documents, from the revision in force to the newest."""
 
-from collections.abc import Callable, Iterable
-from hashlib import blake2b
+from collections.abc import Iterable
 
 from chanmesh.core.agent.link.deferral import remove_peers
 from chanmesh.core.agent.storage.document_rows import DocumentRows
@@ -13,18 +12,12 @@ from chanmesh.wire.control import Revision
 IDENTIFIER_PREFIX = "revision/"
 IDEMPOTENCY_KEY_COUNT = 1000
 KEPT_IDENTIFIER_COUNT = 100
-"""Of the revisions before the one in force. They tell this store's ancestors from another disk's."""
-
-
-def _derive_repeat(revision: Revision) -> Revision:
-    """Return the revision as which an agent saves the document of `revision` again by itself."""
-    return Revision(revision.number + 1, blake2b(revision.identifier, digest_size=8).digest())
+"""The stamps of this many revisions before the one in force are kept, to compare two copies of a store."""
 
 
 class RevisionLog:
-    def __init__(self, operator: str, transaction: Transaction, random_bytes: Callable[[int], bytes]) -> None:
+    def __init__(self, operator: str, transaction: Transaction) -> None:
         self._transaction = transaction
-        self._random_bytes = random_bytes
         self._empty = Document(operator, {})
         self._identifiers = Table(transaction, IDENTIFIER_PREFIX, int, bytes)
         self.rows = DocumentRows(transaction)
@@ -39,11 +32,6 @@ class RevisionLog:
     def saved_document(self) -> Document:
         return self.rows.documents.get(self.saved.number, self._empty)
 
-    @property
-    def has_all_identifiers(self) -> bool:
-        """Whether no revision number has been pruned or skipped."""
-        return len(self._identifiers) == self.saved.number
-
     def contains(self, revision: Revision) -> bool:
         """Whether this store saved `revision`. Its document may have been pruned since."""
         return revision.number == 0 or self._identifiers.get(revision.number) == revision.identifier
@@ -52,11 +40,6 @@ class RevisionLog:
         """Return the revisions whose documents are not pruned. A delta's snapshot outlasts its identifier."""
         numbers = sorted(self.rows.documents.keys() & self._identifiers.keys())
         return [Revision(number, self._identifiers[number]) for number in numbers]
-
-    def is_missing(self, revision: Revision) -> bool:
-        """Whether this store lacks `revision`, and has neither pruned nor skipped its number."""
-        is_passed = revision.number < self.saved.number and revision.number not in self._identifiers
-        return not (is_passed or self.contains(revision))
 
     def find_document(self, revision: Revision) -> Document | None:
         if revision.number == 0:
@@ -68,29 +51,16 @@ class RevisionLog:
             self._reduced[revision] = remove_peers(document, revision.deferred)
         return self._reduced[revision]
 
-    def save(
-        self, document: Document, number: int, idempotency: tuple[str, bytes] | None, is_repeat: bool = False
-    ) -> None:
-        """With `is_repeat`, `document` is the saved one and `number` the next, and an old store can tell."""
-        self.saved = _derive_repeat(self.saved) if is_repeat else Revision(number, self._random_bytes(8))
-        self._identifiers.put(number, self.saved.identifier)
+    def save(self, document: Document, revision: Revision, idempotency: tuple[str, bytes] | None) -> None:
+        """The number of `revision` must be above that of the saved one."""
+        self.saved, number = revision, revision.number
+        self._identifiers.put(number, revision.identifier)
         self.rows.add_document(number, document)
         if idempotency is not None:
             self._requests.put(number, idempotency)
             if len(self._requests) > IDEMPOTENCY_KEY_COUNT:
                 self._requests.remove(next(iter(self._requests)))
         self._transaction.require_sync(delays_report=True)
-
-    def restore_repeats(self, revisions: Iterable[Revision]) -> bool:
-        """Save those of `revisions` that only repeat the saved document. Return whether there are any."""
-        previous = self.saved
-        for revision in revisions if previous.number else ():
-            repeat = self.saved
-            for _ in range(min(revision.number - repeat.number, KEPT_IDENTIFIER_COUNT)):
-                repeat = _derive_repeat(repeat)
-            while repeat == revision.whole and self.saved != repeat:
-                self.save(self.saved_document, self.saved.number + 1, None, is_repeat=True)
-        return self.saved != previous
 
     def rewrite_document(self, number: int, document: Document) -> None:
         """Replace the content of revision `number`. Only the conversion of an old format may do that."""

@@ -1,12 +1,10 @@
-"""Stores for each revision which earlier terms its constraints have had (`link/superseded.py`)."""
+"""Stores for each revision which earlier terms its constraints have had (`consent/superseded.py`)."""
 
 from collections.abc import Iterator, Mapping
-from math import inf
 
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import Header
-from chanmesh.core.consent.binding import find_earlier_terms
 from chanmesh.core.consent.superseded import (
     Entries,
     build_entry,
@@ -23,19 +21,9 @@ from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.terms import mirror_constraint
-from chanmesh.wire.declaration import OUTDATED, Declaration
 
 MAX_UNACCEPTED_COUNT = 256
 """A link keeps this many of its latest entries, besides those that the neighbour may accept unnoticed."""
-
-
-def list_end_entries(own: Declaration, other: Declaration | None) -> Entries:
-    """Return the entries for all terms that the end `own` is known to have had, including the declared ones.
-
-    An end from a release before 0.6.0 has no list, so its earlier terms are those that bind with `other`.
-    """
-    earlier = find_earlier_terms(own, other) if own.superseded is None and other is not None else {}
-    return (*(own.superseded or ()), *(build_entry(*each) for each in (*earlier.items(), *own.constraints)))
 
 
 class SupersededLog:
@@ -92,7 +80,7 @@ class SupersededLog:
         """Yield the name and the other terms of each earlier constraint that one of `document` continues."""
         names = list_redefined_names(self._revisions.saved_document, document)
         held: dict[str, Entries] = {}
-        # The revision in force may have adopted entries since the removal, and 0.5.0 recorded no removal.
+        # The revision in force may have adopted entries since the removal.
         if (in_force := self._revisions.find_document(header.in_force.whole)) is not None:
             kept = (name for name in names if is_declared(in_force, name, get_peer(document, name)))
             held = collect_histories(self.get_entries(header.in_force.number), in_force, kept)
@@ -106,29 +94,11 @@ class SupersededLog:
                     terms.update(history)
                     yield name, tuple(each for each in history if each != declared)
 
-    def _extend_removed_histories(self, entries: Entries, first_number: int) -> None:
-        """Add `entries` to the histories that have one of them, for a save that undoes such a removal."""
-        by_name: dict[str, list[str]] = {}
-        for entry in entries:
-            by_name.setdefault(get_entry_name(entry), []).append(entry)
-        for number in [each for each in self._removals if each >= first_number]:
-            extended = {
-                name: (*(each for each in by_name[name] if each not in history), *history)
-                for name, history in self._removals[number].items()
-                if not set(history).isdisjoint(by_name.get(name, ()))
-            }
-            if not extended.items() <= self._removals[number].items():
-                self._removals.put(number, self._removals[number] | extended)
-
-    def adopt_entries(
-        self, peer: str, entries: Entries, first_number: int, ended: Mapping[str, int] | None = None
-    ) -> bool:
+    def adopt_entries(self, peer: str, entries: Entries, first_number: int) -> bool:
         """Add each of `entries` to the revisions from `first_number` on, until one removes its constraint.
 
-        `ended` has the first revision after such a removal by name, since that one may have been pruned.
         Return whether any revision lacked an entry.
         """
-        self._extend_removed_histories(entries, first_number)
         changes = {}
         for number, document in sorted(self._revisions.rows.documents.items()):
             if number < first_number:
@@ -136,29 +106,8 @@ class SupersededLog:
             entries, known = select_declared(entries, document, peer), self._get_peer_entries(peer, number)
             present = {build_entry(name, document.constraints[name]) for name in map(get_entry_name, entries)}
             present.update(known)
-            if ended:
-                entries = tuple(each for each in entries if ended.get(get_entry_name(each), inf) > number)
             if missing := [each for each in entries if each not in present]:
                 changes[number] = (*missing, *known)
-                self._cache.pop(number, None)
-        if changes:
-            self._store_row(peer, changes)
-        return bool(changes)
-
-    def adopt_bound_terms(self, peer: str, link: Link, first_number: int) -> bool:
-        """Adopt the terms of the own end of `link`, if that is from a release before 0.6.0."""
-        own = link.own.declaration
-        if not own.constraints or own.superseded is not None:
-            return False
-        return self.adopt_entries(peer, list_end_entries(own, link.peer.declaration), first_number)
-
-    def mark_outdated(self, peer: str, marks: Mapping[int, Entries]) -> bool:
-        """Add `OUTDATED` and `marks` to revisions before the saved one. Return whether any lacked one."""
-        changes = {}
-        for number, added in marks.items():
-            entries = self._get_peer_entries(peer, number)
-            if missing := sorted({OUTDATED, *added}.difference(entries)):
-                changes[number] = (*missing, *entries)
                 self._cache.pop(number, None)
         if changes:
             self._store_row(peer, changes)

@@ -1,0 +1,167 @@
+"""The only writer of a store's `StoreState`.
+
+| From | Event | To |
+| --- | --- | --- |
+| any | a mark, a foreign stamp, or a state that is not the record's | `Suspect` |
+| `Suspect` by a mark | the record is certain, and no stamp is foreign | the previous state |
+| `Suspect` | the answer has a certain record that opens, and the last saved revision is here | `Resuming` |
+| `Suspect` | the answer is certain of no state, and the last saved revision is here | `Intact` |
+| `Suspect` | any other answer | `Frozen` |
+| `Resuming`, `Frozen` | a vote that locks the state commits | `Intact` |
+| `Resuming` | the member is taken out of force | `Intact` |
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from chanmesh.core.recovery.record import RecordedState, open_record
+from chanmesh.core.recovery.stamps import StampLog
+from chanmesh.core.recovery.states import (
+    MARK_KEY,
+    STATE_KEY,
+    Adoption,
+    Frozen,
+    Intact,
+    Resuming,
+    StoreState,
+    Suspect,
+)
+from chanmesh.core.transaction import Transaction
+from chanmesh.wire.control import ReportAnswer, ReportKind, StateSummary, Update
+
+_INTACT = Intact()
+
+
+class StoreTracker:
+    def __init__(
+        self, transaction: Transaction, stamps: StampLog, get_recovery_key: Callable[[], bytes], is_empty: bool
+    ) -> None:
+        """An `is_empty` store counts as marked, because a first `join` writes its header."""
+        self._transaction = transaction
+        self._stamps = stamps
+        self._get_recovery_key = get_recovery_key
+        (stored,) = transaction.load(STATE_KEY, tuple[StoreState]) or (_INTACT,)
+        self.is_marked = is_empty or transaction.store.get(MARK_KEY) is not None
+        """The store has a mark that no leader has seen yet."""
+        if is_empty:
+            transaction.put(MARK_KEY, True)
+        self._was_suspect = isinstance(stored, Suspect)
+        self.state: StoreState = stored if self._was_suspect or not self.is_marked else Suspect(stored)
+        self._opened: tuple[Adoption, RecordedState | None] | None = None
+
+    @property
+    def _trusted_state(self) -> Intact | Resuming | Frozen:
+        return self.state.previous if isinstance(self.state, Suspect) else self.state
+
+    @property
+    def is_intact(self) -> bool:
+        return isinstance(self.state, Intact)
+
+    @property
+    def is_suspect(self) -> bool:
+        return isinstance(self.state, Suspect)
+
+    @property
+    def frozen(self) -> Frozen | None:
+        return state if isinstance(state := self._trusted_state, Frozen) else None
+
+    @property
+    def needs_replacement(self) -> bool:
+        return (frozen := self.frozen) is not None and not frozen.replacement
+
+    @property
+    def adoption(self) -> Adoption | None:
+        return None if isinstance(state := self._trusted_state, Intact) else state.adoption
+
+    @property
+    def recorded(self) -> RecordedState | None:
+        """The content of the adopted record."""
+        return None if (adoption := self.adoption) is None else self._open_adoption(adoption)
+
+    def _open_adoption(self, adoption: Adoption) -> RecordedState | None:
+        if self._opened is None or self._opened[0] is not adoption:
+            sealed = adoption.summary.record
+            self._opened = (adoption, sealed and open_record(sealed, self._get_recovery_key()))
+        return self._opened[1]
+
+    def get_report_kind(self, has_state: bool) -> ReportKind:
+        """`has_state` is whether the store has a state in force, if it is intact."""
+        if isinstance(state := self.state, Suspect):
+            return ReportKind.CONTRADICTED if state.is_contradicted else ReportKind.UNKNOWN
+        if isinstance(state, Intact):
+            return ReportKind.HELD if has_state else ReportKind.ABSENT
+        if state.adoption is not None:
+            return ReportKind.ADOPTED
+        is_absent = isinstance(state, Frozen) and state.is_certain and not has_state
+        return ReportKind.ABSENT if is_absent else ReportKind.UNKNOWN
+
+    def lacks_saved_revision(self, update: Update) -> bool:
+        return self._stamps.is_foreign(update.saved.identifier, update.saved_epoch)
+
+    def has_foreign_stamp(self, update: Update) -> bool:
+        return self.lacks_saved_revision(update) or self._stamps.is_foreign(update.stamp, update.stamp_epoch)
+
+    # Transitions
+
+    def _set_state(self, state: StoreState) -> None:
+        self.state = state
+        self._transaction.put(STATE_KEY, None if isinstance(state, Intact) else (state,))
+        self._transaction.require_sync(delays_report=True)
+        if isinstance(state, Intact):
+            self._opened = None
+
+    def _set_trusted_state(self, state: Intact | Resuming | Frozen) -> None:
+        if state != self._trusted_state:
+            self._set_state(replace(self.state, previous=state) if isinstance(self.state, Suspect) else state)
+
+    def check_update(self, update: Update) -> bool:
+        """Compare the stamps of `update`, and end a mark. Return whether the store now awaits an answer."""
+        if self.is_marked:
+            self.is_marked = False
+            self._transaction.delete(MARK_KEY)
+            if self._was_suspect or not update.is_certain or self.has_foreign_stamp(update):
+                self._set_state(self.state)
+                return True
+            self._stamps.adopt_stamps(update.epoch)
+            self._set_state(self._trusted_state)
+        elif not self.is_suspect and self.has_foreign_stamp(update):
+            self.suspect_store()
+            return True
+        return False
+
+    def suspect_store(self, is_contradicted: bool = False) -> None:
+        was_contradicted = isinstance(self.state, Suspect) and self.state.is_contradicted
+        self._set_state(Suspect(self._trusted_state, is_contradicted or was_contradicted))
+
+    def apply_answer(self, answer: ReportAnswer, epoch: int, update: Update, draft_epoch: int) -> None:
+        """Decide what a store without a state may do. `update` carries `answer`, and the record's rows."""
+        adoption = None
+        if answer.is_certain and answer.state_epoch and update.record is not None:
+            adoption = Adoption(StateSummary(answer.in_force, answer.stamp, update.record, None), update.stamp_epoch)
+            adoption = adoption if self._open_adoption(adoption) else None
+        frozen, is_complete = self.frozen, answer.is_certain and not self.lacks_saved_revision(update)
+        if frozen is None and is_complete and (adoption or not answer.state_epoch):
+            self._set_state(Resuming(adoption) if adoption else _INTACT)
+        elif frozen is not None and (is_complete or not self.is_suspect):
+            self._set_state(replace(frozen, adoption=adoption, is_certain=answer.is_certain))
+        else:
+            known = frozen if frozen and not update.saved.number else None
+            lost = (known.lost_revision, known.lost_revision_epoch) if known else (update.saved, update.saved_epoch)
+            self._set_state(Frozen(adoption, answer.is_certain, *lost, draft_epoch=draft_epoch))
+        self._stamps.adopt_stamps(epoch, answer.stamp, update.saved.identifier)
+
+    def record_replacement(self, number: int, defers_offline: bool | None = None) -> None:
+        """The operator has saved revision `number`. None keeps the present `defers_offline`."""
+        if (frozen := self.frozen) is not None:
+            defers_offline = frozen.defers_offline if defers_offline is None else defers_offline
+            self._set_trusted_state(replace(frozen, replacement=number, defers_offline=defers_offline))
+
+    def on_state_committed(self) -> None:
+        """A vote of this store has locked the state."""
+        self._set_trusted_state(_INTACT)
+
+    def on_state_removed(self) -> None:
+        """An epoch has taken the member out of force. A lost document stays lost."""
+        frozen = self.frozen
+        self._set_trusted_state(_INTACT if frozen is None else replace(frozen, adoption=None, is_certain=True))
