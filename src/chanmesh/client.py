@@ -118,7 +118,7 @@ class AgentClient:
             raise ChanmeshError(f"the ETag from {self.url} is {etag!r}; expected a revision") from None
 
     async def get_draft(self) -> Document:
-        """Return what a frozen agent knows of its lost document. Raise `ConflictError` for any other agent."""
+        """Return what a frozen agent knows of its lost document. Any other raises `ConflictError`."""
         return (await self._send_request("GET", "draft", Document))[0]
 
     async def replace_document(
@@ -133,8 +133,8 @@ class AgentClient:
         """Return the new revision, which is durable. With `if_match`, that must be the saved revision.
 
         The saved `accepted` and `declined` stay if a mapping omits them, or if a `Document` has no entries
-        there. Without `force`, a change of consent raises `ConsentChangeError`. With `defer_offline`, a frozen
-        agent does not wait for its offline neighbours, whose channels may then conflict with its own.
+        there. Without `force`, a change of consent raises `ConsentChangeError`. With `defer_offline`, a
+        frozen agent does not wait for its offline neighbours, whose channels may then conflict with its own.
         """
         reply = await self.write_document(
             "PUT", "document", document, if_match, idempotency_key, force, defers_offline=defer_offline

@@ -62,7 +62,7 @@ def select_join_key(directory: OperatorDirectory, operator: str, given_key: byte
 
 
 def complete_join(directory: OperatorDirectory, operator: str, key: bytes, is_first: bool) -> None:
-    """Write `key`. A first member gets its store now, since it has nothing to recover and may save at once."""
+    """Write `key`. With `is_first`, create an unmarked store, which can save without a coordinator."""
     save_key_file(directory.path, operator, key)
     if is_first and not os.path.lexists(directory.store_path):
         open_store(directory, operator, is_first=True)[0].close()

@@ -117,7 +117,7 @@ class MirrorWriter:
         return SecondCopy("mirror", str(file.path), revision, time.time(), is_same_disk)
 
     def _read_store(self, is_whole: bool) -> tuple[dict[str, bytes | None], dict[int, bytes], bool]:
-        """Return the rows to copy, the identifiers, and whether the rows are all. No read outlasts the call."""
+        """Return the rows to copy, the identifiers, and whether those rows are the whole store."""
         with open_existing(self._directory.store_path) as connection:
             store = DatabaseReader(connection)
             with self._commit_lock:  # The snapshot has exactly the commits whose keys are taken.

@@ -208,7 +208,7 @@ async def _verify_server(client: AgentClient) -> None:
 
 
 async def _read_settled_status(client: AgentClient) -> AgentStatus:
-    """Return the status, after a short wait for an agent that has yet to compare its store with the registry."""
+    """Return the status, after a short wait if the store is not yet compared with the registry."""
     status = await client.get_status()
     if status.state in ("connecting", "recovering"):
         await refresh_local_state(client)
