@@ -4,7 +4,7 @@ import asyncio
 
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
-from tests.agent.test_host import create_patch, run_solved_pair
+from tests.support.hosts import create_patch, run_solved_pair
 from tests.support.transport import run_async
 
 SLICE_COUNT = 20

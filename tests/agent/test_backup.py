@@ -2,27 +2,11 @@ import contextlib
 import stat
 
 import pytest
-from click.testing import CliRunner
 
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.store import Store
-from chanmesh.cli.main import main
 from chanmesh.net import pki
-from chanmesh.testing.launcher.keys import provision_operator
-
-
-def run_command(*arguments):
-    return CliRunner().invoke(main, [str(argument) for argument in arguments])
-
-
-AUTHORITY = pki.Authority.create()
-
-
-def provision_directory(path, operator):
-    provision_operator(AUTHORITY, operator, path, ["127.0.0.1:1"])
-    directory = OperatorDirectory(path)
-    directory.create_token()
-    return directory
+from tests.support.data_directories import provision_directory, run_command
 
 
 def write_value(store, value):

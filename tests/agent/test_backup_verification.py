@@ -11,15 +11,18 @@ import sys
 import msgspec
 import pytest
 
-from chanmesh.agent.store import Store
 from chanmesh.coordinator import backup as registry_backup
 from chanmesh.errors import InputError
 from chanmesh.net import pki
 from chanmesh.testing.launcher.keys import provision_operator
-from tests.agent.test_backup import AUTHORITY, provision_directory, run_command
 from tests.support.cooperative import Cooperative, create_document, create_pair
-
-CHANNEL = 32_780
+from tests.support.data_directories import (
+    AUTHORITY,
+    CHANNEL,
+    create_directory,
+    remove_checksum,
+    run_command,
+)
 
 
 @pytest.fixture(scope="module")
@@ -29,14 +32,6 @@ def store_rows():
         create_document("b", [CHANNEL + 2], differs_from="a"),
     )
     return dict(cooperative.agents["a"].store.scan(""))
-
-
-def create_directory(path, rows):
-    directory = provision_directory(path, "a")
-    with contextlib.closing(Store(directory.store_path, "a")) as store:
-        store.stage([], rows)
-        store.commit()
-    return path
 
 
 def read_directory(path):
@@ -54,13 +49,6 @@ def backup_path(tmp_path, data_directory):
     path.parent.mkdir()
     assert run_command("backup", path, "--data-dir", data_directory).exit_code == 0
     return path
-
-
-def remove_checksum(path):
-    """Give the backup the format of 0.5.0."""
-    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as backup:
-        backup.execute("DELETE FROM files WHERE name = 'checksum'")
-        backup.execute("VACUUM")
 
 
 def check_refusal(backup_path, data_directory):

@@ -10,10 +10,10 @@ import pytest
 
 from chanmesh.agent.store import StorageError
 from chanmesh.wire.control import Vote
-from tests.agent.test_host import create_patch, run_solved_pair
 from tests.coordinator.test_lost_membership import RestorableCooperative
 from tests.coordinator.test_rollback import solve_channels
 from tests.support.control_plane import create_document, wait_for_solution, wait_until
+from tests.support.hosts import create_patch, run_solved_pair
 from tests.support.transport import run_async
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs an fsync that fails on /dev/null")

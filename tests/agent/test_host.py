@@ -13,38 +13,14 @@ import pytest
 
 from chanmesh.agent.backup import create_backup, restore_backup
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.host import Host, HostSettings
+from chanmesh.agent.host import Host
 from chanmesh.agent.store import DatabaseReader, StorageError, Store
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
-from chanmesh.net import pki
-from chanmesh.testing.launcher.keys import provision_operator
 from chanmesh.wire.control import Vote
-from tests.support.control_plane import Cooperative, create_document, wait_for_solution, wait_until
+from tests.support.control_plane import Cooperative, create_document, wait_until
+from tests.support.hosts import create_patch, provision_operators, run_solved_pair
 from tests.support.transport import run_async
-
-
-def create_patch(cell):
-    return {"cells": {cell: {"channels": [1, 2]}}}
-
-
-def provision_operators(path, coordinators=("127.0.0.1:0",), authority=None, operators="ab"):
-    """Nothing can listen on port 0, so by default the agents are cut off from the registry."""
-    authority = authority or pki.Authority.create()
-    for operator in operators:
-        provision_operator(authority, operator, path / operator, coordinators)
-    return HostSettings(path)
-
-
-@contextlib.asynccontextmanager
-async def run_solved_pair(path):
-    async with Cooperative(path) as cooperative:
-        settings = provision_operators(path / "agents", cooperative.addresses, cooperative.authority)
-        async with Host(settings) as host:
-            for operator, neighbour in ("ab", "ba"):
-                await host.services[operator].replace_document(create_document(operator, neighbour))
-            await wait_for_solution(host.services.values())
-            yield host, cooperative
 
 
 class CommitGate:

@@ -7,8 +7,8 @@ import pytest
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host
 from chanmesh.errors import InputError
-from tests.agent.test_host import provision_operators
 from tests.support.control_plane import wait_until
+from tests.support.hosts import provision_operators
 from tests.support.transport import run_async
 
 

@@ -11,6 +11,7 @@ from chanmesh.core.transaction import Transaction
 from chanmesh.search.derivation import format_log_key
 from chanmesh.wire.control import NO_REVISION
 from chanmesh.wire.peer import AttemptId, AttemptKind
+from tests.support.live import LiveCooperative, poll_until
 
 ROW_BYTES = 4_096
 LOG_BYTES = 32 * 2**20
@@ -96,3 +97,14 @@ def test_generations_are_bounded_and_a_stored_attempt_keeps_its_own(tmp_path):
         commit_transaction(store, transaction)
         assert len(store.scan("attempt_generation/")) == MAX_GENERATION_COUNT + 1
         assert AttemptRows(transaction).load_state(1) == {"key": b"\x01"}
+
+
+def test_idle_agent_resumes_a_deletion_after_a_restart(tmp_path, monkeypatch):
+    with LiveCooperative(tmp_path) as live:
+        monkeypatch.setattr("chanmesh.agent.store.MAX_DELETED_ROW_COUNT", 200)
+        alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+        alder.stop_agent()
+        with closing(Store(alder.directory / "store.sqlite", "alder")) as store:
+            start_deletion(store)
+        alder.start_agent()
+        poll_until(lambda: not alder.host.runners["alder"]._store.has_pending_deletions)

@@ -6,9 +6,8 @@ import sqlite3
 import msgspec
 import pytest
 
-from tests.agent.test_backup import run_command
-from tests.agent.test_backup_verification import CHANNEL, create_directory, remove_checksum
 from tests.support.cooperative import Cooperative
+from tests.support.data_directories import CHANNEL, create_directory, remove_checksum, run_command
 
 
 @pytest.mark.parametrize(

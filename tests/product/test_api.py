@@ -135,12 +135,6 @@ def test_document_round_trip_and_conditional_writes(url):
     assert send_request(url, "GET", path)[1] == {"operator": "alder", "cells": {"a": {"channels": [1]}}}
 
 
-def test_replacement_of_lost_revisions_names_what_it_can_cost(url, backend):
-    backend.status_fields = {"lost_revisions": (2, 3)}
-    warning = send_request(url, "PUT", f"{BASE}/document", DOCUMENT)[1]["warning"]
-    assert "become unbound" in warning and "may be retuned: north, core" in warning
-
-
 def test_idempotency_key_covers_method_and_body(url):
     path, key = f"{BASE}/document", {"Idempotency-Key": "first"}
     assert [send_request(url, "PUT", path, DOCUMENT, key)[1]["revision"] for _ in range(2)] == [2, 2]

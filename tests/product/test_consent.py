@@ -152,7 +152,7 @@ def test_standing_consent_narrows_to_the_bound_constraints(operators):
 def test_agent_without_a_session_guards_constraints_that_it_has_not_seen(live):
     birch = live.add_operator("birch", cells=SHARED_CELLS)
     birch.stop_agent()
-    live.run_coroutine(live.cooperative.stop_replica())
+    live.stop_coordinator()
     birch.start_agent(is_connected=False)
     with pytest.raises(ConsentChangeError, match="removes alder from shared_with"):
         birch.call_client(lambda client: client.patch_document({"cells": {"east": {"shared_with": None}}}))

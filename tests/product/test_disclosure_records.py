@@ -14,8 +14,6 @@ from chanmesh.model.consent import CellDisclosure
 from chanmesh.model.parsing import apply_patch
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import Frame
-from tests.product.test_lost_disk import delete_store
-from tests.product.test_previews import ask_what_if
 from tests.support.cooperative import CONTRADICTION, Cooperative
 from tests.support.live import poll_until
 
@@ -33,16 +31,12 @@ def get_disclosure(operator):
     return operator.call_client(lambda client: client.get_disclosure())["x"]
 
 
-def save_patch(operator, patch, exit_code=0):
-    operator.run_command("patch - --wait --force", exit_code, json.dumps(patch))
-
-
 @pytest.mark.parametrize("is_removed", [False, True])
 def test_former_neighbour_stays_counted(live, is_removed):
     a, _ = add_neighbours(live)
     if is_removed:
-        save_patch(a, {"cells": {"x": None, "z": {"channels": [9]}}})
-    save_patch(a, {"cells": {"x": CELLS["x"] | {"shared_with": []}}})
+        a.save_patch({"cells": {"x": None, "z": {"channels": [9]}}})
+    a.save_patch({"cells": {"x": CELLS["x"] | {"shared_with": []}}})
     a.stop_agent()
     a.start_agent()
     assert get_disclosure(a).shown == {"b": 1}
@@ -51,31 +45,30 @@ def test_former_neighbour_stays_counted(live, is_removed):
 @pytest.mark.parametrize("cell", [None, {"channels": [2, 3], "current": None}])
 def test_refuted_revision_hides_no_channel_in_force(live, cell):
     a, _ = add_neighbours(live)
-    save_patch(a, CONTRADICTION | {"cells": CONTRADICTION["cells"] | {"x": cell}}, 3)
+    a.save_patch(CONTRADICTION | {"cells": CONTRADICTION["cells"] | {"x": cell}}, 3)
     assert "1 of 8" in a.run_command("get disclosure")
 
 
 @pytest.mark.parametrize("recovery", ["restore", "restore without the store", "apply without the store"])
 def test_recovery_does_not_renew_the_budget(live, recovery):
     a, b = add_neighbours(live)
-    save_patch(b, {"constraints": {"k": {"type": "offset", "cells": ["y", "a/x"], "distance": 0}}})
+    b.save_patch({"constraints": {"k": {"type": "offset", "cells": ["y", "a/x"], "distance": 0}}})
     a.get_result()
     a.run_command("backup a.backup")
 
     def list_statuses(*channels):
-        return [ask_what_if(b, patch={"cells": {"y": {"channels": [each]}}}).status for each in channels]
+        return [b.ask_what_if(patch={"cells": {"y": {"channels": [each]}}}).status for each in channels]
 
     assert list_statuses(2, 3) == ["retunes_neighbours"] * 2
     if has_store := recovery == "restore":
         a.stop_agent()
     else:
-        delete_store(a)
+        a.delete_store()
     if recovery.startswith("restore"):
         a.run_command("restore a.backup --force")
         a.start_agent()
     else:
-        a.start_agent(is_connected=False)
-        poll_until(lambda: a.read_json("status")["lost_revisions"])
+        a.start_frozen_agent()
         a.apply_document(cells=CELLS)
     poll_until(lambda: a.get_result().status == b.get_result().status == "solved")
     poll_until(lambda: b.read_json("status")["neighbours"] == {"a": "online"})
@@ -86,19 +79,19 @@ def test_recovery_does_not_renew_the_budget(live, recovery):
 @pytest.mark.parametrize("has_lost_revision", [False, True])
 def test_restore_over_an_old_disk_gives_a_lower_bound(live, tmp_path, has_lost_revision):
     a, b = add_neighbours(live)
-    save_patch(b, {"constraints": {"k": {"type": "offset", "cells": ["y", "a/x"], "distance": 0}}})
+    b.save_patch({"constraints": {"k": {"type": "offset", "cells": ["y", "a/x"], "distance": 0}}})
     a.run_command("backup a.backup")
     a.stop_agent()
     shutil.copytree(a.directory, tmp_path / "snapshot")
     a.start_agent()
     if has_lost_revision:
-        save_patch(a, {"cells": {"z": {"channels": [9]}}})
-    save_patch(b, {"cells": {"y": {"channels": [2]}}})
+        a.save_patch({"cells": {"z": {"channels": [9]}}})
+    b.save_patch({"cells": {"y": {"channels": [2]}}})
     a.get_result()
     a.stop_agent()
     a.start_agent()  # The registry truncates the log of a.
     a.get_result()
-    delete_store(a)
+    a.delete_store()
     shutil.copytree(tmp_path / "snapshot", a.directory, dirs_exist_ok=True)
     a.run_command("restore a.backup --force")
     a.start_agent()
@@ -118,7 +111,7 @@ def test_running_change_counts_its_own_list_and_the_channel_in_force():
 def test_restored_counts_are_lower_bounds_before_any_update(live):
     a, _ = add_neighbours(live)
     a.run_command("backup a.backup")
-    delete_store(a)
+    a.delete_store()
     a.run_command("restore a.backup --force")
     with closing(Store(a.directory / "store.sqlite", "a")) as store:
         assert Agent("a", store).build_cell_disclosures()["x"] == CellDisclosure(8, {"b": 1}, True)
@@ -126,7 +119,7 @@ def test_restored_counts_are_lower_bounds_before_any_update(live):
 
 def test_clean_stop_keeps_the_counts_of_an_open_attempt(live, monkeypatch):
     a, b = add_neighbours(live)
-    save_patch(b, {"constraints": {"k": {"type": "offset", "cells": ["y", "a/x"], "distance": 0}}})
+    b.save_patch({"constraints": {"k": {"type": "offset", "cells": ["y", "a/x"], "distance": 0}}})
     a.get_result()
     send_messages, sent_channels = AgentRunner._send_messages, set()
 
@@ -146,3 +139,15 @@ def test_lower_bound_without_a_known_neighbour_has_a_row(capsys):
     print_disclosure({"x": CellDisclosure(8, {}, True), "y": CellDisclosure(5, {})})
     (row,) = capsys.readouterr().out.splitlines()[1:]
     assert " ".join(row.split()) == "x (unknown) at least 0 of 8"
+
+
+def test_restore_counts_the_channel_in_force_while_the_neighbour_is_offline(live):
+    a, b = add_neighbours(live)
+    a.run_command("backup a.backup")
+    a.save_patch({"cells": {"x": {"locked": 2}}})
+    assert get_disclosure(a).shown == {"b": 2}
+    a.stop_agent()
+    b.stop_agent()
+    a.run_command("restore a.backup --force")
+    a.start_agent(is_connected=False)
+    assert get_disclosure(a).shown == {"b": 2}, "after the restore"

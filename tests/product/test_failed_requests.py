@@ -9,7 +9,6 @@ from chanmesh.agent import what_if
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.client import AgentClient
 from chanmesh.errors import UndecidedError
-from tests.product.test_lost_disk import delete_store
 
 
 @pytest.fixture
@@ -19,7 +18,7 @@ def alder(live):
 
 @pytest.fixture
 def disconnected(live, alder, monkeypatch):
-    live.run_coroutine(live.cooperative.stop_replica())
+    live.stop_coordinator()
     monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.05)
     return alder
 
@@ -47,7 +46,7 @@ def test_unchanged_table_does_not_succeed_while_revisions_are_lost(alder, tmp_pa
     (tmp_path / "cells.csv").write_text("cell,channels\nx,1-2\n")
     alder.run_command("backup old.backup")
     alder.run_command("add cell n --channels 5 --wait")
-    delete_store(alder)
+    alder.delete_store()
     alder.run_command("restore old.backup")
     alder.start_agent(is_connected=False)
     assert "--replace" in alder.run_command("apply cells.csv", exit_code=1)
@@ -55,7 +54,7 @@ def test_unchanged_table_does_not_succeed_while_revisions_are_lost(alder, tmp_pa
 
 
 def test_long_poll_without_a_coordinator_ends_at_its_timeout(live, alder):
-    live.run_coroutine(live.cooperative.stop_replica())
+    live.stop_coordinator()
     for query in ({"after": 1}, {"revision": 2}):
         with pytest.raises(UndecidedError, match=r"within 0\.5 s"):
             alder.get_result(**query, timeout_s=0.5)
@@ -91,46 +90,22 @@ def test_command_verifies_the_server_between_a_prompt_and_a_body(alder, monkeypa
     assert steps[steps.index("prompt") :][:3] == ["prompt", "GET", "PATCH"]
 
 
-@pytest.fixture
-def restored(live):
-    """Cell x has moved from 1 to 2 since the restored backup. Both agents are stopped."""
-    birch = live.add_operator("birch", cells={"y": {"channels": [3]}})
-    cells = {"x": {"channels": [1, 2], "current": 1, "shared_with": ["birch"]}}
-    alder = live.add_operator("alder", cells=cells)
-    birch.run_command("add constraint k y alder/x --distance 1 --wait")
-    alder.run_command("backup old.backup")
-    for channels in ("[1]", "[1, 3]"):
-        birch.run_command("patch - --wait", stdin=f'{{"cells": {{"y": {{"channels": {channels}}}}}}}')
-    assert alder.get_result().assignment == {"x": 2}
-    alder.stop_agent()
-    birch.stop_agent()
-    alder.run_command("restore old.backup --force")
-    return alder, birch
-
-
-def test_lock_is_refused_while_the_channels_in_force_are_unknown(restored):
-    alder, birch = restored
-    alder.start_agent()
-    assert "does not know" in alder.run_command("lock x", exit_code=1)
-    birch.start_agent()
-    alder.run_command("get --wait")
-    alder.run_command("lock x --wait")
-    assert alder.read_json("get cells")["x"]["locked"] == 2
-
-
-def test_restored_store_does_not_know_its_channels_before_a_session(live, restored, monkeypatch):
-    alder, _ = restored
-    live.run_coroutine(live.cooperative.stop_replica())
-    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.05)
-    alder.start_agent(is_connected=False)
-    assert "does not know" in alder.run_command("lock x", exit_code=1)
-
-
 def test_lock_is_saved_without_a_coordinator_beside_a_pending_withdrawal(live, alder, monkeypatch):
     live.add_operator("birch", cells={"y": {"channels": [5]}})
     alder.run_command("add cell shared --channels 3 --share-with birch --wait")
-    live.run_coroutine(live.cooperative.stop_replica())
+    live.stop_coordinator()
     monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.05)
     alder.run_command("unshare shared birch --force", exit_code=4)
     assert "Saved revision" in alder.run_command("lock x")
     assert "No change" in alder.run_command("lock x")
+
+
+@pytest.mark.parametrize(
+    "resource", ["constraints", "neighbour-constraints", "requests", "retunings", "band-plan"]
+)
+def test_listing_without_a_coordinator_is_unconfirmed(live, monkeypatch, resource):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    alder.run_command(f"get {resource}")
+    live.stop_coordinator()
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.2)
+    assert "may be outdated" in alder.run_command(f"get {resource}", exit_code=4)

@@ -105,7 +105,7 @@ def test_command_gets_every_change_across_restarts_and_failures(operators):
 
 def test_plain_read_honours_its_timeout(live):
     alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
-    live.run_coroutine(live.cooperative.stop_replica())
+    live.stop_coordinator()
     with pytest.raises(UndecidedError, match=r"within 0\.1 s"):
         alder.get_result(timeout_s=0.1)
 

@@ -6,9 +6,8 @@ import pytest
 
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.errors import ChanmeshError
-from tests.product.test_withdrawal import WITH_NINE, WITHOUT_NINE, publish_plan
 from tests.support.cooperative import create_separation
-from tests.support.live import poll_until
+from tests.support.live import WITH_NINE, WITHOUT_NINE, poll_until
 
 
 def test_wider_band_plan_ends_a_refutation_beside_a_hung_disk(live, monkeypatch):
@@ -17,7 +16,7 @@ def test_wider_band_plan_ends_a_refutation_beside_a_hung_disk(live, monkeypatch)
     )
     constraints = {"k": create_separation("x", "birch/y")}
     alder = live.add_operator("alder", cells={"x": {"channels": [2]}}, constraints=constraints)
-    publish_plan(live, WITHOUT_NINE)
+    live.publish_plan(WITHOUT_NINE)
     poll_until(lambda: all(each.read_json("status").get("band_plan") for each in (alder, birch)))
     alder.run_command("add cell x --channels 1 --replace --wait", exit_code=3)
     is_released, commit = threading.Event(), Store.commit
@@ -32,7 +31,7 @@ def test_wider_band_plan_ends_a_refutation_beside_a_hung_disk(live, monkeypatch)
     writer.start()
     try:
         poll_until(lambda: "birch" in live.run_coroutine(live.cooperative.client.get_status()).unavailable)
-        publish_plan(live, WITH_NINE)
+        live.publish_plan(WITH_NINE)
         poll_until(lambda: alder.get_result().status == "pending", timeout_s=20)
     finally:
         is_released.set()

@@ -4,7 +4,6 @@ import pytest
 
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.net.pki import Credentials
-from tests.product.test_watch import join_again
 from tests.support.live import poll_until
 
 
@@ -38,7 +37,7 @@ def test_running_agent_reaches_its_neighbour_after_a_new_join(live, has_left):
     )
     if has_left:
         alder.run_command("leave --yes")
-    join_again(live, alder, is_replacement=True)
+    alder.join_again(is_replacement=True)
     credentials, identity = alder.host._control.files.credentials, Credentials.load(alder.directory).identity
     poll_until(lambda: credentials["alder"].identity == identity)
     poll_until(lambda: alder.read_json("status", None)["connectivity"]["coordinator"] == "connected")

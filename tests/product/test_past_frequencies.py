@@ -2,20 +2,19 @@
 
 import json
 
-from tests.product.test_withdrawal import WITH_NINE, publish_plan
-from tests.support.live import poll_until
+from tests.support.live import WITH_NINE, poll_until
 
 
 def test_past_epoch_has_no_frequencies_of_a_later_origin(live):
     alder = live.add_operator("alder")
-    publish_plan(live, WITH_NINE)
+    live.publish_plan(WITH_NINE)
     poll_until(lambda: alder.read_json("get band-plan"))
     epoch = json.loads(alder.apply_document("--wait --json", cells={"x": {"channels": [1]}}))["epoch"]
     alder.run_command("add cell x --channels 2 --replace --wait")
     lines = (f"export --epoch {epoch}", f"get --epoch {epoch}", f"diff {epoch}", "diff", "get retunings")
     assert all("0.025" in alder.run_command(line) or "25 kHz" in alder.run_command(line) for line in lines)
 
-    publish_plan(live, WITH_NINE, origin_hz=450_000_000)
+    live.publish_plan(WITH_NINE, origin_hz=450_000_000)
     poll_until(lambda: alder.read_json("get band-plan").get("origin_hz"))
     assert not [line for line in lines if "450.025" in alder.run_command(line)]
     assert "450.05" in alder.run_command("export")

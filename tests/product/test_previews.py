@@ -4,10 +4,8 @@ import json
 
 import pytest
 
-from chanmesh.agent import service
 from chanmesh.errors import ConflictError
 from chanmesh.model.parsing import parse_document
-from tests.product.test_lost_disk import delete_store
 from tests.support.cooperative import create_separation
 from tests.support.live import poll_until
 
@@ -15,45 +13,40 @@ DECLARATION = {"constraints": {"k": create_separation("x", "b/y")}}
 WIDER_DOCUMENT = parse_document({"operator": "b", "cells": {"y": {"channels": [1, 5], "shared_with": ["a"]}}})
 
 
-def ask_what_if(operator, **arguments):
-    return operator.call_client(lambda client: client.run_what_if(**arguments))
-
-
 @pytest.mark.parametrize(("shared_with", "status"), [(["a"], "undecided"), ([], "fits")])
 def test_missing_link_is_not_taken_for_missing_consent(live, monkeypatch, shared_with, status):
     monkeypatch.setattr("chanmesh.core.agent.change._REPAIR_DELAY_S", 3600.0)
     live.add_operator("b", cells={"y": {"channels": [1], "shared_with": shared_with}})
     a = live.add_operator("a", cells={"x": {"channels": [1]}})
-    monkeypatch.setattr(service, "REFRESH_TIMEOUT_S", 15.0)
-    assert ask_what_if(a, patch=DECLARATION, local=True).status == status
+    monkeypatch.setattr("chanmesh.agent.writes.REFRESH_TIMEOUT_S", 15.0)
+    assert a.ask_what_if(patch=DECLARATION, local=True).status == status
 
 
 def test_what_if_after_a_first_document_waits_for_the_link(live, monkeypatch):
     live.add_operator("b", cells={"y": {"channels": [1], "shared_with": ["a"]}})
     a = live.add_operator("a", cells={"x": {"channels": [1, 2], "current": 1}})
-    for name in ("REFRESH_TIMEOUT_S", "LINK_TIMEOUT_S"):
-        monkeypatch.setattr(service, name, 15.0)
-    answer = ask_what_if(a, patch=DECLARATION)
+    for name in ("writes.REFRESH_TIMEOUT_S", "service.LINK_TIMEOUT_S"):
+        monkeypatch.setattr(f"chanmesh.agent.{name}", 15.0)
+    answer = a.ask_what_if(patch=DECLARATION)
     assert (answer.status, answer.retuned, answer.unbound) == ("fits", {"x": (1, 2)}, ())
 
 
 def test_what_if_after_lost_revisions_is_refused_or_undecided(live):
     a = live.add_operator("a", cells={"x": {"channels": [3]}})
-    delete_store(a)
-    a.start_agent(is_connected=False)
-    poll_until(lambda: a.read_json("status")["lost_revisions"])
+    a.delete_store()
+    a.start_frozen_agent()
     cells = {"cells": {"x": {"channels": [1, 2]}}}
-    answer = ask_what_if(a, document={"operator": "a"} | cells)
-    assert (answer.status, "lacks revision 1" in answer.reason) == ("undecided", True)
-    with pytest.raises(ConflictError, match="lacks revision 1"):
-        ask_what_if(a, patch=cells)
+    answer = a.ask_what_if(document={"operator": "a"} | cells)
+    assert (answer.status, "frozen" in answer.reason) == ("undecided", True)
+    with pytest.raises(ConflictError, match="frozen"):
+        a.ask_what_if(patch=cells)
 
 
 def test_save_takes_the_channels_of_its_preview_after_another_preview(live):
     a = live.add_operator("a", cells={"p": {"channels": [1, 2, 3, 4]}, "q": {"channels": [1, 2, 3]}})
     patch = {"rules": {"r": create_separation("p", "q")}}
-    expected = ask_what_if(a, patch=patch).assignment
-    ask_what_if(a, patch={"rules": {"r": create_separation("p", "q", 3)}})
+    expected = a.ask_what_if(patch=patch).assignment
+    a.ask_what_if(patch={"rules": {"r": create_separation("p", "q", 3)}})
     a.run_command("patch - --wait", stdin=json.dumps(patch))
     assert a.get_result().assignment == expected
 
@@ -61,7 +54,7 @@ def test_save_takes_the_channels_of_its_preview_after_another_preview(live):
 def test_save_ignores_a_preview_that_a_neighbour_has_outdated(live):
     a = live.add_operator("a", cells={"x": {"channels": [1, 2], "current": 1}})
     b = live.add_operator("b", cells={"y": {"channels": [1], "shared_with": ["a"]}})
-    assert ask_what_if(a, patch=DECLARATION).retuned == {"x": (1, 2)}
+    assert a.ask_what_if(patch=DECLARATION).retuned == {"x": (1, 2)}
     b.run_command("patch - --wait", stdin=json.dumps({"cells": {"y": {"channels": [5]}}}))
     a.get_result()
     a.run_command("patch - --wait", stdin=json.dumps(DECLARATION))
@@ -73,8 +66,8 @@ def test_searched_answer_beside_an_unverified_link_names_the_unbound_constraint(
     c = live.add_operator("c", cells={"z": {"channels": [5], "shared_with": ["a"]}})
     a = live.add_operator("a", cells={"x": {"channels": [1]}, "w": {"channels": [7], "shared_with": ["c"]}})
     c.stop_agent()
-    live.run_coroutine(live.cooperative.stop_replica())
-    live.run_coroutine(live.cooperative.start_replica())
+    live.stop_coordinator()
+    live.start_coordinator()
     poll_until(lambda: all(each.get_result() for each in (a, b)))
     a.run_command("add constraint m w c/z --distance 1 --wait", exit_code=5)
     assert a.get_result().unverified == ("c",)
@@ -95,7 +88,7 @@ def test_preview_names_the_neighbour_whose_deferred_constraint_it_releases(live)
     b.start_agent()
     poll_until(lambda: b.get_result().excluded and not b.host.runners["b"].core.is_in_attempt)
     poll_until(lambda: not b.host.runners["b"].core.list_released_neighbours(WIDER_DOCUMENT))
-    answer = ask_what_if(b, patch={"cells": {"y": {"channels": [1, 5]}}})
+    answer = b.ask_what_if(patch={"cells": {"y": {"channels": [1, 5]}}})
     assert answer.released_neighbours == ("a",)
 
 
@@ -119,7 +112,7 @@ def test_preview_behind_a_blocked_revision_names_a_released_deferral(live):
     b.run_command("add cell w --channels 6 --replace")
     poll_until(lambda: b.read_json("status")["state"] == "blocked")
     patch = {"cells": {"y": {"channels": [1, 5]}, "w": {"channels": [5]}}}
-    answer = ask_what_if(b, patch=patch)
+    answer = b.ask_what_if(patch=patch)
     assert answer.status == "fits"
     if answer.released_neighbours != ("a",):
         pytest.fail(f"released_neighbours={answer.released_neighbours}")

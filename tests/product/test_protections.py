@@ -144,29 +144,6 @@ def test_lock_holds_behind_a_refuted_revision_until_it_is_lifted(operators):
     poll_until(lambda: birch.get_result().assignment == {"y": 1})
 
 
-@pytest.mark.parametrize("is_neighbour_online", [True, False])
-def test_replacement_after_a_restore_names_the_removal_of_a_live_shared_cell(
-    live, tmp_path, is_neighbour_online
-):
-    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
-    birch = live.add_operator("birch", cells={"y": {"channels": [2], "shared_with": ["alder"]}})
-    alder.run_command("backup old.backup")
-    alder.run_command("add cell later --channels 3")
-    alder.run_command("add constraint k later birch/y --distance 1 --wait")
-    alder.stop_agent()
-    if not is_neighbour_online:
-        birch.stop_agent()
-    alder.run_command("restore old.backup --force")
-    alder.start_agent(is_connected=False)
-    (tmp_path / "cells.csv").write_text("cell,channels\nx,1\n")
-    if is_neighbour_online:
-        message = "removes cell 'later', which is in force and shared with birch"
-        assert message in alder.run_command("apply --replace cells.csv", exit_code=2)
-        assert message in alder.run_command("apply --replace cells.csv --force --wait")
-    else:
-        assert "may remove a cell that is shared with birch" in alder.run_command("apply --replace cells.csv")
-
-
 def test_refuted_replacement_that_removes_a_shared_cell_says_so_each_time(operators):
     alder, _ = operators
     alder.run_command("revert --force --wait")

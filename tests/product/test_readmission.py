@@ -3,11 +3,9 @@
 import pytest
 
 from chanmesh.agent.host import Host
-from tests.product.test_lost_disk import delete_store
-from tests.product.test_watch import join_again, run_watch, wait_for_event
-from tests.product.test_withdrawal import WITHOUT_NINE, publish_plan
+from tests.product.test_watch import run_watch, wait_for_event
 from tests.support.cooperative import create_separation
-from tests.support.live import poll_until
+from tests.support.live import WITHOUT_NINE, poll_until
 
 
 def revoke_member(live, operator):
@@ -25,7 +23,7 @@ def test_running_agent_does_not_take_an_online_neighbour_for_offline(live):
     revoke_member(live, alder)
     birch.run_command("add cell y --channels 1 --replace --wait")
     poll_until(lambda: any(host.is_unreachable for host in alder.host._mesh._hosts.values()))
-    join_again(live, alder, is_replacement=True)
+    alder.join_again(is_replacement=True)
     poll_until(lambda: alder.read_json("status")["state"] == "refuted")
     assert alder.get_result().channels is None
 
@@ -36,13 +34,13 @@ def test_session_without_an_update_does_not_return_the_revoked_channels(live, mo
     wait_for_revocation(alder)
     with monkeypatch.context() as patch:
         patch.setattr(Host, "on_leader_message", lambda *_: None)
-        join_again(live, alder, is_replacement=True)
+        alder.join_again(is_replacement=True)
         poll_until(lambda: alder.read_json("status")["connectivity"]["coordinator"] == "connected")
         assert alder.read_json("status")["last_known"] is None
-        live.run_coroutine(live.cooperative.stop_replica())
+        live.stop_coordinator()
         poll_until(lambda: alder.read_json("status")["connectivity"]["coordinator"] != "connected")
         assert alder.read_json("status")["last_known"] is None
-    live.run_coroutine(live.cooperative.start_replica())
+    live.start_coordinator()
     poll_until(lambda: not any(alder.directory.glob("removed.*")))
 
 
@@ -56,13 +54,13 @@ def test_missed_revocation_withdraws_the_channels(live, has_store):
         wait_for_event(is_enforced=True)
         alder.stop_agent()
         if not has_store:
-            delete_store(alder)
+            alder.delete_store()
         revoke_member(live, alder)
         for channels in ("2", "2,3"):
             cedar.run_command(f"add cell x --channels {channels} --comma list --replace --wait")
         assert birch.get_result().assignment == {"y": 1}
         cedar.stop_agent()
-        join_again(live, alder, is_replacement=True)
+        alder.join_again(is_replacement=True)
         alder.start_agent(is_connected=False)
         wait_for_event(status="revoked", assignment={})
 
@@ -71,8 +69,8 @@ def test_member_without_channels_is_not_outside_the_band_plan(live):
     alder = live.add_operator("alder", cells={"x": {"channels": [9]}})
     revoke_member(live, alder)
     wait_for_revocation(alder)
-    assert publish_plan(live, WITHOUT_NINE).exit_code == 0
-    join_again(live, alder, is_replacement=True)
+    assert live.publish_plan(WITHOUT_NINE).exit_code == 0
+    alder.join_again(is_replacement=True)
     poll_until(lambda: alder.read_json("status")["state"] == "refuted")
     alder.get_result()
     assert not alder.host.runners["alder"]._last_sync.is_outside_band_plan
@@ -90,11 +88,8 @@ def test_intact_store_lists_no_withdrawal_that_was_in_force_before_its_readmissi
     revoke_member(live, birch)
     wait_for_revocation(birch)
     birch.stop_agent()
-    join_again(live, birch, is_replacement=True)
-    live.run_coroutine(live.cooperative.stop_replica())
-    for path in live.cooperative.path.glob("replica0/registry.sqlite*"):
-        path.unlink()
-    live.run_coroutine(live.cooperative.start_replica())
+    birch.join_again(is_replacement=True)
+    live.lose_registry()
     birch.start_agent()
     poll_until(birch.host.runners["birch"].core.list_uncopied_peers)
     assert not birch.read_json("status")["pending_withdrawals"]

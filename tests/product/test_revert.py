@@ -1,6 +1,8 @@
 """`revert` saves the document in force, and no other than the one that its client named."""
 
 # ruff: noqa: F811
+from contextlib import closing
+from http.client import HTTPConnection
 from unittest.mock import AsyncMock
 
 import pytest
@@ -11,12 +13,16 @@ from chanmesh.agent import service
 from chanmesh.agent.service import AgentService
 from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.errors import ConflictError, UndecidedError
-from tests.product.test_lost_disk import delete_store
+from chanmesh.model.document import Cell
 from tests.product.test_page import open_page
-from tests.product.test_withdrawal import WITHOUT_NINE, operators, publish_plan  # noqa: F401
 from tests.support.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
 from tests.support.cooperative import create_separation
-from tests.support.live import poll_until
+from tests.support.live import WITHOUT_NINE, poll_until
+
+
+@pytest.fixture
+def operators(live):
+    return live.add_flexible_pair()
 
 
 def test_page_refuses_to_revert_once_the_pending_revision_has_committed(browser, live):
@@ -41,7 +47,7 @@ def test_page_refuses_to_revert_once_the_pending_revision_has_committed(browser,
 @pytest.mark.parametrize("interface", ["command", "client"])
 def test_revert_keeps_a_channel_that_the_band_plan_has_withdrawn(live, operators, interface):
     alder, _ = operators
-    publish_plan(live, WITHOUT_NINE)
+    live.publish_plan(WITHOUT_NINE)
     poll_until(lambda: alder.call_client(lambda client: client.get_band_plan()))
     alder.run_command("add cell x --channels 2 --current 2 --replace --wait", exit_code=3)
     if interface == "command":
@@ -66,10 +72,31 @@ def test_repeated_revert_needs_no_coordinator(operators, monkeypatch):
 def test_revert_on_a_store_that_lost_revisions_is_a_conflict(live, monkeypatch, has_coordinator):
     """A client repeats a write after a 503, but only a restore or a replacement ends this state."""
     a = live.add_operator("a", cells={"x": {"channels": [1]}})
-    delete_store(a)
-    a.start_agent()
-    poll_until(lambda: a.read_json("status")["lost_revisions"])
+    a.delete_store()
+    a.start_frozen_agent()
     if not has_coordinator:
         monkeypatch.setattr(service, "establish_read", AsyncMock(side_effect=UndecidedError("no leader")))
-    with pytest.raises(ConflictError, match="lacks revision"):
+    with pytest.raises(ConflictError, match="frozen"):
         a.call_client(lambda client: client.revert_document())
+
+
+@pytest.mark.parametrize(("query", "expected_status"), [("", 200), ("?revision=1", 412)])
+def test_revert_saves_no_document_that_left_force_during_the_request(
+    live, monkeypatch, query, expected_status
+):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    service = alder.host.services["alder"]
+    outdated = live.run_coroutine(service.get_document_in_force())
+    alder.run_command("add cell y --channels 2 --wait")
+
+    async def get_outdated_once():
+        monkeypatch.delattr(service, "get_document_in_force")
+        return outdated
+
+    monkeypatch.setattr(service, "get_document_in_force", get_outdated_once)
+    endpoint = find_endpoint(alder.directory, None, None, None)
+    headers = {"Authorization": f"Bearer {endpoint.token}"}
+    with closing(HTTPConnection(endpoint.url.removeprefix("http://"))) as connection:
+        connection.request("POST", f"/v1/operators/alder/revert{query}", headers=headers)
+        assert connection.getresponse().status == expected_status
+    assert alder.call_client(lambda client: client.get_document())[1].cells["y"] == Cell((2,))

@@ -20,7 +20,6 @@ from chanmesh.control_protocol import band_plan_file
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
 from tests.coordinator.test_rotation import rotate_authority
-from tests.product.test_lost_disk import delete_store
 from tests.support.control_plane import create_token
 from tests.support.live import poll_until
 
@@ -244,7 +243,7 @@ def test_replaced_key_and_lost_store_switch_no_radio_off(live, alder):
         token = live.run_coroutine(create_token(live.cooperative, "alder", is_replacement=True))
         live.run_coroutine(join_cooperative(token, Path("replacement")))
         assert "new one" in wait_for_event(status="unconfirmed", is_enforced=False)["reason"]
-        delete_store(alder)
+        alder.delete_store()
         Path("replacement/identity.pem").replace(alder.directory / "identity.pem")
         alder.start_agent(is_connected=False)
         poll_until(lambda: "lacks revision 1" in Path("stderr.txt").read_text(), TIMEOUT_S)
@@ -418,7 +417,7 @@ def test_unconfirmed_run_has_the_last_known_channels(live, alder, failed_replay)
 
 
 def test_catch_up_that_a_lost_store_interrupts_is_not_latest(alder, failed_replay):
-    delete_store(alder)
+    alder.delete_store()
     alder.start_agent(is_connected=False)
     with run_watch(alder):
         assert not wait_for_event(status="unconfirmed")["is_latest"]
@@ -431,7 +430,7 @@ def test_failed_revoked_run_is_repeated_after_a_readmission(live, alder, is_stor
     poll_until(lambda: alder.read_json("status")["state"] == "revoked")
     run_once(alder, is_failing=True)
     if is_store_lost:
-        delete_store(alder)
+        alder.delete_store()
     else:
         alder.stop_agent()
     join_again(live, alder, is_replacement=True)

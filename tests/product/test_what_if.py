@@ -58,7 +58,7 @@ def test_local_answer_is_undecided_if_a_neighbour_must_move_or_may_have_moved(li
     alder, _ = operators
     assert "does not fit" in alder.run_command("set x --locked 2 --dry-run --local", exit_code=4)
     alder.stop_agent()
-    live.run_coroutine(live.cooperative.stop_replica())
+    live.stop_coordinator()
     alder.start_agent(is_connected=False)
     assert "not up to date" in alder.run_command("set x --locked 3 --dry-run --local", exit_code=4)
     assert "Undecided" in alder.run_command("set x --locked 3 --dry-run --timeout 0.2", exit_code=4)

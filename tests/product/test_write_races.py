@@ -1,17 +1,19 @@
 """Locks, withdrawals and what-ifs that race with another change, between real agents."""
 
-# ruff: noqa: F811
 import asyncio
 
 import pytest
 
-from chanmesh.agent import service
 from chanmesh.client import AgentClient
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import apply_patch
-from tests.product.test_withdrawal import operators  # noqa: F401
+
+
+@pytest.fixture
+def operators(live):
+    return live.add_flexible_pair()
 
 
 def run_before_first_call(monkeypatch, owner, name, action):
@@ -39,7 +41,7 @@ def test_withdrawal_is_pending_while_the_vote_for_the_share_may_commit(operators
     alder, _ = operators
     alder.run_command("add cell secret --channels 7 --wait")
     monkeypatch.setattr(LeaderSession, "check_update", lambda *_: False)
-    monkeypatch.setattr(service, "WITHDRAWAL_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("chanmesh.agent.writes.WITHDRAWAL_TIMEOUT_S", 0.1)
     alder.run_command("share secret birch")
     assert "withdrawal is not in force" in alder.run_command("unshare secret birch", exit_code=4)
 

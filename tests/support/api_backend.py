@@ -8,9 +8,10 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from chanmesh.agent.api import create_application
-from chanmesh.agent.consent import find_consent_changes
 from chanmesh.agent.what_if import answer_locally
 from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.core.consent.grants import diff_indexes
+from chanmesh.core.consent.guards import find_unbindings
 from chanmesh.errors import ConflictError, EpochUnavailableError, RevisionMismatchError
 from chanmesh.model.consent import ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
@@ -75,9 +76,8 @@ class MemoryBackend:
         channels = self.results[-1].channels
         return None if channels is None else InForce(self.in_force[0], channels)
 
-    @property
-    def has_lost_revisions(self):
-        return self.get_status().lost_revisions is not None
+    async def get_draft(self):
+        return self.document
 
     async def get_document(self):
         return self.revision, self.document
@@ -90,7 +90,7 @@ class MemoryBackend:
 
     async def run_what_if(self, edit, is_local, timeout_s, is_disclosing=False):
         self.what_if_flags.append((is_local, is_disclosing))
-        document = edit.apply(self.document)
+        document = edit.build_document(self.document)
         return self.what_if or answer_locally(document, {}, self.results[-1].channels or {}, 1, self.revision)
 
     def get_band_plan(self):
@@ -108,7 +108,8 @@ class MemoryBackend:
     def get_disclosure(self):
         return self.disclosure
 
-    async def edit_document(self, edit, if_match, idempotency):
+    async def edit_document(self, edit):
+        if_match, idempotency = edit.if_match, edit.idempotency
         if self.before_write:
             self.before_write()
         if self.write_error:
@@ -120,10 +121,9 @@ class MemoryBackend:
             return WriteReply(self.operator, revision)
         if if_match not in (None, self.revision):
             raise RevisionMismatchError(f"the saved revision is {self.revision}")
-        document = edit.apply(self.document)
-        changes = find_consent_changes(
-            DeclarationIndex(self.document, b""), document, {}, (), edit.is_replacement
-        )
+        document = edit.build_document(self.document)
+        diff = diff_indexes(*(DeclarationIndex(each, b"") for each in (self.document, document)), {})
+        changes = list(find_unbindings(diff, document.cells if edit.is_replacement else (), ()))
         if unconfirmed := [
             item for item in (*changes, *self.consent_changes) if item.kind not in edit.confirmed
         ]:

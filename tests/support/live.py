@@ -10,10 +10,16 @@ import time
 from click.testing import CliRunner
 
 from chanmesh.agent.host import Host, HostSettings
+from chanmesh.agent.recovery_key import KEY_FILE
 from chanmesh.cli.main import main
 from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.client import AgentClient
-from tests.support.control_plane import Cooperative, wait_until
+from chanmesh.control_client.enrolment import join_cooperative
+from tests.support.control_plane import Cooperative, create_token, wait_until
+from tests.support.hosts import create_first_store
+
+WITHOUT_NINE = [{"first": 1, "last": 8}]
+WITH_NINE = [{"first": 1, "last": 9}]
 
 
 def poll_until(condition, timeout_s=60):
@@ -31,11 +37,14 @@ class LiveOperator:
         self._resources = contextlib.AsyncExitStack()
         self.name = name
         self.directory = live.cooperative.provision(name).directory
+        create_first_store(self.directory, name)
+        self.mirror_directory = None
         self.host = None
 
     def start_agent(self, is_connected=True):
         async def start_host():
-            self.host = await self._resources.enter_async_context(Host(HostSettings(self.directory)))
+            settings = HostSettings(self.directory, mirror_directory=self.mirror_directory)
+            self.host = await self._resources.enter_async_context(Host(settings))
             await wait_until(lambda: self.host.runners[self.name].core is not None)
             await wait_until(lambda: self.host.services[self.name].is_ready or not is_connected)
 
@@ -43,6 +52,33 @@ class LiveOperator:
 
     def stop_agent(self):
         self._live.run_coroutine(self._resources.aclose())
+
+    def delete_store(self, has_key=True):
+        """Stop the agent. Without `has_key`, the recovery key is lost too."""
+        self.stop_agent()
+        for path in self.directory.glob("store.sqlite*"):
+            path.unlink()
+        if not has_key:
+            (self.directory / KEY_FILE).unlink()
+
+    def start_frozen_agent(self):
+        """Start the agent, and wait until it asks for a whole document."""
+        self.start_agent(is_connected=False)
+        poll_until(lambda: self.read_json("status")["needs_replacement"])
+
+    def join_again(self, **options):
+        token = self._live.run_coroutine(create_token(self._live.cooperative, self.name, **options))
+        self._live.run_coroutine(join_cooperative(token, self.directory))
+
+    def save_patch(self, patch, exit_code=0):
+        self.run_command("patch - --wait --force", exit_code, json.dumps(patch))
+
+    def send_patch(self, patch, **options):
+        """Return the API's whole reply."""
+        return self.call_client(lambda client: client.write_document("PATCH", "document", patch, **options))
+
+    def ask_what_if(self, **arguments):
+        return self.call_client(lambda client: client.run_what_if(**arguments))
 
     def run_command(self, line, exit_code=0, stdin=None):
         """Return the output of `chanmesh LINE`. An `exit_code` of None accepts any."""
@@ -99,6 +135,34 @@ class LiveCooperative:
 
     def run_coroutine(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    def stop_coordinator(self):
+        self.run_coroutine(self.cooperative.stop_replica())
+
+    def start_coordinator(self):
+        self.run_coroutine(self.cooperative.start_replica())
+
+    def lose_registry(self):
+        """Restart the single coordinator without its registry."""
+        self.stop_coordinator()
+        for path in self.cooperative.path.glob("replica0/registry.sqlite*"):
+            path.unlink()
+        self.start_coordinator()
+
+    def publish_plan(self, bands, options=("--force",), stdin=None, **fields):
+        path, client = self.cooperative.path / "plan.json", self.cooperative.client
+        path.write_text(json.dumps({"unit_hz": 25_000, "bands": bands, **fields}))
+        arguments = ["cooperative", "band-plan", str(path), f"--url={client.url}", f"--token={client.token}"]
+        return CliRunner().invoke(main, [*arguments, *options], stdin)
+
+    def add_flexible_pair(self):
+        """Return alder and birch. alder/x = 1 may also use 9, and differs from birch/y = 2."""
+        cells = {"x": {"channels": [1, 9], "current": 1, "shared_with": ["birch"]}}
+        constraint = {"type": "separation", "cells": ["y", "alder/x"], "distance": 1}
+        alder = self.add_operator("alder", cells=cells)
+        return alder, self.add_operator(
+            "birch", cells={"y": {"channels": [2]}}, constraints={"k": constraint}
+        )
 
     def add_operator(self, name, **sections):
         """Start an agent and, if `sections` are given, wait until its document is solved."""

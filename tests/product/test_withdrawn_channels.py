@@ -1,38 +1,19 @@
 """The withdrawal of channels from the band plan, between real agents."""
 
-import json
 from pathlib import Path
 
 import pytest
-from click.testing import CliRunner
 
-from chanmesh.cli.main import main
-from tests.product.test_lost_disk import delete_store
-from tests.support.live import poll_until
-
-WITHOUT_NINE = [{"first": 1, "last": 8}]
-WITH_NINE = [{"first": 1, "last": 9}]
-
-
-def publish_plan(live, bands, options=("--force",), stdin=None, **fields):
-    Path("plan.json").write_text(json.dumps({"unit_hz": 25_000, "bands": bands, **fields}))
-    client = live.cooperative.client
-    arguments = ["cooperative", "band-plan", "plan.json", f"--url={client.url}", f"--token={client.token}"]
-    return CliRunner().invoke(main, [*arguments, *options], stdin)
-
-
-def read_conditions(live):
-    return live.run_coroutine(live.cooperative.client.get_status()).conditions
+from tests.support.live import WITH_NINE, WITHOUT_NINE, poll_until
 
 
 @pytest.fixture
 def operators(live):
-    """alder/x = 1 may also use 9, and differs from birch/y = 2."""
-    alder = live.add_operator(
-        "alder", cells={"x": {"channels": [1, 9], "current": 1, "shared_with": ["birch"]}}
-    )
-    constraint = {"type": "separation", "cells": ["y", "alder/x"], "distance": 1}
-    return alder, live.add_operator("birch", cells={"y": {"channels": [2]}}, constraints={"k": constraint})
+    return live.add_flexible_pair()
+
+
+def read_conditions(live):
+    return live.run_coroutine(live.cooperative.client.get_status()).conditions
 
 
 @pytest.mark.parametrize("state", ["solved", "refuted", "restarted"])
@@ -41,14 +22,14 @@ def test_no_cell_moves_onto_a_withdrawn_channel_until_it_is_restored(live, opera
     if state == "refuted":
         alder.run_command("add cell p --channels 7")
         alder.run_command("add rule never p --type forbidden --tuples 7 --force --wait", exit_code=3)
-    publish_plan(live, WITHOUT_NINE)
+    live.publish_plan(WITHOUT_NINE)
     if state == "restarted":
         alder.stop_agent()
         alder.start_agent()
     birch.run_command("add cell y --channels 1 --replace --wait", exit_code=3)
     assert alder.get_result().channels["x"] == 1
     poll_until(lambda: "band plan for x" in alder.run_command("explain", exit_code=None))
-    publish_plan(live, WITH_NINE)
+    live.publish_plan(WITH_NINE)
     poll_until(lambda: birch.get_result().assignment == {"y": 1})
     assert alder.get_result().channels["x"] == 9
 
@@ -59,7 +40,7 @@ def test_agents_leave_a_withdrawn_channel_by_themselves_and_keep_their_documents
     birch.run_command("add cell y --channels 1,2 --replace --wait")
     document = alder.read_json("get document")
     alder.stop_agent()
-    publish_plan(live, WITHOUT_NINE)
+    live.publish_plan(WITHOUT_NINE)
     poll_until(lambda: read_conditions(live) == {"old_band_plan": ("alder",)})
     alder.start_agent()
     assert alder.read_json("get --wait")["assignment"] == {"x": 1}
@@ -71,11 +52,10 @@ def test_agents_leave_a_withdrawn_channel_by_themselves_and_keep_their_documents
 def test_lost_document_is_replaced_although_it_lists_a_withdrawn_channel(live, operators):
     alder, _ = operators
     cells = alder.read_json("get document")["cells"]
-    publish_plan(live, WITHOUT_NINE)
+    live.publish_plan(WITHOUT_NINE)
     poll_until(lambda: alder.read_json("status").get("band_plan"))
-    delete_store(alder)
-    alder.start_agent(is_connected=False)
-    poll_until(lambda: alder.read_json("status")["lost_revisions"])
+    alder.delete_store()
+    alder.start_frozen_agent()
     alder.apply_document(cells=cells)
     assert alder.get_result().assignment == {"x": 1}
 
@@ -84,7 +64,7 @@ def test_operator_that_cannot_comply_is_told_why_and_is_seen_by_the_cooperative(
     alder = live.add_operator(
         "alder", cells={"x": {"channels": [9], "current": 9}, "z": {"channels": [3, 9], "current": 3}}
     )
-    publish_plan(live, WITHOUT_NINE)
+    live.publish_plan(WITHOUT_NINE)
     poll_until(lambda: alder.get_result().status == "unsatisfiable", 10)
     assert alder.get_result().channels == {"x": 9, "z": 3}
     assert "band plan for x" in alder.run_command("explain")
@@ -101,21 +81,18 @@ def test_operator_that_cannot_comply_is_told_why_and_is_seen_by_the_cooperative(
 
 
 def test_publishing_asks_only_before_a_withdrawal(live, operators, monkeypatch):
-    refusal = publish_plan(live, WITHOUT_NINE, ())
+    refusal = live.publish_plan(WITHOUT_NINE, ())
     assert refusal.exit_code == 1 and "use --yes" in refusal.output
-    assert publish_plan(live, WITHOUT_NINE, ("--yes",)).exit_code == 0
-    assert publish_plan(live, WITH_NINE, ()).exit_code == 0
+    assert live.publish_plan(WITHOUT_NINE, ("--yes",)).exit_code == 0
+    assert live.publish_plan(WITH_NINE, ()).exit_code == 0
     monkeypatch.setattr("chanmesh.cli.operator.changes.is_interactive", lambda: True)
     for answer, exit_code in (("n", 1), ("y", 0)):
-        result = publish_plan(live, WITHOUT_NINE, (), f"{answer}\n")
+        result = live.publish_plan(WITHOUT_NINE, (), f"{answer}\n")
         assert result.exit_code == exit_code and "such as 0.225 MHz" in result.output
 
 
 def test_withdrawal_is_confirmed_before_any_member_has_returned_to_an_empty_registry(live):
-    publish_plan(live, WITH_NINE)
+    live.publish_plan(WITH_NINE)
     live.add_operator("alder", cells={"x": {"channels": [9]}}).stop_agent()
-    live.run_coroutine(live.cooperative.stop_replica())
-    for path in live.cooperative.path.glob("replica0/registry.sqlite*"):
-        path.unlink()
-    live.run_coroutine(live.cooperative.start_replica())
-    assert "--yes" in publish_plan(live, WITHOUT_NINE, ()).output
+    live.lose_registry()
+    assert "--yes" in live.publish_plan(WITHOUT_NINE, ()).output

@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from tests.product.test_lost_disk import delete_store
 from tests.support.cooperative import create_separation
 from tests.support.live import poll_until
 
@@ -64,11 +63,8 @@ def test_export_after_a_withdrawal_takes_no_consent_from_an_outdated_neighbour(l
     a.stop_agent()
     b.run_command("remove accepted a/k --wait")
     export = b.read_json("get document")
-    delete_store(b)
-    live.run_coroutine(live.cooperative.stop_replica())
-    for path in live.cooperative.path.glob("replica0/registry.sqlite*"):
-        path.unlink()
-    live.run_coroutine(live.cooperative.start_replica())
+    b.delete_store()
+    live.lose_registry()
     a.start_agent()
     b.start_agent()
     b.run_command("apply - --wait --force", stdin=json.dumps(export))
@@ -79,11 +75,11 @@ def test_replacement_before_the_first_session_names_the_shared_cell_that_it_remo
     a, b = operators
     b.apply_document(cells=CELLS | {"mast": {"channels": [7], "shared_with": ["a"]}})
     a.get_result()
-    delete_store(b)
-    live.run_coroutine(live.cooperative.stop_replica())
+    b.delete_store()
+    live.stop_coordinator()
     b.start_agent(is_connected=False)
     b.apply_document("", cells=CELLS)
-    live.run_coroutine(live.cooperative.start_replica())
+    live.start_coordinator()
     poll_until(lambda: (status := b.read_json("status"))["lost_revisions"] or status["state"] == "idle")
     assert "removes cell 'mast'" in b.run_command("status")
     assert "removes cell 'mast'" in b.apply_document(exit_code=2, cells=CELLS)
@@ -101,7 +97,7 @@ def test_waiting_replacement_lists_and_keeps_the_constraint_of_an_online_neighbo
     for neighbour in (a, c):
         neighbour.get_result()
     c.stop_agent()
-    delete_store(b)
+    b.delete_store()
     b.start_agent()
     assert "removes a from shared_with of 'y'" in b.apply_document("", 2, cells=CELLS)
     b.apply_document("", cells={"y": CELLS["y"] | {"shared_with": ["a"]}})
