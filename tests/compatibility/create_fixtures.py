@@ -5,7 +5,8 @@
 
 DIRECTORY is `tests/compatibility/fixtures/COMMIT`.
 Each archive holds the data directories of a cooperative, without credentials, and `expected.json`, which
-records what that version answered. Versions 12c98d1 to 4406ac5 ran it; a later one may need changes.
+records what that version answered. Each version ran it with its own module paths and
+its own `Host` interface, so the next one may need changes.
 """
 
 import asyncio
@@ -33,13 +34,17 @@ from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.coordinator.replica.server import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.errors import EpochUnavailableError
+from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.held_leader import HeldLeader
 from chanmesh.wire.control import Vote
 from tests.support.fixture_identities import UNCONNECTABLE_ADDRESS, issue_identity
 
 OPERATORS = "abcde"
-DATA_FILE_PATTERNS = ("*.sqlite", "*.sqlite-wal", "last-epoch", "revocations.json")
+DATA_FILE_PATTERNS = (
+    *("*.sqlite", "*.sqlite-wal", "last-epoch", "revocations.json"),
+    *("revisions.json", "*band-plan.json", "highest-level"),
+)
 RULES = {
     "r1": {"type": "separation", "cells": ["p", "q", "r"], "distance": 1},
     "r2": {"type": "offset", "cells": ["p", "q"], "distance": 2},
@@ -380,6 +385,38 @@ async def record_remembered_link(recording):
         await asyncio.sleep(0.5)
 
 
+async def record_earlier_terms(recording):
+    """Under a band plan, c has a locked cell and has accepted a constraint that a has edited since."""
+    await recording.client.publish_band_plan(BandPlan(12_500, (Band(1, 99),)), is_forced=True)
+    await recording.solve_patch("c", {"cells": {"y": {"channels": [30, 31, 32, 33], "locked": 30}}})
+    terms = {"type": "separation", "cells": ["y", "c/y"], "distance": 3}
+    patch = {"cells": {"y": {"channels": [33]}}, "constraints": {"m": terms}}
+    await recording.solve_patch("a", patch, "incomplete")
+    await recording.solve_patch("c", {"accepted": {"a/m": {**terms, "cells": ["y", "a/y"]}}})
+    await recording.solve_patch("a", {"constraints": {"m": {"distance": 1}}}, "incomplete")
+    await record_backups(recording)
+
+
+async def record_old_store(recording):
+    """The store of c went back to before its last revision, and has noticed that."""
+    store_directory, copy_directory = recording.path / "agents" / "c", recording.path.parent / "copy"
+    await recording.host_stack.aclose()
+    shutil.copytree(store_directory, copy_directory)
+    await recording.start_host()
+    await recording.solve_patch("c", {"cells": {"south": {"channels": [8]}}})
+    await recording.host_stack.aclose()
+    shutil.rmtree(store_directory)
+    copy_directory.rename(store_directory)
+    await recording.start_host()
+
+    async def has_lost_revisions():
+        return recording.host.services["c"].get_status().lost_revisions
+
+    await wait_until(has_lost_revisions)
+    await recording.aclose()
+    recording.copy_data_files()
+
+
 def clear_metadata(member):
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
@@ -403,6 +440,8 @@ async def create_fixtures(output_directory, names):
         "lost-link": record_lost_link,
         "open-rebuild": record_open_rebuild,
         "remembered-link": record_remembered_link,
+        "earlier-terms": record_earlier_terms,
+        "old-store": record_old_store,
     }.items():
         if names and name not in names:
             continue

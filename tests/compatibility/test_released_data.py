@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import hashlib
 import json
 import shutil
 import sqlite3
@@ -24,6 +25,7 @@ from chanmesh.coordinator import backup as registry_backup
 from chanmesh.coordinator.leadership.rotation import Rotation
 from chanmesh.coordinator.leadership.tables import CORE_PREFIX, Table
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
+from chanmesh.errors import InputError
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.result import Result
@@ -75,6 +77,19 @@ def delete_registry_authority(path):
         "import os, sqlite3, sys; (c := sqlite3.connect(sys.argv[1])).executescript(sys.argv[2]); os._exit(0)"
     )
     subprocess.run([sys.executable, "-c", code, path, statements], check=True)
+
+
+def compute_released_checksum(backup):
+    """Restate the checksum of an operator's backup as 0.6.0 wrote it, since the credentials are replaced."""
+    queries = (
+        "SELECT * FROM pragma_application_id, pragma_user_version",
+        "SELECT type, name, tbl_name, sql FROM sqlite_master ORDER BY name",
+        "SELECT operator FROM owner",
+        "SELECT key, value FROM entries ORDER BY key",
+        "SELECT name, content FROM files WHERE name != 'checksum' ORDER BY name",
+    )
+    rows = (row for query in queries for row in backup.execute(query))
+    return hashlib.sha256(b"".join(map(msgspec.msgpack.encode, rows))).digest()
 
 
 class StoredCooperative(Cooperative):
@@ -182,9 +197,11 @@ class StoredCooperative(Cooperative):
         directory = OperatorDirectory(self.path / "agents" / "a")
         directory.create_token()
         with contextlib.closing(sqlite3.connect(self.path / "a.backup", isolation_level=None)) as backup:
-            for (name,) in backup.execute("SELECT name FROM files").fetchall():
+            for (name,) in backup.execute("SELECT name FROM files WHERE name != 'checksum'").fetchall():
                 content = (directory.path / name).read_bytes()
                 backup.execute("UPDATE files SET content = ? WHERE name = ?", (content, name))
+            checksum = compute_released_checksum(backup)
+            backup.execute("UPDATE files SET content = ? WHERE name = 'checksum'", (checksum,))
         shutil.rmtree(directory.path)
         assert agent_backup.restore_backup(self.path / "a.backup", directory) == "a"
 
@@ -238,7 +255,7 @@ async def test_stored_refutation_is_explained_and_audited(tmp_path, release, nam
         await cooperative.check_new_epochs()
 
 
-@parametrize_fixtures("counted")
+@pytest.mark.parametrize(("release", "name"), [("12c98d1", "counted")])
 @run_async
 async def test_unreadable_proof_is_derived_again(tmp_path, release, name):
     """Its claims list channels, and have a format that no message of this release has."""
@@ -255,6 +272,28 @@ async def test_unreadable_proof_is_derived_again(tmp_path, release, name):
             assert result.assignment == stored.get("assignment")
         assert (await cooperative.client.audit_refutation()).state == "verified"
         assert (await cooperative.solve_channels("a", "w0", [14])).status == "solved"
+
+
+@pytest.mark.parametrize(("release", "name"), [("9229f1d0", "counted")])
+@run_async
+async def test_stored_counting_proof_is_audited(tmp_path, release, name):
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+        assert (await cooperative.services["a"].read_assignment()).status == "unsatisfiable"
+        assert (await cooperative.client.audit_refutation()).state == "verified"
+        assert (await cooperative.solve_channels("a", "w0", [14])).status == "solved"
+
+
+@parametrize_fixtures("earlier-terms")
+@run_async
+async def test_accepted_terms_lock_and_band_plan_still_bind(tmp_path, release, name):
+    """The cell y of c is locked on 30. It accepted distance 3 from a's y, which a has since edited to 1."""
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+        await cooperative.check_stored_data()
+        assert (await cooperative.solve_channels("a", "y", [32])).status == "unsatisfiable"
+        result = await cooperative.solve_channels("a", "y", [28, 27])
+        assert (result.status, result.unbound, result.assignment["y"]) == ("incomplete", ("m",), 27)
+        with pytest.raises(InputError, match="outside the band plan"):
+            await cooperative.solve_channels("a", "y", [100])
 
 
 @parametrize_fixtures("excluded")
@@ -366,7 +405,7 @@ async def test_registry_backup_is_restored(tmp_path, release, name):
 
 @pytest.mark.parametrize("is_registry", [False, True])
 @pytest.mark.parametrize("name", ["refuted", "mail", "open-change", "unapplied-epoch"])
-@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1", "1900b0f", "4406ac5"])
+@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1", "1900b0f", "4406ac5", "9229f1d0"])
 @run_async
 async def test_backup_of_unfinished_work_is_restored(tmp_path, release, name, is_registry):
     cooperative = StoredCooperative(tmp_path, release, name)
