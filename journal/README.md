@@ -67,6 +67,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The cost of an agent's step](decisions/step-cost.md) | adopted |
 | [The agent's store](decisions/storage.md) | adopted |
 | [Suspending a link instead of evicting a member](decisions/suspension-instead-of-eviction.md) | adopted |
+| [Refusing ambiguous tables instead of reading their prose](decisions/table-ambiguity.md) | adopted |
 | [Deciding an epoch](decisions/termination.md) | adopted |
 | [The cost of a town](decisions/town-cost.md) | adopted |
 | [The hardest towns](decisions/town-tail.md) | adopted |

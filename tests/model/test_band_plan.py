@@ -8,6 +8,7 @@ from chanmesh.errors import InputError
 from chanmesh.model.band_plan import Band, BandPlan, check_document, load_band_plan, parse_band_plan
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.frequencies import UNIT_EXPONENTS, format_frequency, parse_frequency
+from chanmesh.model.notation import NumberFormat, parse_channels
 from chanmesh.model.rules import Forbidden
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "band-plan.toml"
@@ -16,13 +17,14 @@ KILOHERTZ_PLAN = BandPlan(1_000, (Band(450_000, 450_100, 25),))
 
 def test_example_converts_frequencies_exactly():
     plan = load_band_plan(EXAMPLE_PATH)
-    assert plan == BandPlan(12_500, (Band(32_780, 32_799), Band(284_000, 296_000, 800)))
+    assert plan == BandPlan(12_500, (Band(32_780, 32_799), Band(284_400, 295_600, 800)))
     assert plan.convert_frequency(parse_frequency("409.7625 MHz")) == 32_781
-    assert plan.convert_frequency(parse_frequency("3550000000 Hz")) == 284_000
+    assert plan.convert_frequency(parse_frequency("3555000000 Hz")) == 284_400
     assert plan.format_channel(32_781) == "409.7625 MHz"
-    assert plan.format_channel(284_000, "GHz") == "3.55 GHz"
+    assert plan.format_channel(284_400, "GHz") == "3.555 GHz"
+    assert parse_channels("3600-3610 MHz", NumberFormat(plan)) == [plan.convert_frequency(3_605_000_000)]
     valid = [channel for channel in range(300_000) if plan.has_channel(channel)]
-    assert valid == [*range(32_780, 32_800), *range(284_000, 296_001, 800)]
+    assert valid == [*range(32_780, 32_800), *range(284_400, 295_601, 800)]
 
 
 def test_origin_shifts_channels_but_not_steps():

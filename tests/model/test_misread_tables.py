@@ -1,33 +1,15 @@
 """A table is read as it was meant, or refused with the row and the cause."""
 
-import re
-import zipfile
-
 import openpyxl
 import pytest
 
 from chanmesh import limits
 from chanmesh.errors import InputError
-from chanmesh.model.band_plan import Band, BandPlan
-from chanmesh.model.document import Cell, Document
-from chanmesh.model.notation import NumberFormat
+from chanmesh.model.notation import NumberFormat, parse_channels
 from chanmesh.model.patch_notation import apply_text_patch
 from chanmesh.model.rules import Forbidden, Intermodulation, Offset, Separation
-from chanmesh.model.tables import ColumnMapping, format_csv, load_tables, merge_tables, parse_table
-
-PLAN = BandPlan(unit_hz=12_500, origin_hz=409_750_000, bands=(Band(0, 200),))
-SAVED = Document(
-    "alder",
-    dict.fromkeys("abcd", Cell((1, 2))),
-    {"duplex": Offset(("a", "b"), 5, "below"), "stage": Intermodulation(("a", "b", "c"), 2, 3)},
-    {"k1": Offset(("a", "birch/x"), 5, "above"), "k2": Forbidden(("a", "birch/x"), ((1, 1),))},
-)
-CONSTRAINTS = "constraint,type,cell,neighbour_cell"
-
-
-def merge_texts(*texts, comma=None, renamed=None):
-    tables = [parse_table(text, "plan.csv", ColumnMapping(renamed or {})) for text in texts]
-    return merge_tables(SAVED, tables, NumberFormat(PLAN, comma=comma))
+from chanmesh.model.tables import format_csv, load_tables, merge_tables, parse_table
+from tests.support.tables import CONSTRAINTS, PLAN, SAVED, merge_texts, write_workbook
 
 
 @pytest.mark.parametrize(
@@ -66,7 +48,7 @@ def test_value_that_continues_in_the_next_column_is_refused(text):
         "rule;type;distance;cells;notes\nr;separation;2;a, b;a",
         f"{CONSTRAINTS},distance,notes\nk,separation,a,birch/x,2,2019",
         "Plan,spring\nExported,2027-01-05\nBy,2 planners\ncell,channels\nmast,1-2",
-        f"约束,类型,小区,邻区,间隔\n{CONSTRAINTS},distance\nk,separation,a,birch/x,2",
+        f"约束,类型,小区,邻区,间隔\n{CONSTRAINTS},distance\nk,separation,a,birch/x,[2]",
     ],
 )
 def test_notes_and_titles_are_ignored(text):
@@ -87,22 +69,6 @@ def test_notes_and_titles_are_ignored(text):
 def test_entry_above_the_header_is_refused(text):
     with pytest.raises(InputError, match=r"row 1.*above the header"):
         merge_texts(text)
-
-
-def write_workbook(path, rows, replacements=()):
-    """Write `rows`, and apply the (pattern, replacement) pairs to the XML."""
-    workbook = openpyxl.Workbook()
-    for row in rows:
-        workbook.active.append(row)
-    workbook.save(path)
-    with zipfile.ZipFile(path) as archive:
-        members = {name: archive.read(name) for name in archive.namelist()}
-    with zipfile.ZipFile(path, "w") as archive:
-        for name, content in members.items():
-            for pattern, replacement in replacements:
-                content = re.sub(pattern, replacement, content)
-            archive.writestr(name, content)
-    return path
 
 
 def load_string_formula(path, value_xml, is_calculated):
@@ -353,45 +319,43 @@ def test_unsigned_offset_over_a_saved_negative_one_is_refused():
 
 
 @pytest.mark.parametrize(
-    "title",
+    "text",
     [
-        "unit,,,MHz",
-        ",,,x 200 kHz",
-        ",,,\u041c\u0413\u0446",
-        "Unit: MHz",
-        "All distances in MHz",
-        ",,,(in kHz)",
-        "Plan\n单位,,,兆赫",
+        "cell,channels,notes\nhall,1-5,2.4 GHz",
+        "cell,channels,notes\nhall,1..5,900 MHz",
+        "cell,channels,current,notes\nhall,1-5,2,900 MHz",
+        "Band,900 MHz\n版本,2\nRev,3\ncell,channels\nhall,1..5",
     ],
 )
-def test_row_of_units_above_the_header_is_refused(title):
-    with pytest.raises(InputError, match="row of units"):
-        merge_texts(f"{title}\nrule,type,cells,distance\nr,separation,a;b,2")
+def test_band_beside_channel_numbers_is_ignored(text):
+    assert merge_texts(text).cells["hall"].channels == (1, 2, 3, 4, 5)
 
 
-@pytest.mark.parametrize(("title", "distance"), [(",,,MHz", "2 MHz"), ("Plan for the 410 MHz band", "160")])
-def test_title_that_gives_no_value_its_unit_is_skipped(title, distance):
-    merged = merge_texts(f"{title}\nrule,type,cells,distance\nr,separation,a;b,{distance}")
-    assert merged.rules["r"].distance == 160
+@pytest.mark.parametrize("text", ["101 087 093", "124,036,048", "101 087"])
+def test_padded_list_is_not_read_as_one_channel(text):
+    with pytest.raises(InputError, match="readings"):
+        parse_channels(text, NumberFormat())
 
 
-@pytest.mark.parametrize("title", ["GSM900MHz plan", "WiFi5GHz", "HZ-Telecom sites", "Hertz Wireless Ltd"])
-def test_name_in_a_title_is_no_unit(title):
-    assert merge_texts(f"{title}\nrule,type,cells,distance\nr,separation,a;b,2").rules["r"].distance == 2
+def test_second_row_of_a_merged_header_is_refused(tmp_path):
+    workbook = openpyxl.Workbook()
+    for row in (["cell", "channels"], [None, 1, 2, 3], ["north", 4, 5, 6]):
+        workbook.active.append(row)
+    workbook.active.merge_cells("A1:A2")
+    workbook.active.merge_cells("B1:D1")
+    workbook.save(tmp_path / "cells.xlsx")
+    with pytest.raises(InputError, match="repeats the header"):
+        load_tables(tmp_path / "cells.xlsx")
 
 
-@pytest.mark.parametrize(
-    "title", ["MHz", "Distances in steps of 200 kHz", "Rules " * 30 + "in MHz", "Spacings [kHz]", "单位 兆赫"]
-)
-def test_unit_in_a_title_is_refused_beside_an_ignored_column_with_a_unit(title):
-    text = f"{title}\ndistance,rule,type,cells,Centre (MHz)\n2,r,separation,a;b,450"
-    with pytest.raises(InputError, match="row of units"):
-        merge_texts(text, renamed={"Centre (MHz)": "notes"})
+def test_separate_rows_with_one_name_and_different_notes_are_duplicates():
+    with pytest.raises(InputError, match=r"row 4: duplicate name 'town', also in row 2"):
+        merge_texts("cell,channels,notes\ntown,1,north club\npier,2,\ntown,7,south club")
+    merged = merge_texts("cell,channels,notes\ntown,1,club\npier,2,\ntown,7,club")
+    assert merged.cells["town"].channels == (1, 7)
 
 
-@pytest.mark.parametrize(
-    "title", ["All distances in Mc/s", "単位 メガヘルツ", "\u041c\u0413\u0446", ",,,,All distances in MHz"]
-)
-def test_unit_in_a_title_is_refused_in_any_spelling_and_column(title):
-    with pytest.raises(InputError, match="row of units"):
-        merge_texts(f"{title}\nrule,type,cells,distance,notes\nr,separation,a;b,2,")
+def test_adjacent_rows_with_different_notes_are_joined_with_a_notice():
+    table = parse_table("cell,channels,notes\ntown,1,day\ntown,7,night", "plan.csv")
+    assert merge_tables(SAVED, [table]).cells["town"].channels == (1, 7)
+    assert "rows 2 and 3 of 'town'" in table.notices[0]

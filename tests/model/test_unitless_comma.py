@@ -36,8 +36,7 @@ def test_explicit_lists_are_accepted():
     assert parse_channels("80,85,90") == [80, 85, 90]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is the documented form of a list")
-def test_decimal_comma_off_the_vhf_raster_is_refused_without_a_band_plan():
+def test_decimal_comma_below_the_vhf_band_is_refused_without_a_band_plan():
     """The text means 27.55 MHz."""
     with pytest.raises(InputError):
         parse_channels("27,55")

@@ -23,7 +23,8 @@ def read_channels(arguments):
 
 def write_offset(distance, number_format="General"):
     rules = [["rule", "type", "cells", "distance"], ["shift", "offset", "out, in", distance]]
-    workbook = write_workbook("plan.xlsx", cells=CELLS, rules=rules)
+    cells = [["cell", "channels"], ["out", "11600..11680"], ["in", "11600..11680"]]
+    workbook = write_workbook("plan.xlsx", cells=cells, rules=rules)
     workbook["rules"]["D2"].number_format = number_format
     workbook.save("plan.xlsx")
 
@@ -89,8 +90,8 @@ def test_distance_is_read_as_its_number_format_shows_it(distance, number_format,
         ("0.0", "write 5 for a number of channels, or a frequency such as '5 MHz'"),
         ("0%", "distance is '500%'"),
         ('0" channels of 25 kHz"', "distance is '5 channels of 25 kHz'"),
-        ('[<1]0" kHz";0" MHz"', "has a number format with conditions"),
-        ('0"."0', "has a number format with conditions or with text between the digits"),
+        ('[<1]0" kHz";0" MHz"', "has a number format that hides it, or has conditions"),
+        ('0"."0', "has conditions or text between the digits"),
     ],
 )
 def test_distance_with_an_ambiguous_number_format_is_refused(number_format, expected):
@@ -118,7 +119,7 @@ def test_names_keep_the_digits_that_their_format_shows():
 
 
 def test_sheet_with_its_table_in_one_column_is_read_and_a_skipped_sheet_is_named():
-    rules = [["rule,type,cells,distance"], [], ['apart,separation,"out, in",2']]
+    rules = [["rule,type,cells,distance (channels)"], [], ['apart,separation,"out, in",2']]
     write_workbook("plan.xlsx", cells=CELLS, rules=rules, readme=[["One row for each cell."]])
     assert read_document(f"plan.xlsx {VHF}")["rules"]["apart"]["distance"] == 2
     assert "Skipped plan.xlsx: sheet 'readme'" in run_validate(f"plan.xlsx {VHF}").stderr

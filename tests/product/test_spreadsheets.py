@@ -28,7 +28,6 @@ PLANNER_HEADER = ["站点", "小区名称", "可用频率（MHz）", "经度", "
 @pytest.fixture(autouse=True)
 def enter_table_directory(tmp_path, monkeypatch):
     monkeypatch.chdir(shutil.copytree(Path(__file__).parent / "tables", tmp_path / "tables"))
-    shutil.copy(ROOT / "examples" / "band-plan.toml", ".")
 
 
 def run_validate(arguments, exit_code=0):

@@ -241,7 +241,7 @@ def check_channel(plan: BandPlan, channel: int) -> None:
         )
 
 
-def _list_channels(entry: Cell | Rule) -> Iterable[int]:
+def list_entry_channels(entry: Cell | Rule) -> Iterable[int]:
     if isinstance(entry, Cell):
         optional = (channel for channel in (entry.current, entry.locked) if channel is not None)
         return chain(entry.channels, entry.preferred, optional)
@@ -249,7 +249,7 @@ def _list_channels(entry: Cell | Rule) -> Iterable[int]:
 
 
 def _collect_known_channels(entry: Cell | Rule, old: Cell | Rule | None) -> set[int | None]:
-    known: set[int | None] = set() if old is None else set(_list_channels(old))
+    known: set[int | None] = set() if old is None else set(list_entry_channels(old))
     if isinstance(entry, Cell) and isinstance(old, Cell) and entry.locked != old.locked:
         known.discard(entry.locked)
     return known
@@ -273,7 +273,7 @@ def find_violations(
             if in_force is not None:
                 known |= _collect_known_channels(entry, getattr(in_force, section).get(name))
             try:
-                for channel in _list_channels(entry):
+                for channel in list_entry_channels(entry):
                     if channel not in valid_channels and channel not in known:
                         check_channel(plan, channel)
                         valid_channels.add(channel)

@@ -4,7 +4,8 @@ import re
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass, replace
 from fractions import Fraction
-from itertools import groupby, islice
+from heapq import merge
+from itertools import filterfalse, groupby, islice
 from math import ceil, floor
 from typing import get_args
 from unicodedata import normalize
@@ -13,8 +14,9 @@ import msgspec
 
 from chanmesh import limits
 from chanmesh.errors import InputError
-from chanmesh.model.band_plan import BandPlan, check_channel
+from chanmesh.model.band_plan import BandPlan, check_channel, list_entry_channels
 from chanmesh.model.diagnostics import format_value
+from chanmesh.model.document import Cell
 from chanmesh.model.frequencies import (
     UNITS_BY_FOLDED_NAME,
     FrequencyUnit,
@@ -38,6 +40,7 @@ _UNIT = re.compile(r"[kmg]?hz", re.IGNORECASE | re.ASCII)
 _QUANTITY = rf"([0-9]{{1,18}}(?:\.[0-9]{{1,24}})?)(?: ?({_UNIT.pattern}))?"
 _SINGLE = re.compile(_QUANTITY, _UNIT.flags)
 _ITEM = re.compile(rf"{_QUANTITY}(?:-{_QUANTITY}(?: ?step ?{_QUANTITY})?)?(?:[ ,;|]+|$)", _UNIT.flags)
+_CHANNEL_COUNT_UNIT = re.compile(r" ?channels?$", re.IGNORECASE)
 _INTEGER = re.compile(r"([0-9]{1,18})(?:[.,]00?)?")
 _INEXACT_INTEGER = re.compile(r"[0-9]+\.(0{8}|9{8})[0-9]*")
 _DIRECTIONS: dict[str, Direction] = {
@@ -83,6 +86,29 @@ class NumberFormat:
     """Whether `plan` only stands in for an unknown plan, so that it says nothing about valid channels."""
     has_decimal_comma: bool = False
     """Whether other numbers of the same input have a decimal comma, although `comma` does not state it."""
+    saved_channels: frozenset[int] = frozenset()
+    """The channels that the entry names already. They stay valid after `plan` has withdrawn them."""
+    allows_withdrawn: bool = False
+    """Whether every multiple of the plan's unit is valid, because the saved document was lost."""
+
+    def is_kept(self, channel: int) -> bool:
+        """Return whether `channel` is valid even if `plan` lacks it."""
+        return channel in self.saved_channels or (self.allows_withdrawn and channel >= 0)
+
+    def list_channels(self, first: int, last: int) -> Iterable[int]:
+        """Return the valid channels from `first` to `last`, in ascending order."""
+        if self.plan is None:
+            return range(first, last + 1)
+        withdrawn = sorted(filterfalse(self.plan.has_channel, self.saved_channels))
+        return merge(
+            self.plan.list_channels(first, last), (kept for kept in withdrawn if first <= kept <= last)
+        )
+
+    def keep_channels(self, saved: Cell | Rule | None) -> "NumberFormat":
+        """Return this format for the text of an entry whose saved version is `saved`."""
+        if saved is None or self.plan is None:
+            return self
+        return replace(self, saved_channels=frozenset(list_entry_channels(saved)))
 
     def require_plan(self) -> BandPlan:
         if self.plan is None:
@@ -108,6 +134,14 @@ def normalize_keyword(text: str) -> str:
 
 def has_unit(text: str) -> bool:
     return bool(_UNIT.search(convert_full_width(text)))
+
+
+def is_bare_distance(text: str) -> bool:
+    """Return whether the distance `text` is not 0, and does not say whether it counts hertz or channels."""
+    text = convert_full_width(text)
+    return bool(re.search("[1-9]", text)) and not (
+        has_unit(text) or "[" in text or _CHANNEL_COUNT_UNIT.search(text)
+    )
 
 
 def is_numeric_text(text: str) -> bool:
@@ -155,13 +189,20 @@ def _parse_unitless(number: str) -> int:
     )
 
 
+def _convert_frequency(frequency_hz: int, numbers: NumberFormat) -> int:
+    plan = numbers.require_plan()
+    channel, remainder = divmod(frequency_hz - plan.origin_hz, plan.unit_hz)
+    return channel if not remainder and numbers.is_kept(channel) else plan.convert_frequency(frequency_hz)
+
+
 def _convert_channel(number: str, unit: FrequencyUnit | None, numbers: NumberFormat, is_literal: bool) -> int:
     """Return the channel that `number` in `unit` names. `is_literal` says that the text had brackets."""
     if unit is not None:
-        return numbers.require_plan().convert_frequency(convert_to_hertz(Fraction(number), unit))
+        return _convert_frequency(convert_to_hertz(Fraction(number), unit), numbers)
     channel, plan = _parse_unitless(number), numbers.plan
     if plan is not None and not numbers.is_plan_assumed:
-        check_channel(plan, channel)
+        if not numbers.is_kept(channel):
+            check_channel(plan, channel)
         if not is_literal and (readings := plan.find_frequency_readings(channel)):
             raise InputError(
                 f"{channel} has 2 readings; write [{channel}] for the channel at "
@@ -201,11 +242,14 @@ def _find_default_unit(items: list[tuple[str, ...]], numbers: NumberFormat) -> F
     return units[0] if units else None
 
 
-def _convert_edge(number: str, unit: FrequencyUnit, plan: BandPlan, is_lower: bool) -> int:
+def _convert_edge(number: str, unit: FrequencyUnit, numbers: NumberFormat, is_lower: bool) -> int:
     """Return the bound, as a channel number, of a range that ends at a channel or at the edge of a band."""
-    frequency_hz = convert_to_hertz(Fraction(number), unit)
+    plan, frequency_hz = numbers.require_plan(), convert_to_hertz(Fraction(number), unit)
     bound = Fraction(frequency_hz - plan.origin_hz, plan.unit_hz)
-    if not any(band.first - band.step < bound < band.last + band.step for band in plan.bands):
+    is_near_band = any(band.first - band.step < bound < band.last + band.step for band in plan.bands)
+    step = max(band.step for band in plan.bands)
+    is_near_saved = any(abs(bound - channel) < step for channel in numbers.saved_channels)
+    if not (is_near_band or is_near_saved or numbers.allows_withdrawn):
         return plan.convert_frequency(frequency_hz)  # Raises the error.
     return ceil(bound) if is_lower else floor(bound)
 
@@ -215,14 +259,16 @@ def _expand_frequency_range(
 ) -> Iterable[int]:
     """Return the band plan's channels in a range of frequencies that has no step."""
     first_text, _, last_text, last_unit, _, _ = item
-    description, plan = f"the range {first_text}-{last_text}", numbers.require_plan()
+    description = f"the range {first_text}-{last_text}"
     if numbers.is_plan_assumed:
         raise InputError(f"{description} needs a step, such as 'step 12.5 kHz', or --band-plan")
-    first = _convert_edge(first_text, unit, plan, is_lower=True)
-    last = _convert_edge(last_text, _get_unit(last_unit, None) or unit, plan, is_lower=False)
-    if next(plan.list_channels(first, last), None) is None:
+    first = _convert_edge(first_text, unit, numbers, is_lower=True)
+    last = _convert_edge(last_text, _get_unit(last_unit, None) or unit, numbers, is_lower=False)
+    if next(iter(numbers.list_channels(first, last)), None) is None:
+        if numbers.allows_withdrawn and 0 <= first <= last:
+            return first, last  # The whole range was withdrawn, and its step is unknown.
         raise InputError(f"{description} is descending, or has no channel of the band plan")
-    return plan.list_channels(first, last)
+    return numbers.list_channels(first, last)
 
 
 def _expand_item(item: tuple[str, ...], numbers: NumberFormat, is_literal: bool) -> Iterable[int]:
@@ -238,7 +284,7 @@ def _expand_item(item: tuple[str, ...], numbers: NumberFormat, is_literal: bool)
     if first > last:
         raise InputError(f"{description} is descending")
     if not step_text:
-        return range(first, last + 1) if numbers.plan is None else numbers.plan.list_channels(first, last)
+        return numbers.list_channels(first, last)
     if unit is None:
         if step_unit:
             raise InputError(f"{description} has no unit, but its step has one; write both units")
@@ -270,7 +316,7 @@ def parse_channels(text: str, numbers: NumberFormat = CHANNEL_NUMBERS, field: st
             if max(len(channels), listed_count // 4) > limits.MAX_CHANNEL_COUNT:
                 raise InputError(f"the limit is {limits.MAX_CHANNEL_COUNT} channels")
         if numbers.plan is not None:
-            for channel in channels:
+            for channel in filterfalse(numbers.is_kept, channels):
                 check_channel(numbers.plan, channel)
         return list(channels)
 
@@ -302,7 +348,10 @@ def parse_distance(text: str, numbers: NumberFormat, is_minimum: bool) -> int:
     With `is_minimum`, a frequency is rounded up to the plan's unit, which allows exactly the same channels.
     """
     with prefix_errors(_describe_field("distance", text)):
-        number, unit = _split_quantity(_normalize_numbers(text)[0], numbers)
+        quantity, channel_unit_count = _CHANNEL_COUNT_UNIT.subn("", _normalize_numbers(text)[0])
+        if channel_unit_count:
+            return _parse_unitless(quantity)
+        number, unit = _split_quantity(quantity, numbers)
         if unit is None:
             distance = _parse_unitless(number)
             if numbers.plan is not None and distance and re.search("[.,]00?$", text.strip()):

@@ -91,7 +91,7 @@ class TextPatch:
             if isinstance(text := fields.get("tuples"), str):
                 self._add_channels(min(len(text) // 2, sum(map(text.count, " ,;|\n")) + 1))
             with prefix_errors(f"{section[:-1]} {format_value(name)}"):
-                entry = _CONVERTERS[section](fields, saved, NumberFormat(self._plan))
+                entry = _CONVERTERS[section](fields, saved, NumberFormat(self._plan).keep_channels(saved))
             self._add_channels(_count_converted_channels(fields, entry))
             self._converted[key] = entry
         return self._converted[key]

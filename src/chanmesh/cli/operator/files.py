@@ -155,6 +155,8 @@ def load_files(files: InputFiles) -> DocumentFile | list[Table]:
             )
         ]
         _check_mapping(files.mapping, tables)
+        for notice in (notice for table in tables for notice in table.notices):
+            click.echo(escape_controls(notice), err=True)
         return tables
     if len(paths) > 1:
         raise InputError(

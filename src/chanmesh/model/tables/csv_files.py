@@ -5,6 +5,7 @@ import io
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from decimal import Decimal
+from typing import Self
 
 from chanmesh import limits
 from chanmesh.errors import InputError
@@ -20,6 +21,17 @@ _CONVERTED_WORD = re.compile(rf"true|false|({MONTHS})[a-z]*[-/. ]*[0-9].*", re.I
 
 class EscapedText(str):
     """Text that had the apostrophe of `escape_text`, so that no spreadsheet has converted it."""
+
+
+class StyledText(str):
+    """A workbook's text with a `style` that changes what a person reads, such as "struck-through text"."""
+
+    style: str
+
+    def __new__(cls, text: str, style: str) -> Self:
+        styled = super().__new__(cls, text)
+        styled.style = style
+        return styled
 
 
 def escape_text(text: str) -> str:

@@ -23,10 +23,9 @@ from chanmesh.model.parsing import (
     prefix_errors,
 )
 from chanmesh.model.rules import Constraint, Offset, Rule
-from chanmesh.model.tables.header_units import check_multiplier, check_title_step
-from chanmesh.model.tables.headers import FREQUENCY_COLUMNS
 from chanmesh.model.tables.misreadings import check_note_after_cells
 from chanmesh.model.tables.reading import Row, Table
+from chanmesh.model.tables.unit_checks import check_bands, check_units
 
 TRUE_WORDS = ("yes", "y", "true", "x", "是")
 FALSE_WORDS = ("no", "n", "false", "否")
@@ -223,17 +222,6 @@ def _has_decimal_comma(tables: Iterable[Table]) -> bool:
     )
 
 
-def _check_multipliers(table: Table, numbers: NumberFormat) -> None:
-    header = table.header
-    for text, column in zip(header.texts, header.columns, strict=True):
-        if column in FREQUENCY_COLUMNS:
-            with prefix_errors(f"{table.source}: row {header.number}"):
-                check_multiplier(text, column, replace(numbers, unit=header.units.get(column)))
-    for number, values in table.distance_titles:
-        with prefix_errors(f"{table.source}: row {number}"):
-            check_title_step(",".join(filter(None, values)), numbers)
-
-
 def find_named_cells(tables: Sequence[Table]) -> set[str]:
     """Return the own cells that the rules and constraints of `tables` refer to."""
     names = {row.fields["cell"] for row in _get_rows(tables, "constraints")}
@@ -243,15 +231,19 @@ def find_named_cells(tables: Sequence[Table]) -> set[str]:
 
 
 def merge_tables(
-    document: Document, tables: Sequence[Table], numbers: NumberFormat = CHANNEL_NUMBERS
+    document: Document,
+    tables: Sequence[Table],
+    numbers: NumberFormat = CHANNEL_NUMBERS,
+    replaced: Document | None = None,
 ) -> Document:
     """Return `document` with each row added, or updating the entry of the same name.
 
-    An existing entry keeps the fields for which its table has no column.
+    An existing entry keeps the fields for which its table has no column. It may also keep the channels
+    that the band plan has withdrawn, as may an entry of `replaced`, the document that the result replaces.
     """
     numbers = replace(numbers, has_decimal_comma=_has_decimal_comma(tables))
+    check_units(tables, numbers)
     for table in tables:
-        _check_multipliers(table, numbers)
         if numbers.comma == "decimal" and table.grouped_numbers:
             number, text = min(table.grouped_numbers.items())
             raise InputError(
@@ -262,13 +254,15 @@ def merge_tables(
     sections: dict[str, Collection[str]] = {"cells": cells, "rules": rules, "constraints": constraints}
     for section in sections:
         for row in _get_rows(tables, section):
+            row_numbers = numbers.keep_channels(getattr(replaced or document, section).get(row.name))
             with prefix_errors(f"{row.source} ({format_value(row.name)})"):
                 if section == "cells":
-                    cells[row.name] = _parse_cell_row(row, document, numbers)
+                    cells[row.name] = _parse_cell_row(row, document, row_numbers)
+                    check_bands(row.header, cells[row.name], numbers)
                 elif section == "rules":
-                    rules[row.name] = _parse_rule_row(row, document, cells, numbers)
+                    rules[row.name] = _parse_rule_row(row, document, cells, row_numbers)
                 else:
-                    constraints[row.name] = _parse_constraint_row(row, document, cells, numbers)
+                    constraints[row.name] = _parse_constraint_row(row, document, cells, row_numbers)
                 check_entry_count(section, len(sections[section]))
     document = msgspec.structs.replace(document, cells=cells, rules=rules, constraints=constraints)
     for table in tables:

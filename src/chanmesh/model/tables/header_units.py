@@ -5,7 +5,6 @@ from fractions import Fraction
 
 from chanmesh import limits
 from chanmesh.errors import InputError
-from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.frequencies import UNIT_EXPONENTS, UNITS_BY_FOLDED_NAME, FrequencyUnit
 from chanmesh.model.notation import NumberFormat, convert_full_width
@@ -33,9 +32,8 @@ _WHOLE_UNIT = re.compile(
 )
 _STEP = re.compile(r"(?:steps|units|multiples) of [0-9.,]+ ?[kmg]?hz|in [0-9.,]+ ?[kmg]?hz (?:steps|units)")
 _MAX_TITLE_LENGTH = 4096
-_MAX_STEP_HZ = 25_000_000
-"""A frequency in a title names a band if it is above this, and is near a band or above every band's width."""
-_GROUPED_MEGAHERTZ = re.compile(r"[1-9][0-9]?,[0-9]{3} ?mhz")
+_MAX_STEP_HZ = 200_000_000
+"""A frequency in a header names a band if it is above this, and otherwise may be the channels' width."""
 _CYRILLIC_WORD = re.compile(r"[\u0430-\u044f]+")
 _TITLE_SPELLINGS = {
     "ヘルツ": "hz",
@@ -104,26 +102,15 @@ def states_unit(title: str, counts_step: bool) -> bool:
     )
 
 
-def _is_near_band(frequency_hz: Fraction, plan: BandPlan) -> bool:
-    ranges = ((plan.get_frequency(band.first), plan.get_frequency(band.last)) for band in plan.bands)
-    return any(first <= 1.25 * frequency_hz and frequency_hz <= 1.25 * last for first, last in ranges)
+def states_step(header: str) -> bool:
+    """Return whether `header` has a frequency, which `check_multiplier` compares with the plan's unit."""
+    return bool(_FREQUENCY.search(_normalize_header(header)))
 
 
-def check_title_step(title: str, numbers: NumberFormat) -> None:
-    """Refuse a `title` with a frequency that may be the step of distances, unless it is the band plan's."""
-    if (plan := numbers.plan) is None or numbers.is_plan_assumed:
-        return
-    max_width_hz = max(((band.last - band.first) * plan.unit_hz for band in plan.bands), default=0)
-    for frequency in _FREQUENCY.finditer(_normalize_title(title)):
-        step_hz = _convert_to_hertz(frequency)
-        if _GROUPED_MEGAHERTZ.fullmatch(frequency[0]) and _is_near_band(1000 * step_hz, plan):
-            continue
-        is_step = step_hz <= _MAX_STEP_HZ or (step_hz <= max_width_hz and not _is_near_band(step_hz, plan))
-        if is_step and step_hz != plan.unit_hz:
-            raise InputError(
-                f"the title {format_value(title)} may give the step of distance, but in the band plan "
-                f"{plan.describe_unit()}; give each distance a unit, or delete the title"
-            )
+def list_bands(header: str) -> list[Fraction]:
+    """Return the hertz of each band that `header` names, as "6 GHz channels" does."""
+    frequencies = map(_convert_to_hertz, _FREQUENCY.finditer(_normalize_header(header)))
+    return [frequency_hz for frequency_hz in frequencies if frequency_hz > _MAX_STEP_HZ]
 
 
 def check_multiplier(header: str, column: str, numbers: NumberFormat) -> None:

@@ -29,11 +29,14 @@ IGNORED = "(ignored)"
 _ALL_COLUMNS = sorted({column for groups in COLUMNS.values() for group in groups for column in group})
 _UNIT_ROW_LABELS = ("", "unit", "units", "单位")
 _UNIT_SUFFIX = re.compile(r"(.+?)(?:_in)?(?:_|(?<![a-z]))([kmg]?hz)")
+_CHANNEL_COUNT_SUFFIX = re.compile(r"(?:_in)?_(?:channels|steps)$")
 
 
 def _split_unit(header: str) -> tuple[str, FrequencyUnit | None]:
     """Split "Channels (MHz)" into ("channels", "MHz")."""
     keyword = normalize_keyword(header[: limits.MAX_NAME_LENGTH]).replace("neighbor", "neighbour")
+    if _CHANNEL_COUNT_SUFFIX.sub("", keyword) == "distance":
+        return "distance", None
     match = _UNIT_SUFFIX.fullmatch(keyword)
     return (match[1], UNITS_BY_FOLDED_NAME[match[2]]) if match else (keyword or header.strip(), None)
 
@@ -76,6 +79,11 @@ class ColumnMapping:
                 return column, unit or target_unit
         return (NOTES, None) if keyword in NOTE_HEADERS else (keyword, unit)
 
+    def counts_channels(self, header: str) -> bool:
+        """Return whether `header`, or the column that it is mapped to, ends as "distance (channels)" does."""
+        targets = (target for name, target in self.renamed.items() if is_same_header(name, header))
+        return any(_CHANNEL_COUNT_SUFFIX.search(normalize_keyword(text)) for text in (header, *targets))
+
 
 @dataclass(frozen=True, slots=True)
 class Header:
@@ -85,6 +93,8 @@ class Header:
     columns: list[str]
     """For each of `texts`: its column, `NOTES`, `IGNORED`, or "" if the text is empty."""
     units: dict[str, FrequencyUnit]
+    counts_channels: bool
+    """Whether the header of `distance` states that it is a difference of channel numbers."""
 
     def list_missing_columns(self) -> list[str]:
         return [column for column in COLUMNS[self.section][0] if column not in self.columns]
@@ -108,7 +118,8 @@ def _list_candidates(record: Record, mapping: ColumnMapping) -> Iterable[Header]
             known = (*required, *optional, NOTES, "")
             columns = [column if column in known else IGNORED for column in columns]
         units = {column: unit for column, (_, unit) in zip(columns, mapped, strict=True) if unit}
-        yield Header(number, section, texts, columns, units)
+        counts_channels = "distance" in columns and mapping.counts_channels(texts[columns.index("distance")])
+        yield Header(number, section, texts, columns, units, counts_channels)
 
 
 def find_header(records: Mapping[str, Iterable[Record]], mapping: ColumnMapping) -> tuple[str, Header]:

@@ -6,11 +6,12 @@ likely a mistake, and stays an error.
 
 import re
 from collections.abc import Mapping, Sequence
-from itertools import takewhile
+from itertools import takewhile, zip_longest
 
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.notation import convert_full_width
+from chanmesh.model.tables.headers import IGNORED, NOTES, Header
 
 _ONE_CHANNEL = re.compile(r"[0-9]+([.,][0-9]+)?( ?[kmg]?hz)?", re.IGNORECASE)
 
@@ -38,6 +39,37 @@ def join_channel_columns(columns: Sequence[str], values: Sequence[str], is_workb
         *[""] * (len(channels) - 1),
         *values[start + len(channels) :],
     ]
+
+
+class RowJoiner:
+    """Checks that the rows with one name and one channel each describe one cell, and not two namesakes.
+
+    Rows that differ in a column that is not read may be different transmitters. They are refused if another
+    cell's row separates them. Adjacent ones are the usual form of a list with a note for each channel.
+    """
+
+    def __init__(self, header: Header) -> None:
+        self._header = header
+        self._first_rows: dict[str, tuple[int, Sequence[str]]] = {}
+        self._previous_name = ""
+        self.notice = ""
+        """Names the first adjacent rows that were joined although they differ."""
+
+    def add_row(self, name: str, number: int, values: Sequence[str]) -> None:
+        first_number, first_values = self._first_rows.setdefault(name, (number, values))
+        is_adjacent, self._previous_name = name == self._previous_name, name
+        columns = zip_longest(self._header.texts, self._header.columns, first_values, values)
+        for text, column, first, value in columns:
+            if column in (NOTES, IGNORED) and first and value and first != value:
+                if not is_adjacent:
+                    raise InputError(
+                        f"duplicate name {format_value(name)}, also in row {first_number}, which has another "
+                        f"{format_value(text)}; rename one, or make the rows of one cell adjacent"
+                    )
+                self.notice = self.notice or (
+                    f"rows with one name were joined into one cell, such as rows {first_number} and "
+                    f"{number} of {format_value(name)}, although their {format_value(text)} differs"
+                )
 
 
 def merge_row_fields(merged: dict[str, str], fields: Mapping[str, str]) -> None:

@@ -9,12 +9,13 @@ from chanmesh.model.diagnostics import format_value
 from chanmesh.model.notation import (
     convert_full_width,
     has_unit,
+    is_bare_distance,
     is_numeric_text,
     normalize_keyword,
     split_cell_names,
 )
 from chanmesh.model.parsing import RULE_TYPES
-from chanmesh.model.tables.csv_files import DELIMITERS, MONTHS, EscapedText, Record
+from chanmesh.model.tables.csv_files import DELIMITERS, MONTHS, EscapedText, Record, StyledText
 from chanmesh.model.tables.header_units import is_unit_label, mentions_unit, states_unit
 from chanmesh.model.tables.headers import (
     COLUMNS,
@@ -126,17 +127,19 @@ def _is_header(texts: Sequence[str], mapping: ColumnMapping) -> bool:
     return has_name_column or has_column_names(texts, mapping)
 
 
-def lacks_unit(header: Header, column: str, rows: Iterable[Mapping[str, str]]) -> bool:
+def _lacks_unit(header: Header, column: str, rows: Iterable[Mapping[str, str]]) -> bool:
     """Return whether `column` may hold frequencies, and has a number that is read as channels."""
     if column not in FREQUENCY_COLUMNS or header.units.keys() & {column, "channels"}:
         return False
+    if column == "distance":
+        return not header.counts_channels and any(is_bare_distance(row[column]) for row in rows)
     return any(re.search(r"\d", row[column]) and not has_unit(row[column]) for row in rows)
 
 
 def check_title_units(header: Header, titles: Sequence[Record], rows: Sequence[Mapping[str, str]]) -> None:
     """Refuse a unit or multiplier among `titles` that may be meant for a number of `rows` without one."""
     for index, column in enumerate(header.columns if titles else ()):
-        if not lacks_unit(header, column, rows):
+        if not _lacks_unit(header, column, rows):
             continue
         for number, values in titles:
             # Above an ignored column, a unit without other words is that column's.
@@ -170,6 +173,21 @@ def check_title_rows(header: Header, titles: Sequence[Record], mapping: ColumnMa
             f"row {number}: {format_value(list(filter(None, values)))} looks like {kind}, "
             f"but is above the header in row {header.number}; {remedy}"
         )
+
+
+def check_style(name: str, value: str) -> None:
+    if isinstance(value, StyledText):
+        raise InputError(
+            f"{name} is {format_value(str(value))} and has {value.style}, so a person may read it "
+            "differently; delete the text that does not apply, or clear that formatting"
+        )
+
+
+def check_styles(header: Header, values: Sequence[str]) -> None:
+    """Refuse a workbook's value whose style changes what a person reads, in a column that is read."""
+    for index, (value, column) in enumerate(zip_longest(values, header.columns)):
+        if column not in (NOTES, IGNORED):
+            check_style(column or f"column {index + 1}", value)
 
 
 def check_summary_label(label: str, group_names: Container[str] | None) -> None:

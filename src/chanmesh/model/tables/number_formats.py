@@ -10,7 +10,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 UNREADABLE = "#FORMAT!"
-"""Stands for a number whose format has conditions, or text between the digits."""
+"""Stands for a value whose number format hides it, or has conditions or text between the digits."""
 
 _TOKEN = re.compile(
     r"""(?P<separator>;)
@@ -46,6 +46,8 @@ def _parse_section(number_format: str, is_text: bool, is_zero: bool = False) -> 
         elif token.lastgroup in ("quoted", "quoted_symbol", "literal"):
             sections[-1][-1] += token[token.lastgroup]
         has_condition |= token.lastgroup == "condition"
+    if is_text and len(sections) == 4 and len(sections[3]) == 1:
+        return None  # The format hides the text, or shows another one.
     if is_text:
         return _Section(*next((parts for parts in sections if parts[1:-1] == ["@"]), ("", "@", "")))
     if len(sections[0]) != 3 or (has_condition and any(parts != sections[0] for parts in sections)):
@@ -57,7 +59,11 @@ def _parse_section(number_format: str, is_text: bool, is_zero: bool = False) -> 
 
 def format_text(text: str, number_format: str) -> str:
     section = _parse_section(number_format, True)
-    return text if section is None or not text else f"{section.prefix}{text}{section.suffix}"
+    if not text:
+        return text
+    if section is None:
+        return UNREADABLE
+    return f"{section.prefix}{text}{section.suffix}" if section.prefix or section.suffix else text
 
 
 def format_number(value: float, number_format: str) -> str:

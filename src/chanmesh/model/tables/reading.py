@@ -25,7 +25,7 @@ from chanmesh.model.tables.headers import (
     find_header,
     has_column_names,
 )
-from chanmesh.model.tables.layouts import is_one_channel, join_channel_columns, merge_row_fields
+from chanmesh.model.tables.layouts import RowJoiner, is_one_channel, join_channel_columns, merge_row_fields
 from chanmesh.model.tables.number_formats import UNREADABLE, GroupedNumber
 
 WORKBOOK_SUFFIXES = (".xlsx", ".xlsm")
@@ -54,8 +54,10 @@ class Table:
     source: str
     grouped_numbers: dict[int, str]
     """For each row that has one: a workbook's number with thousands separators."""
-    distance_titles: Sequence[Record] = ()
-    """The rows above the header, if a distance has no unit."""
+    has_title: bool
+    """Whether any row is above the header."""
+    notices: list[str]
+    """Sentences about readings that the table's author should check."""
 
 
 def _map_fields(columns: Sequence[str], values: Sequence[str], delimiter: str) -> dict[str, str]:
@@ -73,8 +75,8 @@ def _map_fields(columns: Sequence[str], values: Sequence[str], delimiter: str) -
                 )
             if value == UNREADABLE:
                 raise InputError(
-                    f"{column} has a number format with conditions or with text between the digits; "
-                    "format it as General or as text"
+                    f"{column} has a number format that hides it, or has conditions or text between "
+                    "the digits; format it as General or as text"
                 )
             fields[column] = value
     return fields
@@ -112,6 +114,8 @@ def _build_table(
     titles = list(takewhile(lambda record: record[0] < header.number, body))
     misreadings.check_title_rows(header, titles, mapping)
     header_rows = [header.texts]
+    with prefix_errors(f"row {header.number}"):
+        misreadings.check_styles(header, header.texts)
     first = next(body, None)
     if first is not None and (with_units := apply_unit_row(header, first)):
         header = with_units
@@ -120,7 +124,11 @@ def _build_table(
     channel_rows: dict[str, Row] = {}
     labels: set[str] = set()
     grouped_numbers: dict[int, str] = {}
+    joiner = RowJoiner(header)
     for number, values in chain([first] if first else [], body):
+        if not delimiter:
+            with prefix_errors(f"row {number}"):
+                misreadings.check_styles(header, values)
         if values in header_rows:
             continue
         for column, value in zip_longest(header.columns, values):
@@ -131,6 +139,7 @@ def _build_table(
             first_row = row
             if is_one_channel(row.fields.get("channels", "")):
                 first_row = channel_rows.setdefault(row.name, row)
+                joiner.add_row(row.name, number, values)
                 first_row.channel_texts.append(row.fields["channels"])
                 merge_row_fields(first_row.fields, row.fields)
             if first_row is row:
@@ -140,8 +149,8 @@ def _build_table(
         row.fields["channels"] = "\n".join(row.channel_texts)
     row_fields = [row.fields for row in rows]
     misreadings.check_title_units(header, titles, row_fields)
-    has_steps = "distance" in header.columns and misreadings.lacks_unit(header, "distance", row_fields)
-    return Table(header, rows, source, grouped_numbers, titles if has_steps else ())
+    notices = [f"{source}: {joiner.notice}"] if joiner.notice else []
+    return Table(header, rows, source, grouped_numbers, bool(titles), notices)
 
 
 def parse_table(text: str, source: str, mapping: ColumnMapping = NO_MAPPING) -> Table:
@@ -168,7 +177,12 @@ def _parse_single_column(records: Sequence[Record], source: str, mapping: Column
     if not has_column_names(re.split(f"[\n{DELIMITERS}]", start), mapping):
         return None
     text = "\n".join(lines.get(number, "") for number in range(1, max(lines) + 1))
-    return parse_table(text, source, mapping)
+    table = parse_table(text, source, mapping)
+    for number, values in records:
+        if number >= table.header.number:
+            with prefix_errors(f"{source}: row {number}"):
+                misreadings.check_style("the line", next(filter(None, values)))
+    return table
 
 
 def _read_bytes(path: Path) -> bytes:
