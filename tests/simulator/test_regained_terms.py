@@ -1,11 +1,11 @@
 """The checkers report a wrong history of a constraint after its declarer has lost its disk."""
 
 import pytest
+from chanmesh.testing.simulator.checkers.regained_terms import check_regained_terms
 
 from chanmesh.checkers.problem import SUPERSEDED
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.leader.rows import RESTORED_KEY
-from chanmesh.testing.simulator.checkers.regained_terms import check_regained_terms
 from chanmesh.testing.simulator.seeds import run_seed
 from tests.core.test_lost_entries import commit_patch, create_backups, restore_backups
 from tests.core.test_lost_links import replace_disks

@@ -61,28 +61,43 @@ _SEED_MODES = ("faults", "losses", "liveness")
 @click.option("--faults", is_flag=True, help="With --seeds: inject crashes, partitions and lost disks.")
 @click.option("--losses", is_flag=True, help="With --seeds: lose disks and the registry beside outages.")
 @click.option("--liveness", is_flag=True, help="With --seeds: keep faults, and time unrelated changes.")
+@click.option(
+    "--sweep", is_flag=True, help="With --seeds: run every sequence of up to three losses for each."
+)
+@click.option("--script", help="Check the promises on one script that --sweep has printed.")
 @click.option("--processes", type=click.IntRange(1), help="With --seeds.  [default: all cores]")
-@click.option("--trace", is_flag=True, help="With --seeds: print every event and message.")
+@click.option("--trace", is_flag=True, help="With --seeds or --script: print every event and message.")
 def simulate_command(
-    scenario: Path | None, seeds: str | None, search: str, search_option: tuple[str, ...], **flags: Any
+    scenario: Path | None,
+    seeds: str | None,
+    script: str | None,
+    search: str,
+    search_option: tuple[str, ...],
+    **flags: Any,
 ) -> None:
     """Run the production agents and leader in a deterministic simulator.
 
     With SCENARIO, solve it under the reference WAN, verify a solution and report simulated times.
-    With --seeds, run small random instances and check every promise.
+    With --seeds or --script, run small instances and check every promise.
     """
     base = SEARCH_PRESETS[search]
     options = AgentOptions(search=parse_search_options(base, search_option))
-    if scenario is not None and seeds is None:
-        _reject_flags({*_SEED_MODES, "processes", "trace"}, "SCENARIO")
+    if [scenario, seeds, script].count(None) != 2:
+        raise click.UsageError("expected either SCENARIO or --seeds, or else --script")
+    if scenario is not None:
+        _reject_flags({*_SEED_MODES, "sweep", "processes", "trace"}, "SCENARIO")
         _run_scenario(scenario, options, flags)
-    elif seeds is not None and scenario is None:
+    elif script is not None:
+        _reject_flags(flags.keys() - {"trace"}, "--script")
+        _run_script(script, options, flags["trace"])
+    elif seeds is not None and flags["sweep"]:
+        _reject_flags(flags.keys() - {"sweep", "processes", "report"}, "--sweep")
+        _run_sweep(parse_seed_range(seeds), options, flags)
+    elif seeds is not None:
         _reject_flags(flags.keys() - {*_SEED_MODES, "processes", "trace", "report"}, "--seeds")
         if flags["liveness"]:
             _reject_flags({"faults", "losses"}, "--liveness")
         _run_seeds(parse_seed_range(seeds), options, flags)
-    else:
-        raise click.UsageError("expected either SCENARIO or --seeds")
 
 
 def _replace_option(options: Any, name: str, text: str) -> Any:
@@ -179,6 +194,36 @@ def _run_seeds(seeds: range, agent_options: AgentOptions, flags: dict[str, Any])
         mode = "".join(f" --{name}" for name in _SEED_MODES if flags[name])
         command = f"chanmesh simulate --seeds {seed}{mode} --trace"
         raise ChanmeshError(f"{len(summary.failures)} seeds failed. `{command}` reproduces this: {message}")
+
+
+def _run_sweep(seeds: range, agent_options: AgentOptions, flags: dict[str, Any]) -> None:
+    from chanmesh.testing.simulator.sweep.cases import iterate_cases
+    from chanmesh.testing.simulator.sweep.driver import run_sweep
+
+    cases, process_count = list(iterate_cases(seeds)), flags["processes"] or os.cpu_count() or 1
+    with Console(stderr=True).status("starting") as display:
+        summary = run_sweep(
+            cases,
+            agent_options,
+            process_count,
+            lambda count: display.update(f"{count} of {len(cases)} scripts"),
+        )
+    _print_report(summary.build_report(), flags["report"])
+    if summary.failures:
+        script, message = next(iter(summary.failures.items()))
+        command = f"chanmesh simulate --script '{script}' --trace"
+        failure_count = summary.failure_counts.total()
+        raise ChanmeshError(f"{failure_count} scripts failed. `{command}` reproduces this: {message}")
+
+
+def _run_script(text: str, agent_options: AgentOptions, has_trace: bool) -> None:
+    from chanmesh.testing.simulator.sweep.driver import run_script
+    from chanmesh.testing.simulator.sweep.scripts import parse_script
+
+    violations = run_script(parse_script(text), agent_options, click.echo if has_trace else None).violations
+    click.echo(json.dumps({"violations": violations}, indent=2))
+    if violations:
+        raise ChanmeshError(f"the script failed: {violations[0]}")
 
 
 def _print_report(report: dict[str, Any], path: Path | None) -> None:

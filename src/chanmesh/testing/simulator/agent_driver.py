@@ -169,6 +169,12 @@ class AgentDriver(Process):
             self.request_step()
             self.scheduler.call_later(self.cluster.timing.lookup_s, self._connect, self.generation)
 
+    def break_session(self, delay_s: float) -> None:
+        """Lose the control session at once. The leader notices after `delay_s`."""
+        if (leader := self.session) is not None:
+            leader.close_session(self.operator, delay_s)
+            self.lose_session(leader)
+
     def refresh_presence(self, peers: Iterable[str]) -> None:
         for peer in peers:
             if peer not in self._watched:

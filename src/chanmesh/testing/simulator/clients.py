@@ -54,28 +54,30 @@ class Clients:
         self._submit_until_acknowledged(file, [], is_replacement=self._cluster.random.random() < 0.3)
 
     def submit_document(
-        self, data: JsonObject, is_forced: bool = False, defers_offline: bool = False
+        self, data: JsonObject, is_forced: bool = False, defers_offline: bool = False, is_patch: bool = False
     ) -> WriteReply:
-        """Apply the whole file `data` once, and raise the agent's refusal.
+        """Apply `data` once, and raise the agent's refusal. Without `is_patch`, it is a whole file.
 
         As with `chanmesh apply`, a file without the section `accepted` keeps the agent's consent decisions.
         """
-        driver, file = (
-            self._cluster.agents[data["operator"]],
-            convert_document(parse_document(remove_history(data))),
+        driver = self._cluster.agents[data["operator"]]
+        file = convert_document(parse_document(remove_history(data)))
+        request = Request(
+            file, is_forced, driver.agent.is_frozen, "accepted" not in data, defers_offline, is_patch
         )
-        request = Request(file, is_forced, driver.agent.is_frozen, "accepted" not in data, defers_offline)
-        reply = self._send_request(driver, request, is_replacement=True, on_acknowledged=lambda: None)
+        reply = self._send_request(driver, request, not is_patch, on_acknowledged=lambda: None)
         self._add_file(convert_document(driver.agent.document))
         return reply
 
-    def confirm_document(self, data: JsonObject, defers_offline: bool = False) -> None:
+    def confirm_document(
+        self, data: JsonObject, defers_offline: bool = False, is_patch: bool = False
+    ) -> None:
         """Apply `data`, and answer the prompt with yes if there is one."""
         try:
-            self.submit_document(data, is_forced=False, defers_offline=defers_offline)
+            self.submit_document(data, False, defers_offline, is_patch)
         except ConsentChangeError:
             self._cluster.counters["prompted_save_count"] += 1
-            self.submit_document(data, is_forced=True, defers_offline=defers_offline)
+            self.submit_document(data, True, defers_offline, is_patch)
 
     def needs_document(self, operator: str) -> bool:
         """Return whether the agent's status asks for a document. One confirmation on a disk must suffice."""

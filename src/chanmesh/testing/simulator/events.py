@@ -107,7 +107,7 @@ class EventPlan:
         self._end_unknown_names()
 
     def _end_unknown_names(self) -> None:
-        """After a cold start, a name that never joined counts as offline until the cooperative says otherwise."""
+        """After a cold start, a name that never joined counts as offline until the cooperative acts."""
         cluster, history = self._cluster, self._recorder.history
         if not history.cold_starts or self._has_ended_names or not cluster.leader.is_serving:
             return

@@ -91,32 +91,33 @@ def has_undetectable_fault(history: History, operator: str, since: float, until:
 
 
 def may_vanish(history: History, operator: str, save: Save, until: float) -> bool:
-    """E1 and E2: return whether a fault by `until` may have erased `save` unnoticed."""
+    """Return whether a fault by `until` may have erased `save` unnoticed.
+
+    That takes E1 or E2, or a revocation, after which the registry keeps nothing about the member.
+    """
     return any(
         may_erase(history, operator, fault, save)
         and (
             not is_heard(history, operator, save, fault.time)
             or is_undetectable(history, operator, fault, until)
+            or history.was_revoked(operator, save.time, until)
         )
         for fault in history.list_disk_faults(operator, save.time, until)
     )
 
 
 def list_binding_saves(
-    history: History, operator: str, time: float, until: float | None = None, is_confirmed: bool = False
+    history: History, operator: str, time: float, is_confirmed: bool = False
 ) -> list[Save]:
     """Return the last save that was acknowledged before `time` and must not vanish, and all later ones.
 
-    Faults count up to `until`, which defaults to `time`. With `is_confirmed`, the reply must have confirmed the save's locks and withdrawals. The result is empty
+    With `is_confirmed`, the reply must have confirmed the save's locks and withdrawals. The result is empty
     if there is no such save.
     """
-    until = time if until is None else until
-    saves = [each for each in history.saves.get(operator, ()) if each.time <= until]
+    saves = [each for each in history.saves.get(operator, ()) if each.time <= time]
     for index, save in reversed(list(enumerate(saves))):
         replied_at = save.confirmed_at if is_confirmed else save.acknowledged_at
-        if history.was_revoked(operator, 0.0, until) and history.was_disk_lost(operator, save.time, until):
-            break  # The registry keeps nothing about a revoked member.
-        if replied_at < time and not may_vanish(history, operator, save, until):
+        if replied_at < time and not may_vanish(history, operator, save, time):
             return saves[index:]
     return []
 

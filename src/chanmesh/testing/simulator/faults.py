@@ -221,10 +221,8 @@ class FaultInjector:
                 self._call_later(duration_s, cluster.agents[name].notify_reconnected, peer)
 
     def break_session(self, driver: AgentDriver) -> None:
-        leader = driver.session
-        if leader is not None:
-            leader.close_session(driver.operator, self._random.choice([0.01, 1.0]) * self._random.random())
-            driver.lose_session(leader)
+        if driver.session is not None:
+            driver.break_session(self._random.choice([0.01, 1.0]) * self._random.random())
 
     def misreport_presence(self, driver: AgentDriver) -> None:
         """Tell `driver`, or every agent, something arbitrary about one operator."""

@@ -41,7 +41,7 @@ class SavedRevision(NamedTuple):
 
 
 class Request(NamedTuple):
-    """A client's write of a whole file."""
+    """A client's write."""
 
     file: JsonObject
     is_forced: bool = True
@@ -50,6 +50,8 @@ class Request(NamedTuple):
     omits_consent: bool = False
     """The file has no sections `accepted` and `declined`."""
     defers_offline: bool = False
+    is_patch: bool = False
+    """`file` is the result of an edit of the document that the agent served."""
 
 
 @dataclass(slots=True)

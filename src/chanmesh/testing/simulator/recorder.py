@@ -215,9 +215,13 @@ class Recorder(Observer):
         self._attempts.record_step(driver, output)
         self._record_secret(operator, output.writes.get(agent_rows.HEADER_KEY))
         for key, data in output.writes.items():
-            if data and key.startswith(agent_rows.VOTE_PREFIX):
-                if (values := msgpack.decode(data, type=agent_rows.Candidate).values) is not None:
-                    self._vote_channels[bytes.fromhex(key.removeprefix(agent_rows.VOTE_PREFIX))] = values
+            is_vote = key.startswith(agent_rows.VOTE_PREFIX)
+            if (
+                is_vote
+                and data
+                and (values := msgpack.decode(data, type=agent_rows.Candidate).values) is not None
+            ):
+                self._vote_channels[bytes.fromhex(key.removeprefix(agent_rows.VOTE_PREFIX))] = values
         if (index := self._find_save_index(operator, agent.revisions.saved)) is None:
             self.record_save(driver, None)
         else:

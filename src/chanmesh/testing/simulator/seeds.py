@@ -3,20 +3,24 @@
 import multiprocessing
 import traceback
 from collections import Counter
-from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from time import perf_counter
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.testing.simulator.checkers import check_history
+from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.counters import collect_counters
+from chanmesh.testing.simulator.history import History
 from chanmesh.testing.simulator.liveness import CHANGE_TIMEOUT_S, LivenessRun
-from chanmesh.testing.simulator.recorder import Trace
+from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scenario import summarize_latencies
 from chanmesh.testing.simulator.seed_run import SeedRun
+
+Item = TypeVar("Item")
+Value = TypeVar("Value")
 
 MAX_REPORTED_FAILURES = 50
 ERROR_COUNTERS = (
@@ -28,8 +32,15 @@ ERROR_COUNTERS = (
 """Paths that only a buggy agent can make another reach. They would otherwise mask that bug."""
 
 
-class SeedOutcome(NamedTuple):
-    seed: int
+class Run(Protocol):
+    recorder: Recorder
+    history: History
+    cluster: Cluster
+
+    def run(self) -> None: ...
+
+
+class Outcome(NamedTuple):
     violations: list[str]
     counters: Counter[str]
     latencies_s: list[float]
@@ -46,13 +57,13 @@ class Summary:
     """For each counter, the number of seeds that reached it."""
     latencies_s: list[float] = field(default_factory=list)
 
-    def add_outcome(self, outcome: SeedOutcome) -> None:
+    def add_outcome(self, seed: int, outcome: Outcome) -> None:
         self.seed_count += 1
         self.latencies_s += outcome.latencies_s
         self.totals.update(outcome.counters)
         self.seed_counts.update(outcome.counters.keys())
         if outcome.violations:
-            self.failures[outcome.seed] = outcome.violations[0]
+            self.failures[seed] = outcome.violations[0]
 
     def build_report(self) -> dict[str, Any]:
         return {
@@ -73,9 +84,12 @@ def run_seed(
     trace: Trace | None = None,
     is_liveness: bool = False,
     has_losses: bool = False,
-) -> SeedOutcome:
+) -> Outcome:
     arguments = (seed, has_faults, agent_options, trace)
-    run = LivenessRun(*arguments) if is_liveness else SeedRun(*arguments, has_losses)
+    return check_run(LivenessRun(*arguments) if is_liveness else SeedRun(*arguments, has_losses))
+
+
+def check_run(run: Run) -> Outcome:
     errors = []
     try:
         run.run()
@@ -88,7 +102,17 @@ def run_seed(
     latencies_s = [
         each.latency_s for each in run.history.timed_requests if each.timeout_s == CHANGE_TIMEOUT_S
     ]
-    return SeedOutcome(seed, check_history(run.history) + errors, counters, latencies_s)
+    return Outcome(errors + check_history(run.history), counters, latencies_s)
+
+
+def map_over_processes(
+    function: Callable[[Item], Value], items: Sequence[Item], process_count: int, chunk_size: int = 8
+) -> Iterator[Value]:
+    if (process_count := min(process_count, len(items))) <= 1:
+        yield from map(function, items)
+        return
+    with multiprocessing.get_context("spawn").Pool(process_count) as pool:
+        yield from pool.imap(function, items, chunk_size)
 
 
 def run_seeds(
@@ -110,15 +134,8 @@ def run_seeds(
         is_liveness=is_liveness,
         has_losses=has_losses,
     )
-    with ExitStack() as stack:
-        outcomes: Iterable[SeedOutcome] = map(run, seeds)
-        if min(process_count, len(seeds)) > 1:
-            pool = stack.enter_context(
-                multiprocessing.get_context("spawn").Pool(min(process_count, len(seeds)))
-            )
-            outcomes = pool.imap(run, seeds, chunksize=8)
-        for outcome in outcomes:
-            summary.add_outcome(outcome)
-            on_progress(summary.seed_count)
+    for seed, outcome in zip(seeds, map_over_processes(run, seeds, process_count), strict=True):
+        summary.add_outcome(seed, outcome)
+        on_progress(summary.seed_count)
     summary.duration_s = perf_counter() - started_at
     return summary

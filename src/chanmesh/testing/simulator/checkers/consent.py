@@ -110,7 +110,7 @@ def _check_kept_acceptances(history: History, operator: str, save: Save) -> Iter
 
 
 def _find_earlier_terms(operator: str, documents: list[JsonObject]) -> set[tuple[str, str, Hashable]]:
-    """Return (neighbour, name, terms) for each edited constraint of `operator` that binds on earlier terms."""
+    """Return (neighbour, name, terms) for each constraint of `operator` that binds on earlier terms."""
     problem = build_problem(documents)
     return {
         (get_neighbour(each.definition), name, get_terms(each.definition))

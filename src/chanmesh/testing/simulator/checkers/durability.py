@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from chanmesh.checkers.problem import JsonObject, remove_history
-from chanmesh.testing.simulator.fault_model import list_binding_saves
+from chanmesh.testing.simulator.fault_model import may_vanish
 from chanmesh.testing.simulator.history import History, Save
 
 _CONSENT_SECTIONS = ("accepted", "declined")
@@ -56,7 +56,7 @@ def _check_restarts(history: History) -> Iterator[str]:
         for save in [each for each in saves if each.acknowledged_at <= time][-1:]:
             is_missing = _find_origin(saves, index) < save.revision.save_index
             if is_missing and not history.was_disk_lost(operator, save.time, time):
-                yield f"{operator} restarted at {time} s without its acknowledged revision {save.revision.number}"
+                yield f"{operator} restarted at {time} s without revision {save.revision.number}"
 
 
 def _check_reads(history: History) -> Iterator[str]:
@@ -65,6 +65,19 @@ def _check_reads(history: History) -> Iterator[str]:
         saves = history.saves.get(result.operator, [])
         if (result.saved_revision or result.revision) != (saves[index].revision.number if index >= 0 else 0):
             yield f"{result} is not about the revision that its agent serves"
-        for save in list_binding_saves(history, result.operator, started_at, until=ended_at)[:1]:
-            if _find_origin(saves, index) < save.revision.save_index:
+        included, replaced_count = _list_included(saves, index)
+        for save in saves[replaced_count:]:
+            is_missing = save.revision.save_index not in included and save.acknowledged_at < started_at
+            if is_missing and not may_vanish(history, result.operator, save, ended_at):
                 yield f"the acknowledged revision {save.revision.number} has vanished unnoticed: {result}"
+
+
+def _list_included(saves: list[Save], index: int) -> tuple[set[int], int]:
+    """Return the saves that the save `index` builds on, and how many earlier ones a whole file replaced."""
+    included = set()
+    while index >= 0:
+        included.add(index)
+        if (request := saves[index].request) is not None and not request.is_patch:
+            break
+        index = saves[index].parent_index
+    return included, max(index, 0)

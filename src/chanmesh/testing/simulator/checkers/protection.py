@@ -12,7 +12,7 @@ from chanmesh.testing.simulator.fault_model import has_undetectable_fault, list_
 from chanmesh.testing.simulator.history import MAX_TRANSACTION_S, Epoch, History, OperatorState, Read
 
 Constraints = dict[tuple[str, str], tuple[str, bool]]
-"""(declarer, name) of each constraint that binds on a link, to the first member's cell and whether it holds."""
+"""(declarer, name) of each constraint that binds on a link, to one end's cell and whether it holds."""
 
 
 def check_protection(history: History) -> Iterator[str]:
@@ -115,7 +115,7 @@ def _check_moves(history: History, epoch: Epoch, operator: str, states: list[Ope
         if conflicts and all(conflicts):
             since = min(states[-1].epoch.time, peer_states[-1].epoch.time)
             if not any(has_undetectable_fault(history, name, since, epoch.time) for name in (operator, peer)):
-                yield f"epoch {epoch.number} moves {operator} to {channels}, onto the channels of {peer}: {conflicts[-1]}"
+                yield f"epoch {epoch.number} moves {operator} onto the channels of {peer}: {conflicts[-1]}"
 
 
 def _index_by_cell(constraints: Constraints) -> dict[str, set[tuple[str, str]]]:
@@ -138,7 +138,7 @@ def _check_locks(history: History, epoch: Epoch, operator: str, states: list[Ope
             and all(save.revision.document["cells"].get(cell, {}).get("locked") == channel for save in saves)
             and not has_undetectable_fault(history, operator, states[-1].epoch.time, epoch.time)
         ):
-            yield f"epoch {epoch.number} moves {operator}/{cell}, locked on {channel} at {saves[0].confirmed_at} s"
+            yield f"epoch {epoch.number} moves {operator}/{cell}, which is locked on {channel}"
 
 
 def _check_band_plan(

@@ -1,0 +1,1 @@
+"""Runs every sequence of up to three losses on a small cooperative, between saves and outages."""
