@@ -39,7 +39,9 @@ class AgentContext:
         self.stamps = StampLog(transaction, random_bytes)
         self.revisions = RevisionLog(operator, transaction)
         self.disclosure = DisclosureLog(transaction)
-        self.committed = CommittedState(transaction, self.revisions, self.disclosure, self.stamps, random_bytes)
+        self.committed = CommittedState(
+            transaction, self.revisions, self.disclosure, self.stamps, random_bytes
+        )
         self.history = History(operator, transaction, options.history_length)
         self.rows = AttemptRows(transaction)
         self.peers = PeerDirectory()

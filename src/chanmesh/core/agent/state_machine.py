@@ -8,7 +8,7 @@ the leader refuses its vote, and its refutation fails the audit.
 
 import os
 from collections.abc import Callable, Collection, Mapping
-from itertools import chain, compress
+from itertools import chain
 from math import inf
 from typing import cast
 
@@ -20,31 +20,40 @@ from chanmesh.core.agent.audit.unsat_core import build_explanation
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.editing import DocumentEditor, Edit
 from chanmesh.core.agent.leader_session import LeaderSession
-from chanmesh.core.agent.link.copies import build_copy
-from chanmesh.core.agent.link.key_delivery import KeyDelivery
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
-from chanmesh.core.agent.outdated_ends import mark_outdated_ends
+from chanmesh.core.agent.link.copies import LinkCopier
+from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.storage.replay import LogReplayer
-from chanmesh.core.agent.storage.rows import HEADER_KEY, RESTORED_KEY
+from chanmesh.core.agent.storage.rows import HEADER_KEY
 from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
+from chanmesh.core.recovery.draft import Draft
+from chanmesh.core.recovery.states import StoreState
 from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.consent import CellDisclosure, ConsentChange
+from chanmesh.model.consent import CellDisclosure
 from chanmesh.model.document import Document
-from chanmesh.model.editing import CONSENT_SECTIONS
 from chanmesh.model.explanation import Explanation
+from chanmesh.model.glossary import FROZEN_REASON
+from chanmesh.model.replies import WriteReply
 from chanmesh.model.restrictions import find_held_locks
 from chanmesh.model.result import AgentState, AgentStatus, InForce, Result
-from chanmesh.wire.control import ChangeState, LeaderMessage, Presence, Rechecked, Standing, Update
-from chanmesh.wire.declaration import Declaration
-from chanmesh.wire.peer import AuditMessage, CopyMessage, CopyReply, CopyRequest, Frame, PeerMessage
+from chanmesh.wire.control import (
+    ChangeState,
+    LeaderMessage,
+    Presence,
+    Rechecked,
+    RecoveryState,
+    Revision,
+    Update,
+)
+from chanmesh.wire.peer import AuditMessage, CopyMessage, Frame, LinkHandshake, PeerMessage
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
 MAX_WAITING_MESSAGE_BYTES = 32 << 20
@@ -79,9 +88,10 @@ class Agent:
         self.links: Mapping[str, Link] = context.committed.links
         self.revisions = context.revisions
         self._committed = context.committed
-        self._recovery = recovery = StoreRecovery(context)
-        self._key_delivery = KeyDelivery(context)
-        self._replayer = LogReplayer(context, recovery, self._key_delivery)
+        self._tracker = context.committed.tracker
+        self._copier = LinkCopier(context, lambda: self.session.request_sync())
+        self._recovery = recovery = StoreRecovery(context, self._copier)
+        self._replayer = LogReplayer(context, recovery)
         self.attempts = attempts = AttemptTable(context)
         self._auditor = Auditor(context, attempts)
         self._completions = CompletionSelector(context, self._auditor)
@@ -98,12 +108,9 @@ class Agent:
         self._messages: list[tuple[str, Frame | AuditMessage]] = []
         self._message_bytes = 0
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
-        self._held_frames: dict[str, Frame] = {}
-        """The last frame of each peer whose copy is awaited."""
-        self._early_requests: dict[str, CopyRequest] = {}
-        """Those for an epoch that is not applied yet."""
         context.peers.watch_peers(self.declarations.declarations)
         self._change.update_state(self._auditor.list_owned_notices())
+        self.editor = DocumentEditor(self, context)
 
     # Events
 
@@ -126,6 +133,12 @@ class Agent:
 
     def on_peer_reconnected(self, peer: str) -> None:
         self._context.peers.pending.setdefault(peer, None)
+
+    def on_key_replaced(self) -> None:
+        """The coordinator refuses this agent, because another key has its name. An update ends that."""
+        if not self._committed.header.is_key_replaced:
+            self._committed.header.is_key_replaced = self._context.has_event = True
+            self._context.transaction.require_sync()
 
     def set_band_plan(self, plan: BandPlan | None, version: int) -> None:
         """Call it after each start too. A lower `version` than the present one is ignored."""
@@ -171,7 +184,9 @@ class Agent:
 
     @property
     def has_unconfirmed_lock(self) -> bool:
-        """Whether a vote that moves a locked cell may still commit. The answer to a read settles that."""
+        """Whether a vote, or the agent with a newer key, may move a locked cell. A read settles that."""
+        if self._committed.header.is_key_replaced:
+            return any(cell.locked is not None for cell in self.document.cells.values())
         locks = find_held_locks(self.document, self._committed.header.values).items()
         votes = self._committed.candidates.values()
         return any(each.values is not None and not locks <= each.values.items() for each in votes)
@@ -182,61 +197,32 @@ class Agent:
         return InForce(header.in_force.number, header.values) if self._committed.is_in_force else None
 
     @property
-    def copied_ends(self) -> dict[str, Declaration]:
-        """The own ends of the links that are not verified, as far as the neighbours have returned them."""
-        copies = ((peer, copy.declaration) for peer, copy in self._recovery.copier.replies.items())
-        return {
-            peer: end
-            for peer, end in copies
-            if end
-            and (self.links[peer].state if peer in self.links else self._committed.header.lost_revision)
-        }
+    def store_state(self) -> StoreState:
+        return self._tracker.state
 
     @property
-    def copied_links(self) -> dict[str, Link]:
-        """The unverified links as the neighbours hold them, without the neighbours' values."""
-        replies = self._recovery.copier.replies
-        return {
-            peer: Link(LinkEnd(end, replies[peer].values), LinkEnd(other, ()), LinkState.UNVERIFIED)
-            for peer, end in self.copied_ends.items()
-            if (other := replies[peer].sender_declaration) is not None
-        }
-
-    def get_copy(self, peer: str) -> CopyReply:
-        return self._recovery.copier.replies[peer]
-
-    def list_resharings(self, document: Document, keeps_consent: bool) -> list[ConsentChange]:
-        """Return the consent that `document` would give beyond the last state in force, as far as known."""
-        index, guard = self.declarations.derive_index(document), self._recovery.lost_entries.resharing
-        return list(guard.compare_index(index, self._recovery.copier.replies, keeps_consent))
-
-    def list_outdated_peers(self) -> set[str]:
-        """Return the neighbours whose links are not verified since this store was found to lack epochs."""
-        header, unverified = self._committed.header, set(self._committed.link_digests)
-        return unverified if header.has_missed_epochs else unverified.intersection(header.restored_links)
-
-    def list_uncopied_peers(self) -> list[str]:
-        """Return the neighbours that have not said which cells a lost state shares with them."""
-        unlinked = {peer for peer, copy in self._recovery.copier.replies.items() if copy.is_unlinked}
-        return sorted(
-            peer for peer, link in self.links.items() if link.own == UNKNOWN_END and peer not in unlinked
-        )
+    def is_marked(self) -> bool:
+        """Whether the store may be old and awaits the leader's answer. It saves nothing meanwhile."""
+        return self._tracker.is_suspect
 
     @property
-    def lost_state_withdrawals(self) -> list[tuple[str, str, str]]:
-        """(peer, cell, name) of each acceptance that was withdrawn while a lost state is in force.
+    def is_frozen(self) -> bool:
+        """Whether the store may lack the last saved revision, and no replacement has committed since."""
+        return self._tracker.frozen is not None
 
-        Standing consent is listed only for a neighbour that has sent no copy, which would show it.
-        """
-        withdrawals = self._recovery.lost_entries.list_withdrawals() if self.in_force is None else []
-        is_lost = self.in_force is None and self._committed.header.has_lost_document
-        decided = self._recovery.lost_entries.decisions.list_withdrawals() if is_lost else []
-        uncopied, cells = self.list_uncopied_peers() if decided else (), self.document.cells
-        return [each for each in withdrawals if each[2]] + [
-            (peer, cell, name)
-            for peer, cell, name in decided
-            if not name and peer in uncopied and not (cell in cells and peer in cells[cell].shared_with)
-        ]
+    @property
+    def needs_replacement(self) -> bool:
+        """Whether the member is frozen, and its operator has yet to save a whole document."""
+        return self._tracker.needs_replacement
+
+    @property
+    def adoption_epoch(self) -> int:
+        """The epoch in which the store last replaced another disk's, or 0."""
+        return self._context.stamps.adoption_epoch
+
+    def build_draft(self) -> Draft | None:
+        """Return None unless the member is frozen."""
+        return self._copier.build_draft()
 
     @property
     def state_epoch(self) -> int:
@@ -254,34 +240,33 @@ class Agent:
     def is_in_attempt(self) -> bool:
         return bool(self.attempts.open)
 
-    def save_document(
-        self,
-        document: Document,
-        idempotency: tuple[str, bytes] | None = None,
-        is_replacement: bool = True,
-        keeps_consent: bool = False,
-        keeps_refusals: bool = False,
-        is_confirmed: bool = True,
-        is_repeat: bool = False,
-        is_unsharing: bool = False,
-    ) -> int:
-        """Return the new revision. It is saved once the next step's write is durable.
+    def needs_current_links(self, edit: Edit) -> bool:
+        """Return whether the guards of `edit` depend on links that a read should first bring up to date."""
+        return self.editor.needs_current_links(edit)
 
-        With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
-        With `keeps_refusals`, its `declined` is the store's and yields to those entries. Unless
-        `is_confirmed`, it is not solved once a neighbour shows that it omits another lost entry.
-        `is_unsharing` is as in `DecisionLog.record_save`.
+    def submit_edit(self, edit: Edit, has_current_links: bool = False) -> WriteReply:
+        """Check `edit` and save it. It is durable once the next step's write is."""
+        return self.editor.submit_edit(edit, has_current_links)
+
+    def save_document(
+        self, document: Document, idempotency: tuple[str, bytes] | None = None, defers_offline: bool = False
+    ) -> int:
+        """Save `document` without any guard, and return its revision, which the next step makes durable.
+
+        For a frozen member it is the confirmed replacement. `defers_offline` then holds until that commits.
         """
-        committed, self._context.has_event = self._committed, True
-        is_successor = committed.has_saved_ancestry
-        kept = list(compress(CONSENT_SECTIONS, (keeps_consent, keeps_refusals)))
-        number = self._recovery.prepare_save(document, is_replacement, kept, is_confirmed, is_unsharing)
+        committed, frozen, number = self._committed, self._tracker.frozen, self._recovery.select_next_number()
+        self._context.has_event = True
         old_locks = find_held_locks(self.document, committed.header.values)
-        committed.superseded.add_revision(number, document, is_successor, committed.header)
-        self.revisions.save(document, number, idempotency, is_repeat)
+        committed.superseded.add_revision(number, document, not self.needs_replacement, committed.header)
+        self.revisions.save(document, Revision(number, self._context.stamps.issue()), idempotency)
+        if frozen is not None:
+            self.attempts.leave_all_attempts()  # Only the latest replacement regains the earlier terms.
+            self._tracker.record_replacement(number, defers_offline or frozen.defers_offline)
+            self._recovery.lost_terms.adopt_recorded_terms()
         committed.apply_restrictions()
         self._enforce_new_locks(old_locks)
-        if not self._committed.is_in_force:
+        if not committed.is_in_force:
             self._context.peers.watch_peers(self.declarations.declarations)
         self._change.update_state(self._auditor.list_owned_notices())
         return number
@@ -300,8 +285,8 @@ class Agent:
         return result
 
     def _get_latest_result(self) -> Result:
-        if self._committed.header.lost_revision:
-            raise UndecidedError(self._recovery.describe_loss())
+        if self.needs_replacement:
+            raise UndecidedError(FROZEN_REASON)
         if not self._is_reported:
             raise UndecidedError("the store or the registry has missed epochs, and they are being compared")
         result = self.history.find_result(self.applied_epoch)
@@ -356,18 +341,23 @@ class Agent:
 
     def get_status(self) -> AgentStatus:
         status = build_status(self._context, self.attempts, self._get_state(), self._change.waiting_for)
-        has_unknown_channels = self._recovery.has_unknown_channels
-        is_restored = has_unknown_channels and self._context.store.get(RESTORED_KEY) is not None
-        is_current = self.is_ready and self._committed.header.standing is Standing.CURRENT
+        recovery_state = self._committed.recovery_state
+        is_lost = recovery_state is RecoveryState.LOST or (
+            self._committed.has_missed_entries and self.state_epoch
+        )
         return replace(
             status,
-            has_unknown_channels=has_unknown_channels,
-            is_restored=is_restored,
-            is_out_of_force=is_current and not self.state_epoch,
+            has_unknown_channels=self.is_marked or bool(is_lost),
+            is_restored=self._tracker.is_marked,
+            is_out_of_force=self.is_ready
+            and recovery_state is RecoveryState.CURRENT
+            and not self.state_epoch,
         )
 
     def _get_state(self) -> AgentState:
-        if self._committed.header.lost_revision or not self._is_reported:
+        if self.needs_replacement:
+            return "frozen"
+        if not self._is_reported:
             return "recovering"
         if not self._is_writable:
             return "unavailable"
@@ -380,11 +370,15 @@ class Agent:
 
     @property
     def _is_available(self) -> bool:
-        return self._is_writable and not self._committed.header.lost_revision
+        return self._is_writable and not self.needs_replacement
 
     @property
     def _is_reported(self) -> bool:
-        return self._committed.header.standing is not Standing.UNREPORTED
+        return self._committed.header.gap is None
+
+    @property
+    def _has_unverified_links(self) -> bool:
+        return len(self._committed.link_digests) > len(self._committed.unreported_links)
 
     def step(self, now: float, has_backlog: bool = False) -> AgentOutput:
         """With `has_backlog`, old searches only receive, and stay due until a step without it.
@@ -400,6 +394,8 @@ class Agent:
             messages, self._messages = self._messages, []
             for sender, message in messages:
                 self._handle_peer_message(sender, message, now)
+            may_search = self._is_reported  # A handshake may have shown that the store is old.
+        if may_search:
             if has_event:
                 self._start_attempts(now)
             wake_at = self.attempts.step(now, has_backlog)
@@ -428,23 +424,24 @@ class Agent:
         if not self._is_available:
             self._messages = []
             attempts.leave_all_attempts()
-        elif attempts.incarnation and self._is_reported and copy_at == inf:
+        elif attempts.incarnation and self._is_reported and not self._copier.is_draft_awaited:
             if now >= self._resume_at or self._context.peers.is_complete:
                 self._resume_at = -inf
                 attempts.join_known_attempts(now)
                 return True
-            self._event_at = self._resume_at
+            self._event_at = min(self._event_at, self._resume_at)
         return False
 
     def _start_attempts(self, now: float) -> None:
         is_held, has_session = self.attempts.is_held, self.session.is_answered
-        self._event_at = inf if is_held else self._change.schedule_attempts(now, has_session)
+        if not is_held:
+            self._event_at = min(self._event_at, self._change.schedule_attempts(now, has_session))
         self.what_ifs.reuse_answer()
         self.what_ifs.start_attempts(now)
 
     def _send_reports(self, now: float, may_search: bool) -> None:
         context, wake_at = self._context, self._auditor.step(now) if may_search else inf
-        if now < self._read_deadline and self._committed.is_in_force and self._committed.link_digests:
+        if now < self._read_deadline and self._committed.is_in_force and self._has_unverified_links:
             wake_at = min(wake_at, self._read_deadline)
         elif self._is_reported:
             self.completed_read = self.session.answered_sequence
@@ -476,6 +473,7 @@ class Agent:
         attempts, was_reported, old_values = self.attempts, self._is_reported, self._committed.header.values
         is_base_lost = self._replayer.apply_update(update)
         self.session.accept_update(update, now)
+        self._committed.header.is_key_replaced = False
         if not attempts.incarnation:
             attempts.incarnation = update.session_id
             self._resume_at = now + self._context.options.presence_timeout_s
@@ -502,7 +500,7 @@ class Agent:
             if attempt.is_global:
                 attempts.follow_global_attempt(attempt, update, now)
         if self._is_writable and self._recovery.needs_new_revision(bool(self._auditor.proofs)):
-            self.save_document(self.document, is_replacement=False, is_repeat=True)
+            self._recovery.repeat_revision(self.saved_revision + 1)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
         self._change.update_state(self._auditor.list_owned_notices())
 
@@ -515,10 +513,9 @@ class Agent:
         if number != self._nightly_number:
             self._nightly_number = number
             self._change.request_retry(now)
-            self._key_delivery.send_key(self._key_delivery.unconfirmed)
             if self._committed.is_in_force and not self._committed.passes_recheck():
                 self.counters["recheck_failure_count"] += 1
-                self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
+                self._recovery.suspect_store()
                 self.attempts.leave_all_attempts()
         self._context.output.control_messages.append(Rechecked(number, self._committed.build_link_report()))
 
@@ -528,7 +525,6 @@ class Agent:
             if self._committed.is_in_force and peer in self.links and peers.is_absent(peer):
                 self.session.request_catch_up()  # An epoch may have removed it.
             self._change.on_reachability_changed(peer, now)
-            self._key_delivery.send_key((peer,) if self.is_ready else ())
             for state in self.attempts.open.values():
                 state.on_reachability_changed(peer, now)
                 if state.id.is_global and peer not in peers.unreachable and state.is_searching_with((peer,)):
@@ -545,66 +541,37 @@ class Agent:
             state.rebase(peers, is_state_changed, now)
 
     def _handle_peer_message(self, sender: str, message: PeerMessage, now: float) -> None:
-        context, copier = self._context, self._recovery.copier
         try:
             if isinstance(message, Frame):
-                is_link = sender in self.links or (message.handshake and message.handshake.is_full)
-                if is_link and self._needs_copy(sender) and sender not in copier.replies:
-                    copier.request_copy(sender)
-                    self._held_frames[sender] = message  # It retransmits any other.
-                    return
-                if self._recovery.lost_entries.compare_declaration(sender, message):
-                    context.has_event = True
-                    self._rebase_attempts(now)
-                if self._is_available:
+                if message.handshake is not None and message.handshake.is_full:
+                    self._check_handshake(sender, message.handshake, now)
+                if self._is_reported:
                     self.attempts.deliver_frame(sender, message, now)
             elif isinstance(message, AuditMessage):
                 self._auditor.receive_message(sender, message, now)
-            elif not isinstance(message, CopyRequest):
-                self._key_delivery.receive_confirmation(sender, message)
-                if not (self._committed.is_in_force and sender in self.links) or self.links[sender].state:
-                    copier.receive_copy(sender, message)
-                if sender in copier.replies and sender in self._held_frames:
-                    self._messages.append((sender, self._held_frames.pop(sender)))
-            elif message.epoch > self.applied_epoch:
-                self.session.request_catch_up()
-                self._early_requests[sender] = message
             else:
-                self._key_delivery.receive_key(sender, message)
-                context.output.peer_messages.append((sender, self._build_copy(sender)))
+                self._copier.receive_message(sender, message)
         except PeerProtocolError:
             self.counters["bad_message_count"] += 1
 
-    def _needs_copy(self, peer: str) -> bool:
-        return self._recovery.lost_entries.needs_copy(peer)
-
-    def _build_copy(self, peer: str) -> CopyReply:
-        return build_copy(self._context, peer)
-
-    def _compare_copies(self) -> Document | None:
-        """Return the document to save, if the copies add consent to the saved one."""
-        return self._recovery.lost_entries.compare_copies(self._recovery.copier.replies)
-
-    def _exchange_copies(self, now: float) -> float:
-        """Return when to step again while copies of lost ends are awaited, and otherwise `inf`."""
-        messages, self._copy_messages = self._copy_messages, {}
-        for sender in [
-            name for name, each in self._early_requests.items() if each.epoch <= self.applied_epoch
-        ]:
-            messages[sender, CopyRequest] = self._early_requests.pop(sender)
-        for (sender, _), message in messages.items() if self._is_reported else ():
-            self._handle_peer_message(sender, message, now)
-        was_reported, wake_at = self._is_reported, self._recovery.step(now)
-        if was_reported and not self._is_reported:
+    def _check_handshake(self, sender: str, handshake: LinkHandshake, now: float) -> None:
+        """The attempt would replace the sender's copy of the own end, which may know more than the store."""
+        if handshake.origin is not None and self._recovery.check_origin(handshake.origin):
+            self._context.has_event = True
             self.attempts.leave_all_attempts()
             self._auditor.apply_notices(())
-        if wake_at == inf and self._is_available and self._is_reported:
-            if document := self._compare_copies():
-                self.attempts.leave_all_attempts()  # Their votes would unbind the constraints.
-                self.save_document(document, is_replacement=False)
-                wake_at = now
-            mark_outdated_ends(self._context, self._recovery.lost_entries.returned_copies)
-        return wake_at
+        elif self._recovery.lost_terms.adopt_returned_terms(sender, handshake.origin):
+            self._context.has_event = True
+            self._rebase_attempts(now)
+
+    def _exchange_copies(self, now: float) -> float:
+        """Return when to repeat the requests."""
+        messages, self._copy_messages = self._copy_messages, {}
+        if not self._is_reported:
+            return inf
+        for (sender, _), message in messages.items():
+            self._handle_peer_message(sender, message, now)
+        return self._copier.send_requests(now)
 
     def _delete_unused_rows(self) -> None:
         context, attempts = self._context, self.attempts

@@ -5,7 +5,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.consent.binding import find_earlier_terms, find_unbound
 from chanmesh.model.document import split_reference
 from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest
-from chanmesh.wire.control import Presence
+from chanmesh.wire.control import NO_REVISION, Presence
 
 _PRESENCE_NAMES = {Presence.ABSENT: "absent", Presence.ONLINE: "online", Presence.JOINING: "online"}
 
@@ -16,7 +16,11 @@ def build_status(
     committed, saved = context.committed, context.revisions.saved
     header, retunings = committed.header, context.history.list_retunings()
     last = [each for each in retunings if each.epoch == retunings[-1].epoch]
-    lost = (min(saved.number + 1, header.lost_revision), header.lost_revision)
+    frozen = committed.tracker.frozen
+    lost = frozen.lost_revision if frozen and not frozen.replacement else NO_REVISION
+    lost_revisions = (
+        None if context.revisions.contains(lost) else (min(saved.number + 1, lost.number), lost.number)
+    )
     presence = {} if state == "connecting" else context.peers.presence
     searches = [number for number, attempt in attempts.open.items() if attempt.is_searching]
     return AgentStatus(
@@ -32,8 +36,7 @@ def build_status(
             for peer in sorted(committed.get_index(saved).declarations | committed.links)
         },
         waiting_for=waiting_for,
-        lost_revisions=lost if header.lost_revision else None,
-        loss_cause=header.loss_cause,
+        lost_revisions=lost_revisions,
         unbound=committed.list_unbound(),
         consent_requests=tuple(
             ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)

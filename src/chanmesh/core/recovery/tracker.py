@@ -11,8 +11,6 @@
 | `Resuming` | the member is taken out of force | `Intact` |
 """
 
-from collections.abc import Callable
-
 from msgspec.structs import replace
 
 from chanmesh.core.recovery.record import RecordedState, open_record
@@ -35,19 +33,21 @@ _INTACT = Intact()
 
 class StoreTracker:
     def __init__(
-        self, transaction: Transaction, stamps: StampLog, get_recovery_key: Callable[[], bytes], is_empty: bool
+        self, transaction: Transaction, stamps: StampLog, recovery_key: bytes, is_empty: bool
     ) -> None:
         """An `is_empty` store counts as marked, because a first `join` writes its header."""
         self._transaction = transaction
         self._stamps = stamps
-        self._get_recovery_key = get_recovery_key
+        self._recovery_key = recovery_key
         (stored,) = transaction.load(STATE_KEY, tuple[StoreState]) or (_INTACT,)
         self.is_marked = is_empty or transaction.store.get(MARK_KEY) is not None
         """The store has a mark that no leader has seen yet."""
         if is_empty:
             transaction.put(MARK_KEY, True)
         self._was_suspect = isinstance(stored, Suspect)
-        self.state: StoreState = stored if self._was_suspect or not self.is_marked else Suspect(stored)
+        self.state: StoreState = stored
+        if self.is_marked and not isinstance(stored, Suspect):
+            self.state = Suspect(stored)
         self._opened: tuple[Adoption, RecordedState | None] | None = None
 
     @property
@@ -67,6 +67,16 @@ class StoreTracker:
         return state if isinstance(state := self._trusted_state, Frozen) else None
 
     @property
+    def lacks_state(self) -> bool:
+        """Whether the store is resuming or frozen."""
+        return not isinstance(self._trusted_state, Intact)
+
+    @property
+    def is_certain(self) -> bool:
+        """False if the store is frozen beside an uncertain record, so that any member may be a neighbour."""
+        return (frozen := self.frozen) is None or frozen.is_certain
+
+    @property
     def needs_replacement(self) -> bool:
         return (frozen := self.frozen) is not None and not frozen.replacement
 
@@ -82,7 +92,7 @@ class StoreTracker:
     def _open_adoption(self, adoption: Adoption) -> RecordedState | None:
         if self._opened is None or self._opened[0] is not adoption:
             sealed = adoption.summary.record
-            self._opened = (adoption, sealed and open_record(sealed, self._get_recovery_key()))
+            self._opened = (adoption, None if sealed is None else open_record(sealed, self._recovery_key))
         return self._opened[1]
 
     def get_report_kind(self, has_state: bool) -> ReportKind:
@@ -138,7 +148,9 @@ class StoreTracker:
         """Decide what a store without a state may do. `update` carries `answer`, and the record's rows."""
         adoption = None
         if answer.is_certain and answer.state_epoch and update.record is not None:
-            adoption = Adoption(StateSummary(answer.in_force, answer.stamp, update.record, None), update.stamp_epoch)
+            adoption = Adoption(
+                StateSummary(answer.in_force, answer.stamp, update.record, None), update.stamp_epoch
+            )
             adoption = adoption if self._open_adoption(adoption) else None
         frozen, is_complete = self.frozen, answer.is_certain and not self.lacks_saved_revision(update)
         if frozen is None and is_complete and (adoption or not answer.state_epoch):
@@ -147,7 +159,11 @@ class StoreTracker:
             self._set_state(replace(frozen, adoption=adoption, is_certain=answer.is_certain))
         else:
             known = frozen if frozen and not update.saved.number else None
-            lost = (known.lost_revision, known.lost_revision_epoch) if known else (update.saved, update.saved_epoch)
+            lost = (
+                (known.lost_revision, known.lost_revision_epoch)
+                if known
+                else (update.saved, update.saved_epoch)
+            )
             self._set_state(Frozen(adoption, answer.is_certain, *lost, draft_epoch=draft_epoch))
         self._stamps.adopt_stamps(epoch, answer.stamp, update.saved.identifier)
 
@@ -164,4 +180,6 @@ class StoreTracker:
     def on_state_removed(self) -> None:
         """An epoch has taken the member out of force. A lost document stays lost."""
         frozen = self.frozen
-        self._set_trusted_state(_INTACT if frozen is None else replace(frozen, adoption=None, is_certain=True))
+        self._set_trusted_state(
+            _INTACT if frozen is None else replace(frozen, adoption=None, is_certain=True)
+        )

@@ -13,12 +13,13 @@ from msgspec.msgpack import encode
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import satisfies_document
-from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, map_values
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end, map_values
 from chanmesh.core.consent.binding import validate_declaration
 from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.core.consent.superseded import list_end_entries
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.declaration import Declaration
-from chanmesh.wire.peer import AttemptId, AttemptKind, LinkHandshake
+from chanmesh.wire.peer import AttemptId, EndOrigin, LinkHandshake
 
 NO_HANDSHAKE = LinkHandshake()
 MAX_RELAYED_BYTES = 1 << 20
@@ -160,14 +161,15 @@ class LinkOverlay:
             link.is_full = link.is_full or link.handshake.is_full or self._needs_full_link(peer, link)
             self._resolve_end(peer, link)
 
-    def get_recovery_key(self, link: TentativeLink) -> bytes:
-        """Return the key that the other end may keep, which is empty unless it is given a cell."""
-        is_neighbour = link.own.cells and self.attempt.kind is not AttemptKind.WHAT_IF
-        return self._committed.get_recovery_key(self.index) if is_neighbour else b""
+    def _build_origin(self, base: Link | None) -> EndOrigin | None:
+        """Return what a peer with an old or lost store needs of its end. No such peer joins a cold solve."""
+        if base is None or base.peer == UNKNOWN_END or (self.attempt.is_global and not base.state):
+            return None
+        return EndOrigin(base.peer_stamp, base.peer_epoch, list_end_entries(base.peer.declaration))
 
     def build_handshake(self, peer: str, link: TentativeLink) -> LinkHandshake:
         if link.is_full:
-            return LinkHandshake(link.own, True, False, self.get_recovery_key(link))
+            return LinkHandshake(link.own, True, False, self._build_origin(link.base))
         is_changed = link.is_verified and link.base is not None and link.own != link.base.own.declaration
         return LinkHandshake(link.own if is_changed else None, False, link.needs_reply)
 

@@ -64,7 +64,7 @@ class SearchRun:
             self._has_peer_moved,
             offset_s,
             load,
-            self._collect_copied_cells(),
+            committed.collect_regained_cells(),
         )
         self.search.begin_attempt(search_context, now)
 
@@ -89,13 +89,7 @@ class SearchRun:
         if not header.is_removed:
             return header.values
         outdated = {name for name, cell in cells.items() if cell.current is not None}
-        outdated -= self._collect_copied_cells()
         return {cell: channel for cell, channel in header.values.items() if cell not in outdated}
-
-    def _collect_copied_cells(self) -> set[str]:
-        committed = self._context.committed
-        links = () if committed.is_in_force else committed.links.values()
-        return {cell for link in links for cell in link.own.declaration.cells}
 
     def install_links(self, peers: Iterable[str]) -> None:
         adapter, overlay, index = self._adapter, self._overlay, self._overlay.index
@@ -107,7 +101,7 @@ class SearchRun:
                 adapter.set_link(peer, link.own, link.declaration, link.end.values if link.end else None)
             elif (base := self._context.committed.links.get(peer)) is None:
                 adapter.remove_link(peer)
-            elif base.state and not self._context.peers.is_stateless(peer):
+            elif base.state and not self._context.peers.is_absent(peer):
                 adapter.pin_cells(peer, index.get_declaration(peer), base)
             else:
                 adapter.set_link(peer, index.get_declaration(peer), base.peer.declaration, base.peer.values)

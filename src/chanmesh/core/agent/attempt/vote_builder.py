@@ -9,20 +9,19 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
-from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
-from chanmesh.core.agent.link.sealing import UNSEALED_UPDATE, seal_link_update, seal_recovery_key
+from chanmesh.core.agent.link.sealing import seal_link_update
 from chanmesh.core.agent.link.state import (
     UNKNOWN_END,
     Link,
     LinkEnd,
     build_end,
     compute_link_digest,
+    has_same_effect,
     map_values,
 )
 from chanmesh.core.agent.storage.rows import Candidate, LinkChange
-from chanmesh.core.consent.binding import renews_void_consent
-from chanmesh.wire.control import LinkVote, Presence, Revision, SkipReason, Vote
+from chanmesh.wire.control import UNSEALED_UPDATE, LinkVote, Revision, SkipReason, StateSummary, Vote
 from chanmesh.wire.peer import DIGEST_MODULUS, AttemptKind
 
 
@@ -44,8 +43,12 @@ def _removes_only_constraints(old: LinkEnd, new: LinkEnd) -> bool:
         and map_values(new).items() <= map_values(old).items()
         and (old_standing - new_standing).isdisjoint(terms.cells[0] for _, terms in after.accepted)
         and not after.is_suspended
-        and not renews_void_consent(before, after)
     )
+
+
+def _is_removal(base: Link, own: LinkEnd) -> bool:
+    """Return whether `own` fits every end of the peer that the own end in force fits."""
+    return not own.values if base.own == UNKNOWN_END else _removes_only_constraints(base.own, own)
 
 
 class VoteBuilder:
@@ -57,8 +60,6 @@ class VoteBuilder:
         self._changes: dict[str, LinkChange] = {}
         self._link_votes: dict[str, LinkVote] = {}
         """Those that were built for the present `_changes`."""
-        self._key = b""
-        """The recovery key that `_link_votes` have sealed."""
         self._skipped: dict[str, SkipReason] = {}
         self._checked_values: Mapping[str, int] | None = None
         self.is_revised = True
@@ -90,8 +91,7 @@ class VoteBuilder:
         return tuple(
             peer
             for peer, reason in self._skipped.items()
-            if reason is SkipReason.NONE
-            or not (peers.is_absent(peer) if reason is SkipReason.ABSENT else peers.is_stateless(peer))
+            if reason is SkipReason.NONE or not peers.is_absent(peer)
         )
 
     def check_candidate(self, values: Mapping[str, int]) -> bool:
@@ -122,7 +122,7 @@ class VoteBuilder:
         if not (link.is_full or link.is_verified):
             change = self._skip_link(peer, own, base)
         elif end is not None and link.is_full:
-            change = LinkChange(own, end, needs_peer=True, recovery_key=link.handshake.recovery_key)
+            change = LinkChange(own, end, needs_peer=True)
         elif end is None or base is None or own == base.own:
             change = None
         elif end == base.peer:
@@ -139,29 +139,17 @@ class VoteBuilder:
     def _skip_link(self, peer: str, own: LinkEnd, base: Link | None) -> LinkChange | None:
         """Return the change of a link that cannot be verified, and note what that requires of `peer`."""
         committed = self._context.committed
-        if base is not None and base.is_assumed and (peer in committed.index.declarations or not own.values):
+        is_named = committed.is_named(peer)
+        if base is not None and base.is_assumed and (is_named or not own.values):
             return LinkChange(own)  # As for a missing link, the write conflicts with the link's creation.
         if base is None:
-            # With a fingerprint, the registry has listed the links of a lost state, so this one was missing.
-            is_listed = committed.is_in_force or bool(committed.fingerprint)
-            was_named = is_listed and peer in committed.index.declarations
-            if own.declaration.cells and not was_named:
-                may_be_lost = committed.is_in_force and self._context.peers.is_unrecorded(peer)
-                self._skipped[peer] = SkipReason.UNRECORDED if may_be_lost else SkipReason.ABSENT
-            return LinkChange(own) if was_named or own.declaration.cells else None
-        if self._is_removal(peer, own, base):
-            return LinkChange(own)
-        # Neither the nonce, which a new disk replaces, nor a refusal affects what binds.
-        kept = replace(base.own.declaration, nonce=own.declaration.nonce, declined=own.declaration.declined)
-        is_renewal = renews_void_consent(base.own.declaration, own.declaration)
-        if base.own == UNKNOWN_END or own != LinkEnd(kept, base.own.values) or is_renewal:
-            self._skipped[peer] = SkipReason.UNVERIFIED
+            if own.values and not is_named:
+                self._skipped[peer] = SkipReason.ABSENT
+            return LinkChange(own) if is_named or own.values else None
+        is_kept = has_same_effect(own.declaration, base.own.declaration) and own.values == base.own.values
+        if not (_is_removal(base, own) or is_kept):
+            self._skipped[peer] = SkipReason.ABSENT
         return None if own == base.own else LinkChange(own)
-
-    def _is_removal(self, peer: str, own: LinkEnd, base: Link) -> bool:
-        """Return whether `own` fits every end of the offline `peer` that the committed own end fits."""
-        is_offline = self._context.peers.presence.get(peer) is Presence.OFFLINE
-        return is_offline and self._context.committed.is_in_force and _removes_only_constraints(base.own, own)
 
     def _build_link_vote(self, peer: str, change: LinkChange) -> LinkVote:
         link, operator = self._overlay.links[peer], self._context.operator
@@ -169,29 +157,12 @@ class VoteBuilder:
         if change.peer is not None:
             digest = compute_link_digest(operator, peer, change.own, change.peer, self._attempt.tag)
         if not change.needs_peer and link.is_verified and link.base is not None:
-            sealed, key = b"", self._overlay.get_recovery_key(link) and self._key
+            sealed = b""
             if self._attempt.kind is not AttemptKind.WHAT_IF:
-                sealed = seal_link_update(link.base, change.own, operator, key, self._attempt.tag)
-        elif (
-            change.peer is None
-            and link.base is not None
-            and _removes_only_constraints(link.base.own, change.own)
-        ):
+                sealed = seal_link_update(link.base, change.own, operator, self._attempt.tag)
+        elif change.peer is None and link.base is not None and _is_removal(link.base, change.own):
             sealed = UNSEALED_UPDATE
         return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))
-
-    def _seal_recovery_keys(self, key: bytes, is_replaced: bool) -> dict[str, bytes]:
-        """Seal `key` for the neighbours that lack it, and get it from no full handshake."""
-        context, overlay, links = self._context, self._overlay, self._context.committed.links
-        return {
-            peer: seal_recovery_key(link, context.operator, key)
-            for peer in (links if is_replaced else self._changes)
-            if (link := links.get(peer)) is not None
-            and (is_replaced or (self._changes[peer].peer is not None and not link.own.values))
-            and peer in overlay.index.declarations
-            and UNKNOWN_END not in (link.own, link.peer)
-            and not (self.needs_peer(peer) and overlay.links[peer].is_full)
-        }
 
     def cast_vote(self, revision: Revision, waiting_for: tuple[str, ...]) -> Vote:
         """Return the checked candidate's vote. One that can commit is stored, and waits for that write."""
@@ -200,11 +171,6 @@ class VoteBuilder:
         self.is_revised = False
         is_in_force = context.committed.is_in_force
         is_locking = not is_in_force or revision != header.in_force or values != header.values
-        key = context.committed.get_recovery_key(self._overlay.index)
-        if not is_locking:  # The registry keeps its fingerprint, so the neighbours must keep that key.
-            key = derive_recovery_key(header.secret, header.shared_generation)
-        if key != self._key:
-            self._key, self._link_votes = key, {}
         links, digest_sum = {}, 0
         for peer, change in self._changes.items():
             link_vote = self._link_votes.get(peer)
@@ -214,18 +180,15 @@ class VoteBuilder:
                 digest_sum += int.from_bytes(link_vote.digest) * (1 if context.operator < peer else -1)
             else:
                 links[peer] = link_vote
-        arguments = (revision, self._overlay.index, values, key, not is_in_force)
-        summary = context.committed.build_summary(*arguments) if is_locking else None
         number = context.counters["vote_count"] = context.vote_count = context.vote_count + 1
         digest = (digest_sum % DIGEST_MODULUS).to_bytes(16) if digest_sum else b""
-        vote_id = context.random_bytes(16)
-        vote = Vote(0, 0, self._attempt, number, vote_id, revision, links, digest, summary, waiting_for)
-        if vote.can_commit:
-            generation = context.committed.get_key_generation(self._overlay.index)
-            is_replaced = generation != header.shared_generation
-            if is_locking and (recovery_keys := self._seal_recovery_keys(key, is_replaced)):
-                vote = replace(vote, recovery_keys=recovery_keys)
-            new_values = dict(values) if is_locking else None
-            candidate = Candidate(revision, new_values, dict(self._changes), generation)
-            context.committed.add_candidate(vote_id, candidate)
-        return vote
+        vote = Vote(0, 0, self._attempt, number, b"", revision, links, digest, None, waiting_for)
+        if not vote.can_commit:  # It is not stored, so its id is no stamp.
+            vote_id = context.random_bytes(16)
+            summary = StateSummary(revision, vote_id, None, None) if is_locking else None
+            return replace(vote, vote_id=vote_id, summary=summary)
+        stamp, index = context.stamps.issue(), self._overlay.index
+        summary = context.committed.summarize_vote(stamp, revision, index, values) if is_locking else None
+        candidate = Candidate(revision, dict(values) if is_locking else None, dict(self._changes))
+        context.committed.add_candidate(stamp, candidate)
+        return replace(vote, vote_id=stamp, summary=summary)

@@ -218,7 +218,7 @@ class Auditor:
 
     def _is_contained(self, proof: Proof, revision: Revision) -> bool:
         committed, document = self._context.committed, self._context.revisions.find_document(revision)
-        if committed.header.lost_revision or not revision.number or document is None:
+        if committed.tracker.needs_replacement or not revision.number or document is None:
             return False
         if revision == committed.header.in_force and not committed.is_in_force:
             return False  # Without its channels, the member cannot stay at that revision.

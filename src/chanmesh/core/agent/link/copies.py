@@ -1,129 +1,143 @@
-"""Regains the own ends of a lost state: as copies from the neighbours, or as a guess that is confirmed."""
+"""Exchanges the ends of a link without an attempt, which a frozen member cannot join.
 
+A frozen member asks every neighbour, for its draft. A member in force asks a frozen neighbour whose link it
+has to verify. Both messages have the sender's end in force, so both ends then hold the same unverified link,
+and the leader verifies it by their digests. A copy never makes a link verified, and never edits a document.
+"""
+
+from collections.abc import Callable, Iterable
 from math import inf
 
 from msgspec.structs import replace
 
+from chanmesh.backoff import Backoff
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
-from chanmesh.core.agent.link.state import UNKNOWN_END, LinkEnd, build_end, map_values
-from chanmesh.core.consent.binding import validate_declaration
-from chanmesh.core.consent.declarations import DeclarationIndex
-from chanmesh.errors import PeerProtocolError
-from chanmesh.wire.peer import CopyReply, CopyRequest
+from chanmesh.core.agent.link.guard import satisfies_link
+from chanmesh.core.agent.link.sealing import build_checked_end
+from chanmesh.core.agent.link.state import UNKNOWN_END, LinkState, map_values
+from chanmesh.core.recovery.draft import Draft
+from chanmesh.wire.control import Presence
+from chanmesh.wire.peer import CopyMessage, CopyReply, CopyRequest, End
 
-RETRY_INTERVAL_S = 0.5
-MAX_MISSED_GENERATION_COUNT = 4
-
-
-def build_copy(context: AgentContext, peer: str) -> CopyReply:
-    link, header = context.committed.links.get(peer), context.committed.header
-    reply = CopyReply(
-        header.applied_epoch, held_epoch=header.held_epoch, admitted_epoch=header.admitted_epoch
-    )
-    if link is None or link.peer == UNKNOWN_END:
-        if not (context.committed.is_in_force and (link is None or link.is_assumed)):
-            return reply
-        unlinked_epoch = context.committed.unlinked_epochs.get_epoch(peer)
-        return replace(reply, is_unlinked=True, unlinked_epoch=unlinked_epoch)
-    held = context.committed.held_ends.get(peer)
-    restored_epoch = header.restored_epoch if link.state and peer in header.restored_links else 0
-    return replace(
-        reply,
-        declaration=link.peer.declaration,
-        values=link.peer.values,
-        recovery_key=link.recovery_key,
-        sender_declaration=link.own.declaration,
-        written_epoch=link.peer_epoch,
-        verified_epoch=0 if link.peer_epoch else link.verified_epoch,
-        gap_epoch=restored_epoch or (held.epoch if held else 0),
-    )
+_RETRY_BACKOFF = Backoff(0.5, 30.0)
 
 
 class LinkCopier:
-    def __init__(self, context: AgentContext) -> None:
+    def __init__(self, context: AgentContext, request_sync: Callable[[], None]) -> None:
         self._context = context
-        self.replies: dict[str, CopyReply] = {}
-        """The first current one of each neighbour."""
-        self._request_counts: dict[str, int] = {}
-        self._guessed: object = None
-        self._retry_at = -inf
+        self._committed = context.committed
+        self._request_sync = request_sync
+        self._answered: set[str] = set()
+        self._requests: dict[str, tuple[int, float, float]] = {}
+        """For each asked peer: the number of requests, and the times of the first and of the next one."""
 
-    def receive_copy(self, peer: str, reply: CopyReply) -> None:
-        committed = self._context.committed
-        link = committed.links.get(peer)
-        # A neighbour that has not applied the epoch of the lost state holds an earlier end.
-        if peer in self.replies or reply.epoch < committed.header.state_epoch:
+    def discard_answers(self) -> None:
+        self._answered, self._requests = set(), {}
+
+    def _find_own_end(self, peer: str) -> End | None:
+        end = self._committed.find_own_end(peer) if peer in self._committed.links else None
+        return None if end is None else (end.declaration, end.values)
+
+    def receive_message(self, peer: str, message: CopyMessage) -> None:
+        committed, header = self._committed, self._committed.header
+        if isinstance(message, CopyRequest) and message.epoch > header.applied_epoch:
+            self._request_sync()  # The sender repeats its request.
             return
-        if reply.sender_declaration is not None:
-            validate_declaration(reply.sender_declaration, self._context.operator)
-        if reply.declaration is not None:
-            validate_declaration(reply.declaration, peer)
-            if len(reply.values) != len(reply.declaration.cells):
-                raise PeerProtocolError(f"the copy from {peer!r} has the wrong number of values")
-            if link is not None and not committed.is_in_force:
-                own = LinkEnd(reply.declaration, reply.values)
-                committed.set_link(peer, replace(link, own=own))
-                committed.set_preferred_values(map_values(own))
-        # If that epoch has a verdict, the neighbour may be an old disk that followed a silent rollback.
-        if reply.verified_epoch and not self._context.history.has_verdict(reply.verified_epoch):
-            reply = replace(reply, written_epoch=reply.verified_epoch)
-        self.replies[peer] = reply
+        if isinstance(message, CopyReply) and message.epoch < header.state_epoch:
+            return  # The sender has yet to apply the own end in force.
+        if message.sender_end is not None:
+            self._store_peer_end(peer, message.sender_end)
+        if isinstance(message, CopyRequest):
+            link = committed.links.get(peer)
+            copy = (
+                None
+                if link is None or link.peer == UNKNOWN_END
+                else (link.peer.declaration, link.peer.values)
+            )
+            reply = CopyReply(
+                header.applied_epoch, self._find_own_end(peer), copy, link.peer_epoch if link else 0
+            )
+            self._context.output.peer_messages.append((peer, reply))
+        elif peer in self._requests and peer not in self._answered:
+            if message.receiver_end is not None:
+                self._update_draft(peer, message.receiver_end, message.written_epoch)
+            self._answered.add(peer)
 
-    def request_copy(self, peer: str) -> None:
-        request = CopyRequest(self._context.committed.header.state_epoch)
-        self._context.output.peer_messages.append((peer, request))
+    def _store_peer_end(self, peer: str, received: End) -> None:
+        committed, link = self._committed, self._committed.links.get(peer)
+        if link is None or link.state is not LinkState.UNVERIFIED:
+            return
+        end = build_checked_end(*received, self._context.operator)
+        if end != link.peer and satisfies_link(committed.find_own_end(peer) or UNKNOWN_END, end):
+            committed.set_link(peer, replace(link, peer=end))
+        if committed.link_digests.get(peer):
+            self._request_sync()
 
-    def step(self, now: float) -> float:
-        """Return when to step again while a reachable neighbour owes its copy, and otherwise `inf`."""
-        context, links = self._context, self._context.committed.links
-        awaited = sorted(links.keys() - self.replies.keys() - context.peers.unreachable.keys())
-        if awaited and now >= self._retry_at:
-            self._retry_at = now + RETRY_INTERVAL_S
-            self._request_counts = {peer: self._request_counts.get(peer, 0) + 1 for peer in awaited}
-            for peer, count in self._request_counts.items():
-                self.request_copy(peer)
-                if count * RETRY_INTERVAL_S > context.options.peer_timeout_s:
-                    context.peers.mark_unresponsive(peer, now)
-        if awaited:
-            return self._retry_at
-        self._request_counts = {}
-        indexes = (context.committed.index, context.committed.get_index(context.revisions.saved))
-        unlinked = (peer for index in indexes for peer in index.declarations if peer not in links)
-        absent = set(filter(context.peers.is_absent, unlinked))
-        if self._guessed != (inputs := (context.revisions.saved, len(self.replies), len(links), absent)):
-            self._guessed, context.committed.has_confirmed_ends = inputs, False
-            for index in indexes:
-                self._confirm_guess(index)
-        return inf
+    def _update_draft(self, peer: str, received: End, written_epoch: int) -> None:
+        committed, frozen = self._committed, self._committed.tracker.frozen
+        if frozen is None or committed.find_own_end(peer) is not None:
+            return
+        end = build_checked_end(*received, peer)
+        if written_epoch > frozen.draft_epoch or not frozen.draft_epoch:
+            committed.draft_ends.put(peer, end.declaration)
+            committed.set_preferred_values(map_values(end))
 
-    def _confirm_guess(self, index: DeclarationIndex) -> None:
-        """Take the unknown ends from `index`, if the fingerprint shows that they were those."""
-        context, committed, links = self._context, self._context.committed, self._context.committed.links
-        known = {peer: link.own for peer, link in links.items() if link.own != UNKNOWN_END}
-        # A member in force that has no link was not named.
-        declarations = {
-            peer: each
-            for peer, each in index.declarations.items()
-            if peer in links or context.peers.is_absent(peer)
-        } | {peer: end.declaration for peer, end in known.items()}
-        shared = {cell for each in declarations.values() for cell in each.cells}
-        copied = {cell: channel for end in known.values() for cell, channel in map_values(end).items()}
-        written = {
-            name: cell.domain[0] if cell.current is None or len(cell.domain) == 1 else cell.current
-            for name, cell in index.document.cells.items()
-            if cell.domain
-        }
-        # Losing the document in force has raised the generation, and the lost disk may have gone further.
-        secret, generation = committed.header.secret, committed.header.key_generation
-        generations = (0, *range(generation - 1, generation + MAX_MISSED_GENERATION_COUNT))
-        own_keys = (derive_recovery_key(secret, each) for each in generations)
-        for key in sorted({*own_keys, *(each.recovery_key for each in self.replies.values())}):
-            declarations_hash = hash_declarations(key, declarations.items())
-            for values in (written | committed.header.values | copied, written | copied):
-                if compute_fingerprint(key, declarations_hash, shared, values) == committed.fingerprint:
-                    for peer in sorted(links.keys() - known.keys()):
-                        own = build_end(index.get_declaration(peer), values)
-                        committed.set_link(peer, replace(links[peer], own=own))
-                    committed.confirm_values({cell: values[cell] for cell in sorted(shared)})
-                    return
+    def _list_unanswered(self) -> list[str]:
+        """Return the neighbours of a frozen member whose copies its draft lacks."""
+        committed = self._committed
+        peers = committed.links.keys() - self._answered
+        return sorted(peer for peer in peers if committed.links[peer].own == UNKNOWN_END)
+
+    def _iterate_asked(self) -> Iterable[str]:
+        committed, peers = self._committed, self._context.peers
+        if committed.tracker.frozen is not None:
+            return sorted(committed.links.keys() - self._answered - peers.unreachable.keys())
+        unverified = (peer for peer in committed.link_digests if peer not in committed.unreported_links)
+        is_lost = (peer for peer in unverified if peers.presence.get(peer) is Presence.RECOVERING)
+        return is_lost if committed.is_in_force else ()
+
+    @property
+    def is_draft_awaited(self) -> bool:
+        """Whether a copy is on its way that gives the channels which the replacement should prefer."""
+        links, is_frozen = self._committed.links, self._committed.tracker.frozen is not None
+        return is_frozen and any(peer in links and links[peer].own == UNKNOWN_END for peer in self._requests)
+
+    def send_requests(self, now: float) -> float:
+        """Return when to call again."""
+        context, requests = self._context, {}
+        for peer in self._iterate_asked():
+            count, first_at, due_at = self._requests.get(peer, (0, now, now))
+            if now >= first_at + context.options.peer_timeout_s and peer not in context.peers.unreachable:
+                context.peers.mark_unresponsive(peer, now)
+                continue
+            if now >= due_at:
+                count, due_at = count + 1, now + _RETRY_BACKOFF.get_delay_s(count + 1)
+                request = CopyRequest(self._committed.header.state_epoch, self._find_own_end(peer))
+                context.output.peer_messages.append((peer, request))
+            requests[peer] = (count, first_at, due_at)
+        self._requests = requests
+        return min((due_at for _, _, due_at in requests.values()), default=inf)
+
+    def build_draft(self) -> Draft | None:
+        """Return None unless the member is frozen."""
+        committed, recorded = self._committed, self._committed.tracker.recorded
+        if (frozen := committed.tracker.frozen) is None:
+            return None
+        unanswered, unreachable = self._list_unanswered(), self._context.peers.unreachable
+        if recorded is None:
+            is_exact = frozen.is_certain and not committed.header.state_epoch
+        else:
+            is_latest = recorded.revision.identifier == frozen.lost_revision.identifier
+            is_exact = is_latest and not recorded.omitted_pages
+        return Draft(
+            committed.draft_ends | (recorded.declarations if recorded else {}),
+            {
+                peer: link.peer.declaration
+                for peer, link in committed.links.items()
+                if link.peer != UNKNOWN_END
+            },
+            committed.header.values,
+            tuple(unanswered),
+            tuple(peer for peer in unanswered if peer not in unreachable),
+            is_exact,
+        )

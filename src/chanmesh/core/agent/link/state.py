@@ -6,6 +6,7 @@ from hashlib import blake2b
 
 from msgspec import Struct
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from chanmesh.wire.declaration import Declaration
 
@@ -55,6 +56,11 @@ def build_end(declaration: Declaration, values: Mapping[str, int]) -> LinkEnd:
 
 def map_values(end: LinkEnd) -> dict[str, int]:
     return dict(zip(end.declaration.cells, end.values, strict=True))
+
+
+def has_same_effect(first: Declaration, second: Declaration) -> bool:
+    """Return whether both share the same cells, and have the same constraints and consent."""
+    return first == replace(second, nonce=first.nonce, declined=first.declined, superseded=first.superseded)
 
 
 def derive_key(first: Declaration, second: Declaration, purpose: bytes) -> bytes:

@@ -9,40 +9,43 @@ from copy import copy
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, build_end, compute_link_digest
+from chanmesh.core.agent.link.state import (
+    UNKNOWN_END,
+    Link,
+    LinkEnd,
+    LinkState,
+    build_end,
+    compute_link_digest,
+    has_same_effect,
+)
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
-from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import (
     FORMAT_VERSION,
     HEADER_KEY,
     LINK_PREFIX,
+    LISTING_KEY,
+    RECOVERY_KEY_BYTES,
     VOTE_PREFIX,
     Candidate,
     Header,
+    Listing,
 )
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
-from chanmesh.core.agent.storage.unlinked_epochs import UnlinkedEpochs
-from chanmesh.core.consent.binding import bind_constraints, find_unbound, has_only_void_acceptances
+from chanmesh.core.consent.binding import bind_constraints, find_unbound
 from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.core.recovery.draft import DraftEnds
+from chanmesh.core.recovery.record import RecordSealer
+from chanmesh.core.recovery.stamps import StampLog
+from chanmesh.core.recovery.tracker import StoreTracker
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.restrictions import Restrictions
 from chanmesh.model.terms import get_terms
-from chanmesh.wire.control import NO_REVISION, LinkReport, Revision, Standing, StateSummary
+from chanmesh.wire.control import NO_REVISION, LinkReport, RecoveryState, Revision, StateSummary
 from chanmesh.wire.declaration import Declaration
-
-MAX_UNRECORDED_STATE_COUNT = 8
-"""An agent that has not heard of its commit goes on voting, in up to three attempts."""
-
-
-def _drops_neighbour(old: DeclarationIndex, new: DeclarationIndex) -> bool:
-    return any(
-        peer not in new.declarations for peer in find_changed_names(old.declarations, new.declarations)
-    )
 
 
 class CommittedState:
@@ -51,79 +54,96 @@ class CommittedState:
         transaction: Transaction,
         revisions: RevisionLog,
         disclosure: DisclosureLog,
+        stamps: StampLog,
         random_bytes: Callable[[int], bytes],
     ) -> None:
         self._transaction = transaction
         self._revisions = revisions
         self._disclosure = disclosure
         header = transaction.load(HEADER_KEY, Header)
-        self.header = header or Header(FORMAT_VERSION, random_bytes(32))
+        self.header = header or Header(FORMAT_VERSION, random_bytes(RECOVERY_KEY_BYTES))
         self._stored_header = copy(header)
         self.links = Table(transaction, LINK_PREFIX, str, Link)
         self.candidates = Table(transaction, VOTE_PREFIX, bytes.fromhex, Candidate)
-        self.held_ends = Table(transaction, "held_end/", str, HeldEnds)
-        """For the links that a gap has left unverified."""
-        self.unlinked_epochs = UnlinkedEpochs(transaction, self.header.applied_epoch)
+        self.tracker = StoreTracker(transaction, stamps, self.header.secret, is_empty=header is None)
+        self.draft_ends = DraftEnds(transaction)
+        self.listing = transaction.load(LISTING_KEY, Listing) or Listing()
         self.exclusions = Table(transaction, "exclusion/", str, Exclusion)
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""
-        self._recovery_key: tuple[DeclarationIndex | None, bytes] = (None, b"")
-        """The last argument and result of `get_recovery_key`, which a hub calls for each link."""
         self.restrictions = Restrictions()
-        self.fingerprint: bytes | None = None
-        """The registry's, once the leader has answered."""
-        self._confirmed_values: dict[bytes | None, dict[str, int]] = {}
-        """The shared cells' channels in a lost state, by the fingerprint that has confirmed them."""
-        self.has_confirmed_ends = False
-        """Of a lost state: the fingerprint matches the own ends, with all the copies so far."""
-        self._hashed: dict[bytes, tuple[Mapping[str, Declaration], int]] = {}
+        self.has_record = True
+        """The registry has the rows of the record, as of the last update."""
+        self._sealer = RecordSealer(self.header.secret)
         self._indexes: dict[Revision, DeclarationIndex] = {}
         self.superseded = SupersededLog(transaction, revisions, self.links)
-        for peer, link in self.links.items():
-            self._adopt_bound_terms(peer, link)
         self.index = self.get_index(self.held_revision)
         self.unverified: dict[str, None] = {}
         """The peers whose link is missing, is not verified, or differs from the document in force."""
         self.link_digests: dict[str, bytes] = {}
-        """For each unverified link. Empty if an end is unknown."""
+        """For each link that is not verified. Empty if an end is unknown."""
+        self.unreported_links: set[str] = set()
+        """The keys of `link_digests` whose links are only `LinkState.UNREPORTED`."""
         self._verified_digests: dict[str, bytes] = {}
         """Those of the last `LinkReport` whose links have not changed since."""
         self.contradicting: set[str] = set()
         """The peers of the unverified links that the next repair suspends."""
         self._suspending: set[str] = set()
-        """The peers that have suspended their link, or whose link has an outdated end."""
+        """The peers that have suspended their link."""
         self._unbound: dict[str, list[str]] = {}
-        self.unbound_peers: set[str] = set()
-        """As in `Sync`."""
-        self.unbound_write_count = 0
-        """Grows whenever the link to one of them is written, which outdates the leader's list."""
+        self.membership_count = 0
+        """Grows with each removal of this member and with each answer to a report."""
         self._changed_peers: dict[str, None] = {}
         self._is_state_changed = False
         for peer in self.index.declarations | self.links:
             self._index_link(peer)
 
     @property
+    def has_missed_entries(self) -> bool:
+        return self.header.gap is not None and self.header.gap.has_missed_entries
+
+    @property
     def is_in_force(self) -> bool:
-        """Whether this member has a state in force, and this store holds it."""
-        return self.header.state_epoch > 0 and self.header.standing is Standing.CURRENT
+        """Whether this member has a state in force, and this store holds it with its links."""
+        return self.header.state_epoch > 0 and self.tracker.is_intact and not self.has_missed_entries
+
+    @property
+    def recovery_state(self) -> RecoveryState:
+        if self.header.gap is not None:
+            return RecoveryState.UNREPORTED
+        is_lost = self.tracker.lacks_state and (self.header.state_epoch or not self.tracker.is_certain)
+        return RecoveryState.LOST if is_lost else RecoveryState.CURRENT
 
     @property
     def held_revision(self) -> Revision:
-        """The revision in force, or `NO_REVISION` if its document is lost."""
+        """The revision in force, or `NO_REVISION` if its document is lost or may be another disk's."""
         in_force = self.header.in_force
-        return NO_REVISION if self._revisions.find_document(in_force) is None else in_force
+        is_held = self.tracker.frozen is None and self._revisions.find_document(in_force) is not None
+        return in_force if is_held else NO_REVISION
 
-    @property
-    def has_saved_ancestry(self) -> bool:
-        """Whether the next save is known to descend from the revision in force, by stored revisions."""
-        is_held = bool(self.held_revision.number) and self.header.standing is not Standing.UNREPORTED
-        return is_held or not self.header.lost_revision
+    def find_own_end(self, peer: str) -> LinkEnd | None:
+        """Return the own end in force, from the store's state or the adopted record. None is unknown."""
+        if self.is_in_force:
+            return build_end(self.index.get_declaration(peer), self.header.values)
+        if (recorded := self.tracker.recorded) is None or not recorded.has_peer(peer):
+            return None
+        return build_end(recorded.get_declaration(peer, self.header.secret), recorded.channels)
+
+    def is_named(self, peer: str) -> bool:
+        """Return whether the state in force is known to share a cell with `peer`."""
+        if self.is_in_force:
+            return peer in self.index.declarations
+        return (end := self.find_own_end(peer)) is not None and bool(end.values)
+
+    def collect_regained_cells(self) -> set[str]:
+        """Return the cells of a lost state whose channels the record or the draft has given."""
+        recorded = self.tracker.recorded
+        return set(recorded.channels if recorded else ()).union(
+            *(end.cells for end in self.draft_ends.values())
+        )
 
     def select_repair_revision(self) -> Revision:
         """Return the revision at which an attempt verifies links or regains a lost state."""
-        header, held = self.header, self.held_revision
-        is_unrecorded = header.unrecorded_states and not header.state_epoch
-        if is_unrecorded and any(link.own.values for link in self.links.values()):
-            return header.unrecorded_states[-1][0]  # A neighbour's copy shows that a state was in force.
+        held = self.held_revision
         peers = self.contradicting.intersection(self.index.declarations) if self.is_in_force else set()
         deferred, suspended = (tuple(sorted(peers.union(each))) for each in (held.deferred, held.suspended))
         return replace(held, deferred=deferred, suspended=suspended)
@@ -135,12 +155,19 @@ class CommittedState:
 
     def is_new_neighbour(self, peer: str) -> bool:
         """Return whether the state in force is known to share no cell with `peer`, and needs a new link."""
-        if (link := self.links.get(peer)) is not None:
-            is_unshared = link.own != UNKNOWN_END and not link.own.values
-            return bool(link.state) and is_unshared and peer not in self.index.declarations
-        # Without a fingerprint, the registry could not list the neighbours of a lost state.
-        is_listed = bool(self.fingerprint) or self.is_in_force or not self.header.state_epoch
-        return is_listed and peer not in self.index.declarations
+        if (link := self.links.get(peer)) is None:
+            is_unshared = self.tracker.is_certain
+        else:
+            is_unshared = bool(link.state) and link.own != UNKNOWN_END and not link.own.values
+        return is_unshared and not self.is_named(peer)
+
+    def is_deferred_by_operator(self, peer: str, index: DeclarationIndex) -> bool:
+        """Return whether the replacement with `index` needs the vote of `peer`, and may leave it out."""
+        frozen = self.tracker.frozen
+        if frozen is None or not frozen.defers_offline:
+            return False
+        end, declaration = self.find_own_end(peer), index.get_declaration(peer)
+        return end is None or not has_same_effect(end.declaration, declaration)
 
     def get_index(self, revision: Revision) -> DeclarationIndex:
         """`revision` must have a document. The index has it as `restrictions` limit it now."""
@@ -149,7 +176,7 @@ class CommittedState:
         # Completing the revision in force changes only its `deferred`.
         is_held = revision.number == self.header.in_force.number
         # The last known channels of a lost state still show which locks were held.
-        is_lost = self.header.standing is Standing.LOST or not self.header.state_epoch
+        is_lost = self.tracker.lacks_state or not self.header.state_epoch
         values = self.header.values if is_held or is_lost else {}
         kept_values = self._find_values_in_force() if is_held else {}
         saved = self._revisions.saved_document
@@ -164,42 +191,49 @@ class CommittedState:
     def _find_values_in_force(self) -> dict[str, int]:
         """Of a lost state, return only the certain channels. A missed epoch may have moved others."""
         header = self.header
-        if header.standing is not Standing.LOST:
+        if not self.tracker.lacks_state:
             return header.values
-        document = self._revisions.find_document(header.in_force)
-        if document is None or header.state_epoch <= header.recovery_epoch:
-            return {}  # A recovered registry may lack a later state.
+        document, recorded = self._revisions.find_document(header.in_force), self.tracker.recorded
+        if document is None or recorded is None:
+            return {}
         fixed = {name: cell.domain[0] for name, cell in document.cells.items() if len(cell.domain) == 1}
-        return fixed | self._confirmed_values.get(self.fingerprint, {})
+        return fixed | recorded.channels
 
-    def get_key_generation(self, index: DeclarationIndex) -> int:
-        return self.header.key_generation + _drops_neighbour(self.index, index)
+    def _list_neighbours(self, index: DeclarationIndex) -> tuple[str, ...]:
+        """Return the peers that `index` shares a cell with, and those that may hold a link from a vote."""
+        voted = (peer for peer in self.link_digests if self.links[peer].peer == UNKNOWN_END)
+        return tuple(sorted({*index.declarations, *voted}))
 
-    def get_recovery_key(self, index: DeclarationIndex) -> bytes:
-        """Return the fingerprint's key for a state with `index`, which follows the one in force."""
-        if self._recovery_key[0] is not index:
-            generation = self.get_key_generation(index)
-            self._recovery_key = (index, derive_recovery_key(self.header.secret, generation))
-        return self._recovery_key[1]
+    def list_recorded_neighbours(self) -> tuple[str, ...]:
+        """Return the neighbours of the adopted record."""
+        recorded = self.tracker.recorded
+        named = filter(self.is_named, recorded.declarations if recorded else ())
+        return tuple(sorted({*named, *(peer for peer, link in self.links.items() if not link.is_assumed)}))
 
-    def build_summary(
-        self,
-        revision: Revision,
-        index: DeclarationIndex,
-        values: Mapping[str, int],
-        key: bytes,
-        is_whole: bool,
+    def summarize_state(self, has_rows: bool) -> StateSummary:
+        """Return the summary of the store's state. Without `has_rows`, it omits the sealed record."""
+        header = self.header
+        state = (header.in_force, self.get_index(header.in_force.whole), header.values)
+        record = self._sealer.seal_record(header.stamp, *state) if has_rows else None
+        return StateSummary(header.in_force, header.stamp, record, self._list_neighbours(self.index))
+
+    def summarize_vote(
+        self, stamp: bytes, revision: Revision, index: DeclarationIndex, values: Mapping[str, int]
     ) -> StateSummary:
-        """Unless `is_whole`, it omits unchanged neighbours. Only changed declarations are hashed."""
-        new = index.declarations
-        old, total = self._hashed.get(key, ({}, 0))
-        changed, named = find_changed_names(old, new), self.index.declarations
-        total -= hash_declarations(key, [(peer, old[peer]) for peer in changed if peer in old])
-        total += hash_declarations(key, [(peer, new[peer]) for peer in changed if peer in new])
-        self._hashed = {key: (new, total)}
-        is_whole |= any((peer in named) != (peer in new) for peer in find_changed_names(named, new))
-        fingerprint = compute_fingerprint(key, total, index.peers_by_cell, values)
-        return StateSummary(revision, fingerprint, tuple(sorted(new)) if is_whole else None)
+        """Return the summary of a vote's state. It omits the pages and neighbours that the registry has."""
+        in_force, old, new = self.header.in_force, self.index.declarations, index.declarations
+        base = None
+        if self.is_in_force and self.has_record:
+            base = (in_force, self.get_index(in_force.whole) if in_force.deferred else self.index)
+        whole = self.get_index(revision.whole) if revision.deferred else index
+        record = self._sealer.seal_record(stamp, revision, whole, values, base)
+        is_kept = base is not None and all(
+            (peer in old) == (peer in new) for peer in find_changed_names(old, new)
+        )
+        if is_kept:
+            return StateSummary(revision, stamp, record, None)
+        neighbours = self._list_neighbours(index) if self.is_in_force else tuple(sorted(new))
+        return StateSummary(revision, stamp, record, neighbours)
 
     def build_link_report(self) -> LinkReport | None:
         """Return None unless this store holds the state in force."""
@@ -208,7 +242,8 @@ class CommittedState:
         digests = self._verified_digests
         for peer, link in self.links.items() if len(digests) < len(self.links) else ():
             if peer not in digests:
-                digests[peer] = b"" if link.state else self._compute_digest(peer, link)
+                is_unverified = link.state is LinkState.UNVERIFIED
+                digests[peer] = b"" if is_unverified else self._compute_digest(peer, link)
         return LinkReport(self.header.applied_epoch, digests.copy())
 
     def _compute_digest(self, peer: str, link: Link) -> bytes:
@@ -217,7 +252,6 @@ class CommittedState:
     def prune_revisions(self, retained: set[int]) -> None:
         """Delete the older documents, except those that a candidate or a number in `retained` refers to."""
         numbers = retained.union(candidate.revision.number for candidate in self.candidates.values())
-        numbers.update(revision.number for revision, _ in self.header.unrecorded_states)
         self._revisions.prune(self.header.in_force.number, numbers)
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
         self.restrictions.retain_revisions(self._indexes)
@@ -233,22 +267,13 @@ class CommittedState:
         return tuple(sorted(unbound))
 
     def list_unverified(self) -> tuple[str, ...]:
-        listed = {peer for peer in self.header.unconfirmed if peer in self.index.declarations}
-        return tuple(sorted(listed.union(self.link_digests, self._suspending, self.header.in_force.deferred)))
+        listed = self.index.declarations.keys() & {*self.listing.unreported, *self.listing.deferrers}
+        unverified = self.link_digests.keys() - self.unreported_links
+        return tuple(sorted(listed.union(unverified, self._suspending, self.header.in_force.deferred)))
 
-    def list_voted_peers(self) -> tuple[str, ...]:
-        """Return the peers that may rely on a stored vote if a lost epoch has committed it.
-
-        A name that is declared in force and has no link gets an end only from a vote that creates the link.
-        """
-        declared = self.index.declarations if self.is_in_force else {}
-        peers = {
-            peer
-            for candidate in self.candidates.values()
-            for peer, change in candidate.links.items()
-            if peer in self.links or peer not in declared or change is None or change.peer is not None
-        }
-        return tuple(sorted(peers))
+    def collect_unverified_digests(self) -> dict[str, bytes]:
+        """Return `Sync.link_digests`."""
+        return {peer: each for peer, each in self.link_digests.items() if peer not in self.unreported_links}
 
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""
@@ -287,79 +312,64 @@ class CommittedState:
 
     def save_changed_header(self) -> None:
         """Call it when a step ends. The header's fields are replaced, and never changed in place."""
-        self.unlinked_epochs.save_rows(self.header.applied_epoch)
         if self.header != self._stored_header:
             self._stored_header = copy(self.header)
             self._transaction.put(HEADER_KEY, self._stored_header)
 
     def add_candidate(self, vote_id: bytes, candidate: Candidate) -> None:
         self.candidates.put(vote_id, candidate)
-        for peer, change in candidate.links.items() if self.held_ends else ():
-            if change and change.peer and peer in self.held_ends:
-                self.held_ends.put(peer, self.held_ends[peer].add_ends([change.own]))
-        if not self.header.state_epoch:
-            state = (candidate.revision, candidate.values)
-            states = (*(each for each in self.header.unrecorded_states if each != state), state)
-            self.header.unrecorded_states = states[-MAX_UNRECORDED_STATE_COUNT:]
         self._transaction.require_sync()
 
     def set_state(self, revision: Revision, values: dict[str, int]) -> None:
         self.header.in_force, self.header.values, self._is_state_changed = revision, values, True
         previous, self.index = self.index, self.get_index(self.held_revision)
-        self.header.key_generation += _drops_neighbour(previous, self.index)
-        self._recovery_key = (None, b"")
         for peer in self.index.find_changed_peers(previous):
             self._index_link(peer)
 
+    def refresh_state(self) -> None:
+        """Have open attempts rebase, which withdraws their votes."""
+        self.set_state(self.header.in_force, self.header.values)
+
     def apply_restrictions(self, has_new_plan: bool = False) -> None:
-        """Have open attempts rebase, which withdraws their votes, if the restrictions have changed."""
+        """Refresh the state, if the restrictions have changed."""
         if has_new_plan or self.get_index(self.held_revision) is not self.index:
-            self.set_state(self.header.in_force, self.header.values)
+            self.refresh_state()
 
     def set_preferred_values(self, values: dict[str, int]) -> None:
         if not values.items() <= self.header.values.items():
             self.set_state(self.header.in_force, self.header.values | values)
 
-    def confirm_values(self, values: dict[str, int]) -> None:
-        """`fingerprint` shows that the shared cells have `values` in the lost state."""
-        self._confirmed_values, self.has_confirmed_ends = {self.fingerprint: values}, True
-        self.set_preferred_values(values)
-        self.apply_restrictions()
-
     def reset_state(self, revision: Revision, links: Mapping[str, Link]) -> None:
-        """Keep only the values and `links`, after epochs that this store cannot replay."""
+        """Keep only the values and `links`. The leader sends the exclusions again."""
         self.set_state(revision, self.header.values)
-        for peer in list(self.links):
-            self._replace_link(peer, links.get(peer))
+        for peer, link in list(self.links.items()):
+            if links.get(peer) is not link or link.state:
+                self.set_link(peer, links.get(peer))
         self.exclusions.remove(*self.exclusions)
+        self.membership_count += 1
+
+    def set_listing(self, listing: Listing) -> None:
+        """Pin the verified links to the unreported neighbours, and release the others."""
+        if listing != self.listing:
+            self.listing = listing
+            self._transaction.put(LISTING_KEY, listing)
+        for peer in sorted(self.unreported_links.difference(listing.unreported)):
+            self.set_link(peer, replace(self.links[peer], state=LinkState.VERIFIED))
+        for peer in listing.unreported:
+            if (link := self.links.get(peer)) is not None and not link.state:
+                self.set_link(peer, replace(link, state=LinkState.UNREPORTED))
 
     def set_link(self, peer: str, link: Link | None) -> None:
-        """The own end of an unverified link is taken from the state in force, if this store holds it."""
-        previous = self.links.get(peer)
-        self._replace_link(peer, link)
-        if previous is not None and peer not in self.links:
-            self.unlinked_epochs.on_link_dropped(peer, previous)
-
-    def _replace_link(self, peer: str, link: Link | None) -> None:
-        if link is not None and link.state and self.is_in_force and not link.is_assumed:
-            link = replace(link, own=build_end(self.index.get_declaration(peer), self.header.values))
+        """The own end of an unverified link is the one in force, if that is known."""
+        if link is not None and link.state is LinkState.UNVERIFIED and not link.is_assumed:
+            link = replace(link, own=self.find_own_end(peer) or link.own)
         if (previous := self.links.get(peer)) is not None:
             self._disclosure.on_link_replaced(peer, previous, link)
         if link is not None and (link.state or not link.is_empty):
             self.links.put(peer, link)
-            # A copy from a release before 0.6.0 lacks the other end, which shows the terms that bound.
-            ends = replace(link, own=previous.own) if previous and previous.peer == UNKNOWN_END else link
-            is_adopted = ends is not link and self._adopt_bound_terms(peer, ends)
-            if self._adopt_bound_terms(peer, link) or is_adopted:
-                self.set_state(self.header.in_force, self.header.values)
         else:
             self.links.remove(peer)
-        if link is None or not link.state:
-            self.held_ends.remove(peer)
         self._index_link(peer)
-
-    def _adopt_bound_terms(self, peer: str, link: Link) -> bool:
-        return self.superseded.adopt_bound_terms(peer, link, self.header.in_force.number)
 
     def _index_link(self, peer: str) -> None:
         self._changed_peers[peer] = None
@@ -369,17 +379,13 @@ class CommittedState:
         self._verified_digests.pop(peer, None)
         own, link = self.index.get_declaration(peer), self.links.get(peer)
         other = (link.peer if link else UNKNOWN_END).declaration
-        is_outdated = link is not None and (link.own.declaration.is_outdated or other.is_outdated)
-        (self._suspending.add if other.is_suspended or is_outdated else self._suspending.discard)(peer)
+        (self._suspending.add if other.is_suspended else self._suspending.discard)(peer)
+        is_unreported = link is not None and link.state is LinkState.UNREPORTED
+        (self.unreported_links.add if is_unreported else self.unreported_links.discard)(peer)
         if link is None or not link.state:
             self.contradicting.discard(peer)
         if own.cells if link is None else link.state or link.own.declaration != own:
             self.unverified[peer] = None
-        self.unbound_peers.discard(peer)
-        is_settled = peer not in self.unverified and peer not in self._suspending
-        if is_settled and has_only_void_acceptances(own, other):
-            self.unbound_peers.add(peer)
-            self.unbound_write_count += 1
         if link is not None and link.state:
             self.link_digests[peer] = b""
             if UNKNOWN_END not in (link.own, link.peer):

@@ -10,18 +10,18 @@ from chanmesh.core.agent.storage.revisions import IDENTIFIER_PREFIX
 from chanmesh.core.agent.storage.rows import (
     HEADER_KEY,
     LINK_PREFIX,
-    RESTORED_KEY,
     VOTE_PREFIX,
     Candidate,
     Header,
 )
 from chanmesh.core.io import StoreReader
+from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.what_if import BUDGET_WINDOW_S, WhatIfBudget
-from chanmesh.wire.control import Standing, Update
+from chanmesh.wire.control import Update
 
 RESTORED_WITH_DISCLOSURE = b"disclosure"
-"""The value of `RESTORED_KEY` if the store has the rows of `collect_disclosure_rows`."""
+"""The value of `MARK_KEY` if the store has the rows of `collect_disclosure_rows`."""
 _CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY = "disclosure/", "what-if/", "disclosure-loss"
 _ORIGIN_KEY = "disclosure-origin"
 _UNKNOWN_ANSWER_COUNT = 1 << 40
@@ -44,7 +44,7 @@ class DisclosureOrigin(Struct, frozen=True, array_like=True, gc=False):
     def is_latest(self, update: Update) -> bool:
         """Return whether an intact registry knows of no later disk."""
         numbers = (update.in_force.number, update.refuted.number, update.saved.number)
-        is_intact = bool(update.epoch) and update.standing is not Standing.UNREPORTED
+        is_intact = bool(update.epoch) and update.is_certain
         entries = (each for each in update.entries if each.epoch > self.epoch)
         has_votes = all(each.votes.keys() <= self.vote_ids for each in entries)
         has_epochs = update.truncated_epoch <= self.epoch
@@ -53,7 +53,7 @@ class DisclosureOrigin(Struct, frozen=True, array_like=True, gc=False):
 
 def find_origin(transaction: Transaction) -> DisclosureOrigin | None:
     """Return None unless the store is a restored one with the rows of `collect_disclosure_rows`."""
-    has_rows = transaction.store.get(RESTORED_KEY) == RESTORED_WITH_DISCLOSURE
+    has_rows = transaction.store.get(MARK_KEY) == RESTORED_WITH_DISCLOSURE
     return transaction.load(_ORIGIN_KEY, DisclosureOrigin) if has_rows else None
 
 
@@ -73,7 +73,7 @@ def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str
     except (DecodeError, ValueError):
         return None
     is_successor = new and old and new.secret == old.secret and new.applied_epoch >= old.applied_epoch
-    if not is_successor or store.get(RESTORED_KEY) not in (None, RESTORED_WITH_DISCLOSURE):
+    if not is_successor or store.get(MARK_KEY) not in (None, RESTORED_WITH_DISCLOSURE):
         return None
     rows = dict(row for prefix in (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY) for row in store.scan(prefix))
     return rows | transaction.take_disclosure_writes() | {_ORIGIN_KEY: encode(origin)}

@@ -27,4 +27,6 @@ def build_restore_rows() -> dict[str, bytes]:
 
 def build_join_rows(recovery_key: bytes, is_first: bool) -> dict[str, bytes]:
     """Return the rows of a new store. Unless `is_first`, it replaces a lost one, and is marked."""
-    return {HEADER_KEY: encode(Header(FORMAT_VERSION, recovery_key))} | ({} if is_first else build_restore_rows())
+    return {HEADER_KEY: encode(Header(FORMAT_VERSION, recovery_key))} | (
+        {} if is_first else build_restore_rows()
+    )
