@@ -30,7 +30,7 @@ from chanmesh.core.agent.storage.disclosure import (
     build_loss_rows,
     collect_disclosure_rows,
 )
-from chanmesh.core.agent.storage.rows import RESTORED_KEY
+from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.errors import ChanmeshError, ConflictError, InputError
 from chanmesh.files import (
     create_temporary_file,
@@ -209,8 +209,8 @@ def _collect_added_rows(store_path: Path, backup: sqlite3.Connection) -> dict[st
     """Return the marker of a restore, with the disclosure rows of the store at `store_path` if readable."""
     with contextlib.suppress(*_READ_ERRORS), open_existing(store_path) as store:
         if (rows := collect_disclosure_rows(DatabaseReader(store), DatabaseReader(backup))) is not None:
-            return rows | {RESTORED_KEY: RESTORED_WITH_DISCLOSURE}
-    return build_loss_rows(time.time()) | {RESTORED_KEY: b"1"}
+            return rows | {MARK_KEY: RESTORED_WITH_DISCLOSURE}
+    return build_loss_rows(time.time()) | {MARK_KEY: b"1"}
 
 
 def _compare_with_store(backup: sqlite3.Connection, backup_path: Path, store_path: Path) -> None:

@@ -18,7 +18,7 @@ from chanmesh.agent.store import DatabaseReader, StorageError, read_cooperative_
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import build_end
-from chanmesh.core.agent.storage.rows import RESTORED_KEY
+from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.errors import ChanmeshError
 from chanmesh.migration.store import ConvertedStore
 from chanmesh.model.document import Document
@@ -110,7 +110,7 @@ def check_rows(connection: sqlite3.Connection, agent: Agent) -> None:
         cooperative_id = read_cooperative_id(connection)
         for key, value in connection.execute("SELECT key, value FROM entries"):
             # A search has its own encoding, and so has the marker of a restore.
-            if value != cooperative_id and not key.startswith(b"attempt/") and key != RESTORED_KEY.encode():
+            if value != cooperative_id and not key.startswith(b"attempt/") and key != MARK_KEY.encode():
                 msgspec.msgpack.decode(value, type=msgspec.Raw)
         if agent.in_force is not None and not _are_channels_consistent(agent, agent.in_force.assignment):
             raise StorageError("the channels in force contradict the document, a link or the last result")

@@ -40,7 +40,7 @@ def list_incoming_constraints(
     for peer in sorted(peer for peer, (_, other) in ends.items() if other.constraints):
         committed, other = ends[peer]
         own = committed if index is None else index.get_declaration(peer)
-        bound, accepted, refusals = _find_bound_terms(own, other), dict(own.accepted), dict(own.refusals)
+        bound, accepted, refusals = _find_bound_terms(own, other), dict(own.accepted), dict(own.declined)
         in_force = bound if committed == own else _find_bound_terms(committed, other)
         for name, constraint in other.constraints:
             key, entry = f"{peer}/{name}", mirror_constraint(constraint, peer)

@@ -9,8 +9,8 @@ from chanmesh.agent.backup_checks import report_damage
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.recovery_key import load_key_file, save_key_file
 from chanmesh.agent.store import DatabaseReader, StorageError, Store, open_existing
+from chanmesh.core.agent.storage.marks import build_join_rows, create_recovery_key, read_recovery_key
 from chanmesh.core.io import StoreReader
-from chanmesh.core.recovery.marks import build_join_rows, create_recovery_key, read_recovery_key
 from chanmesh.errors import InputError
 from chanmesh.migration.store import ConvertedStore
 from chanmesh.net import pki

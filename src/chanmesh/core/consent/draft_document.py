@@ -12,7 +12,7 @@ def add_draft_decisions(stored: Document, ends: Mapping[str, Declaration]) -> Do
     """Return `stored` with the acceptances of `ends` alone, and with their refusals towards their peers."""
     accepted = {f"{peer}/{name}": terms for peer, end in ends.items() for name, terms in end.accepted}
     declined = {key: terms for key, terms in stored.declined.items() if split_reference(key)[0] not in ends}
-    declined |= {f"{peer}/{name}": terms for peer, end in ends.items() for name, terms in end.refusals}
+    declined |= {f"{peer}/{name}": terms for peer, end in ends.items() for name, terms in end.declined}
     return Document(stored.operator, stored.cells, stored.rules, stored.constraints, accepted, declined)
 
 

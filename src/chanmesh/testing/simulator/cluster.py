@@ -5,9 +5,9 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from random import Random
 
+from chanmesh.core.agent.storage.marks import build_join_rows, create_recovery_key
 from chanmesh.core.leader.term_start import DatedRevision, Removal, StartKind
 from chanmesh.core.options import AgentOptions, LeaderOptions
-from chanmesh.core.recovery.marks import build_join_rows, create_recovery_key
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.leader_driver import LeaderDriver

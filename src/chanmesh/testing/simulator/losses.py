@@ -5,13 +5,13 @@ from copy import deepcopy
 from math import inf
 from typing import NamedTuple
 
-from chanmesh.core.leader.term_start import StartKind, mark_restored
-from chanmesh.core.recovery.marks import (
+from chanmesh.core.agent.storage.marks import (
     build_join_rows,
     build_restore_rows,
     create_recovery_key,
     read_recovery_key,
 )
+from chanmesh.core.leader.term_start import StartKind, mark_restored
 from chanmesh.testing.simulator.cluster import Cluster, ReplicaFiles
 from chanmesh.testing.simulator.history import DiskFault, RegistryFault
 from chanmesh.testing.simulator.recorder import Recorder
