@@ -11,21 +11,13 @@ from tests.support.data_directories import CHANNEL, create_directory, remove_che
 
 
 @pytest.mark.parametrize(
-    ("has_checksum", "has_store"),
-    [
-        (True, True),
-        (True, False),
-        (False, True),
-        pytest.param(
-            False,
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the value has no second copy"
-            ),
-        ),
-    ],
+    ("has_checksum", "has_store", "exit_code"),
+    [(True, True, 2), (True, False, 2), (False, True, 2), (False, False, 0)],
 )
-def test_flipped_unused_channel_is_refused(tmp_path, has_checksum, has_store):
+def test_flipped_unused_channel_is_refused_unless_no_copy_shows_it(
+    tmp_path, has_checksum, has_store, exit_code
+):
+    """Without a checksum and without the store, the flipped backup equals an intact one of another document."""
     cooperative = Cooperative({"operator": "a", "cells": {"x": {"channels": [1, CHANNEL], "current": 1}}})
     rows = dict(cooperative.agents["a"].store.scan(""))
     directory, backup_path = create_directory(tmp_path / "a", rows), tmp_path / "a.backup"
@@ -38,7 +30,9 @@ def test_flipped_unused_channel_is_refused(tmp_path, has_checksum, has_store):
     flipped = rows[key].replace(*map(msgspec.msgpack.encode, (CHANNEL, CHANNEL ^ 1)))
     with contextlib.closing(sqlite3.connect(backup_path, isolation_level=None)) as backup:
         backup.execute("UPDATE entries SET value = ? WHERE key = ?", (flipped, key.encode()))
-    assert run_command("restore", backup_path, "--data-dir", directory, "--force").exit_code == 2
+    result = run_command("restore", backup_path, "--data-dir", directory, "--force")
+    assert result.exit_code == exit_code
+    assert exit_code or "has no checksum" in result.output
 
 
 def test_restored_store_can_be_backed_up(tmp_path):

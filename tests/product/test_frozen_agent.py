@@ -17,11 +17,11 @@ def test_every_section_of_an_outdated_document_says_so(live):
 
 
 def test_store_that_lost_revisions_does_not_export_its_document_as_the_latest(live):
-    a = live.add_operator("a", cells=CELLS)
+    a = live.add_operator("a", cells={"x": {"channels": [1]}})
     a.delete_store()
     a.start_agent()
-    assert "lacks revision 1" in a.run_command("get document", 4)
-    with pytest.raises(UndecidedError, match="lacks revision 1"):
+    assert "frozen" in a.run_command("get document", 4)
+    with pytest.raises(UndecidedError, match="frozen"):
         a.call_client(lambda client: client.get_document(in_force=True))
 
 
@@ -49,22 +49,6 @@ def test_exported_document_retunes_no_cell_after_a_lost_disk(live):
     assert alder.get_result().assignment == {"x": 7}
 
 
-def test_rejoined_operator_is_told_which_neighbour_it_could_not_verify(live):
-    shared_cells = {"x": {"channels": [1], "shared_with": ["alder"]}}
-    birch, _ = (live.add_operator(name, cells=shared_cells) for name in ("birch", "cedar"))
-    constraints = {
-        name: {"type": "separation", "cells": ["x", f"{name}/x"], "distance": 1}
-        for name in ("birch", "cedar")
-    }
-    sections = {"cells": {"x": {"channels": [1, 2]}}, "constraints": constraints}
-    alder = live.add_operator("alder", **sections)
-    birch.stop_agent()
-    alder.delete_store()
-    alder.start_agent()
-    assert "Unverified neighbours: birch (" in alder.apply_document("--wait --timeout 30", 5, **sections)
-    assert "birch, which is offline" in alder.run_command("set x --locked 2 --dry-run --local", exit_code=4)
-
-
 def test_second_file_of_a_recovery_may_list_a_withdrawn_channel(live):
     cells = {"x": {"channels": [1, 9]}}
     alder = live.add_operator("alder", cells=cells)
@@ -77,3 +61,76 @@ def test_second_file_of_a_recovery_may_list_a_withdrawn_channel(live):
     alder.apply_document("--force", cells={name: {"channels": [1]} for name in "pq"}, rules=rules)
     alder.apply_document(cells=cells)
     assert alder.get_result().assignment == {"x": 1}
+
+
+def test_frozen_agent_names_the_remedy_and_takes_no_partial_write(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [7]}})
+    alder.delete_store()
+    alder.start_frozen_agent()
+    status = alder.read_json("status")
+    assert (status["state"], status["lost_revisions"], status["last_known"]) == ("frozen", [1, 1], None)
+    for line, exit_code in (("status", 0), ("get", 4), ("add cell y --channels 1", 1), ("revert", 1)):
+        assert "replace the whole document" in alder.run_command(line, exit_code)
+    with pytest.raises(ConflictError, match="frozen"):
+        alder.send_patch({"cells": {"y": {"channels": [1]}}}, is_forced=True)
+    assert alder.read_json("status")["saved_revision"] == 0
+
+
+def test_reply_to_a_replacement_names_the_cells_that_may_be_retuned(live):
+    document = {"operator": "alder", "cells": {"north": {"channels": [1, 2]}, "core": {"channels": [4]}}}
+    alder = live.add_operator("alder", cells=document["cells"])
+    alder.delete_store()
+    alder.start_frozen_agent()
+    reply = alder.call_client(lambda client: client.write_document("PUT", "document", document))
+    assert "may be retuned: north." in reply.warning
+
+
+def test_draft_is_a_document_that_restores_the_shared_state(live):
+    birch = live.add_operator("birch", cells={"y": {"channels": [1], "shared_with": ["alder"]}})
+    cells = {"x": {"channels": [1, 2, 3], "current": 3}, "w": {"channels": [5], "shared_with": ["birch"]}}
+    constraints = {"k": create_separation("x", "birch/y")}
+    alder = live.add_operator("alder", cells=cells | {"secret": {"channels": [9]}}, constraints=constraints)
+    alder.run_command("get draft", exit_code=1)
+    alder.delete_store()
+    alder.start_frozen_agent()
+    draft = alder.read_json("get draft")
+    assert draft["constraints"] == constraints
+    assert draft["cells"] == {"x": {"channels": [3], "current": 3}, "w": cells["w"] | {"current": 5}}
+    alder.run_command("apply - --wait", stdin=json.dumps(draft))
+    assert (alder.get_result().assignment, birch.get_result().status) == ({"x": 3, "w": 5}, "solved")
+
+
+@pytest.fixture
+def keyless(live):
+    """alder has lost its store and its key. Of its two neighbours, birch is offline."""
+    shared_cells = {"x": {"channels": [1], "shared_with": ["alder"]}}
+    birch, _ = (live.add_operator(name, cells=shared_cells) for name in ("birch", "cedar"))
+    constraints = {name: create_separation("x", f"{name}/x") for name in ("birch", "cedar")}
+    sections = {"cells": {"x": {"channels": [1, 2]}}, "constraints": constraints}
+    alder = live.add_operator("alder", **sections)
+    birch.stop_agent()
+    alder.delete_store(has_key=False)
+    alder.start_frozen_agent()
+    return alder, birch, sections
+
+
+def test_replacement_without_the_key_waits_for_an_offline_neighbour(keyless):
+    alder, birch, sections = keyless
+    assert "birch, who has not answered" in alder.apply_document(exit_code=2, **sections)
+    alder.apply_document("--force", **sections)
+    poll_until(lambda: alder.read_json("status")["waiting_for"] == ["birch"])
+    assert "--defer-offline" in alder.run_command("status")
+    birch.start_agent()
+    assert alder.read_json("get --wait")["assignment"] == {"x": 2}
+
+
+@pytest.mark.parametrize("is_second_apply", [False, True])
+def test_deferred_neighbour_is_listed_until_it_returns(keyless, is_second_apply):
+    alder, birch, sections = keyless
+    if is_second_apply:
+        alder.apply_document("--force", **sections)
+    output = alder.apply_document("--force --defer-offline --wait --timeout 30", 5, **sections)
+    assert "channels may conflict" in output and "Unverified neighbours: birch (" in output
+    birch.start_agent()
+    poll_until(lambda: alder.get_result().status == birch.get_result().status == "solved")
+    assert alder.get_result().assignment == {"x": 2}

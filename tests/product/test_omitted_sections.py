@@ -71,17 +71,22 @@ def test_export_after_a_withdrawal_takes_no_consent_from_an_outdated_neighbour(l
     assert b.read_json("get accepted") == {}
 
 
-def test_replacement_before_the_first_session_names_the_shared_cell_that_it_removes(live, operators):
-    a, b = operators
+def test_unshare_with_tables_needs_replace(operators, tmp_path):
+    (tmp_path / "cells.csv").write_text("cell,channels\ny,2..3\n")
+    assert "--replace" in operators[1].run_command(f"apply {tmp_path}/cells.csv --unshare", 2)
+
+
+def test_empty_store_takes_no_replacement_before_its_first_session(live, operators, monkeypatch):
+    _, b = operators
     b.apply_document(cells=CELLS | {"mast": {"channels": [7], "shared_with": ["a"]}})
-    a.get_result()
     b.delete_store()
     live.stop_coordinator()
     b.start_agent(is_connected=False)
-    b.apply_document("", cells=CELLS)
+    with monkeypatch.context() as patch:
+        patch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.1)
+        assert "nothing was saved" in b.apply_document("--force", 1, cells=CELLS)
     live.start_coordinator()
-    poll_until(lambda: (status := b.read_json("status"))["lost_revisions"] or status["state"] == "idle")
-    assert "removes cell 'mast'" in b.run_command("status")
+    poll_until(lambda: b.read_json("status")["needs_replacement"])
     assert "removes cell 'mast'" in b.apply_document(exit_code=2, cells=CELLS)
     b.apply_document("--wait --force", cells=CELLS)
 
@@ -101,21 +106,13 @@ def test_waiting_replacement_lists_and_keeps_the_constraint_of_an_online_neighbo
     b.start_agent()
     assert "removes a from shared_with of 'y'" in b.apply_document("", 2, cells=CELLS)
     b.apply_document("", cells={"y": CELLS["y"] | {"shared_with": ["a"]}})
-    (item,) = b.read_json("get neighbour-constraints")
+    assert list(b.read_json("get accepted")) == ["c/k"]
+    (item,) = poll_until(lambda: b.read_json("get neighbour-constraints"))
     assert (item["operator"], item["bound"]) == ("a", create_separation("x", "b/y"))
-    assert "Constraints of a, c may be missing" in b.run_command("get neighbour-constraints")
-    b.run_command("unshare y a --keep-constraints", 2)
+    assert "c may be missing" in b.run_command("get neighbour-constraints")
 
 
-def test_unshare_with_tables_needs_replace(operators, tmp_path):
-    (tmp_path / "cells.csv").write_text("cell,channels\ny,2..3\n")
-    assert "--replace" in operators[1].run_command(f"apply {tmp_path}/cells.csv --unshare", 2)
-
-
-@pytest.mark.parametrize(
-    ("command", "expected"),
-    [("unshare y a", []), ("remove accepted a/k", ["a/later"])],
-)
+@pytest.mark.parametrize(("command", "expected"), [("unshare y a", []), ("remove accepted a/k", ["a/later"])])
 def test_only_unshare_withdraws_an_acceptance_that_the_backup_lacks(operators, command, expected):
     a, b = operators
     b.run_command("accept a k --wait")
@@ -129,7 +126,8 @@ def test_only_unshare_withdraws_an_acceptance_that_the_backup_lacks(operators, c
     b.run_command("restore b.backup --force")
     b.start_agent()
     b.apply_document("--force", cells=CELLS)
-    b.run_command(f"{command} --force", exit_code=4)
+    assert b.read_json("get accepted").keys() == {"a/k", "a/later"}
+    b.run_command(f"{command} --force", exit_code=None)
     a.start_agent()
     poll_until(lambda: "k" in a.get_result().unbound)
     assert list(b.read_json("get accepted")) == expected

@@ -73,9 +73,13 @@ def test_withdrawal_behind_a_blocked_replacement_says_that_the_consent_still_hol
     assert "still holds" in alder.run_command(f"{line} --force", exit_code=4)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the neighbour has sent no copy")
-@pytest.mark.parametrize(("has_backup", "line"), [(True, "unshare x birch"), (False, "apply - --unshare")])
-def test_withdrawal_without_a_copy_says_that_the_consent_still_holds(live, has_backup, line):
+@pytest.mark.parametrize(
+    ("has_backup", "line"),
+    [(True, "unshare x birch"), (False, "unshare x birch"), (False, "apply - --unshare")],
+)
+def test_withdrawal_from_an_offline_neighbour_after_a_loss_says_that_the_consent_still_holds(
+    live, has_backup, line
+):
     cells = {
         "x": {"channels": [1], "shared_with": ["birch"]},
         "w": {"channels": [5], "shared_with": ["cedar"]},
@@ -102,7 +106,5 @@ def test_withdrawal_without_a_copy_says_that_the_consent_still_holds(live, has_b
     alder.apply_document("--force", cells=cells)
     poll_until(lambda: alder.read_json("status")["waiting_for"])
     document = json.dumps({"operator": "alder", "cells": cells | {"x": {"channels": [1]}}})
-    output = alder.run_command(f"{line} --force", exit_code=None, stdin=document)
-    assert "Saved revision" in output
-    if "still holds" not in output:
-        pytest.fail(f"{line!r} does not report that the consent to birch still holds")
+    output = alder.run_command(f"{line} --force", exit_code=4, stdin=document)
+    assert "Saved revision" in output and "still holds" in output

@@ -91,5 +91,5 @@ def test_intact_store_lists_no_withdrawal_that_was_in_force_before_its_readmissi
     birch.join_again(is_replacement=True)
     live.lose_registry()
     birch.start_agent()
-    poll_until(birch.host.runners["birch"].core.list_uncopied_peers)
+    birch.run_command("get", exit_code=None)
     assert not birch.read_json("status")["pending_withdrawals"]

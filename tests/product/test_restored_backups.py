@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from chanmesh.client import RETRY_INTERVAL_S
+from tests.support.hosts import create_first_store
 from tests.support.live import poll_until
 
 
@@ -18,10 +19,10 @@ def test_backup_of_an_empty_store_keeps_the_good_backup(live):
     content = Path("good.backup").read_bytes()
     alder.delete_store()
     alder.start_agent(is_connected=False)
-    assert "lacks" in alder.run_command("backup good.backup", exit_code=1)
-    poll_until(lambda: alder.read_json("status")["lost_revisions"])
+    alder.run_command("backup good.backup", exit_code=1)
+    poll_until(lambda: alder.read_json("status")["needs_replacement"])
     alder.stop_agent()
-    assert "lacks revision 1" in alder.run_command("backup other.backup", exit_code=1)
+    assert "frozen" in alder.run_command("backup other.backup", exit_code=1)
     assert (Path("good.backup").read_bytes(), Path("other.backup").exists()) == (content, False)
 
 
@@ -29,6 +30,7 @@ def test_backup_keeps_another_document_with_the_same_revision(live):
     alder = live.add_operator("alder", cells={"x": {"channels": [7]}})
     alder.run_command("backup good.backup")
     alder.delete_store()
+    create_first_store(alder.directory, "alder")
     live.stop_coordinator()
     alder.start_agent(is_connected=False)
     alder.apply_document("", cells={"y": {"channels": [1]}})
@@ -76,10 +78,10 @@ def test_restored_agent_without_a_coordinator_confirms_nothing(live, tmp_path):
     alder.run_command(f"restore {tmp_path}/alder.backup --force")
     live.stop_coordinator()
     alder.start_agent(is_connected=False)
-    assert "restored from a backup" in alder.run_command("set a --locked 1", exit_code=1)
-    assert "restored from a backup" in alder.run_command("get document", exit_code=4)
+    assert "new or restored" in alder.run_command("set a --locked 1", exit_code=1)
+    assert "new or restored" in alder.run_command("get document", exit_code=4)
     output = alder.run_command("export", exit_code=4)
-    assert "restored from a backup" in output
+    assert "new or restored" in output
     assert '"a",1,' not in output
 
 
@@ -117,19 +119,30 @@ def restored(live):
     return alder, birch
 
 
-def test_lock_is_refused_while_the_channels_in_force_are_unknown(restored):
-    alder, birch = restored
-    alder.start_agent()
-    assert "does not know" in alder.run_command("lock x", exit_code=1)
-    birch.start_agent()
-    alder.run_command("get --wait")
-    alder.run_command("lock x --wait")
-    assert alder.read_json("get cells")["x"]["locked"] == 2
-
-
 def test_restored_store_does_not_know_its_channels_before_a_session(live, restored, monkeypatch):
     alder, _ = restored
     live.stop_coordinator()
     monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.05)
     alder.start_agent(is_connected=False)
     assert "does not know" in alder.run_command("lock x", exit_code=1)
+
+
+def test_lock_after_a_restore_takes_the_channel_in_force_and_not_that_of_the_backup(restored):
+    alder, _ = restored
+    alder.start_agent()
+    assert alder.read_json("get --wait")["assignment"] == {"x": 2}
+    alder.run_command("lock x --wait")
+    assert alder.read_json("get cells")["x"]["locked"] == 2
+
+
+def test_restore_replaces_a_store_without_revisions_and_its_new_key(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [7]}})
+    key = (alder.directory / "recovery-key").read_text()
+    alder.run_command("backup alder.backup")
+    alder.delete_store(has_key=False)
+    alder.start_frozen_agent()
+    alder.stop_agent()
+    alder.run_command("restore alder.backup")
+    assert (alder.directory / "recovery-key").read_text() == key
+    alder.start_agent()
+    assert alder.read_json("get --wait")["assignment"] == {"x": 7}

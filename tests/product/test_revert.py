@@ -10,6 +10,7 @@ from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
 from chanmesh.agent import service
+from chanmesh.agent.api import documents
 from chanmesh.agent.service import AgentService
 from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.errors import ConflictError, UndecidedError
@@ -100,3 +101,16 @@ def test_revert_saves_no_document_that_left_force_during_the_request(
         connection.request("POST", f"/v1/operators/alder/revert{query}", headers=headers)
         assert connection.getresponse().status == expected_status
     assert alder.call_client(lambda client: client.get_document())[1].cells["y"] == Cell((2,))
+
+
+def test_revert_is_never_sent_without_its_precondition(live, monkeypatch):
+    alder = live.add_operator("alder", cells={"a": {"channels": [1]}})
+    alder.run_command("add rule never a --type forbidden --tuples 1 --force --wait", exit_code=3)
+    check_query = documents.check_query
+
+    def refuse_revision(request, parameters=()):
+        check_query(request, tuple(name for name in parameters if name != "revision"))
+
+    monkeypatch.setattr(documents, "check_query", refuse_revision)
+    assert "unknown query parameter" in alder.run_command("revert", exit_code=2)
+    assert alder.read_json("status")["saved_revision"] == 2

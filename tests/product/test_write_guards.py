@@ -122,3 +122,34 @@ def test_constraint_on_a_link_that_is_only_voted_may_be_mirrored(live, monkeypat
     poll_until(lambda: birch.read_json("get neighbour-constraints"))
     with pytest.raises(ConsentChangeError, match="mirrors 'k'"):
         alder.send_patch({"constraints": None})
+
+
+@pytest.mark.parametrize("kind", CONSENT)
+def test_withdrawal_from_an_unreported_neighbour_needs_confirmation(live, kind):
+    """b declares a constraint in an epoch that only its own store keeps."""
+    a, b = add_neighbours(live, kind)
+    a.stop_agent()
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    b.stop_agent()
+    live.lose_registry()
+    a.start_agent()
+    assert a.get_result().unverified == ("b",)
+    with pytest.raises(ConsentChangeError):
+        a.send_patch(WITHDRAWALS[kind])
+
+
+@pytest.mark.parametrize("kind", CONSENT)
+def test_restored_store_guards_the_constraint_of_an_offline_neighbour_that_it_lacks(live, kind):
+    a, b = add_neighbours(live, kind, shared_with=())
+    a.run_command("backup a.backup")
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    a.get_result()
+    a.stop_agent()
+    a.start_agent()  # The registry truncates the log of a.
+    a.get_result()
+    for operator in (a, b):
+        operator.stop_agent()
+    a.run_command("restore a.backup --force")
+    a.start_agent()
+    with pytest.raises(ConsentChangeError):
+        a.send_patch(WITHDRAWALS[kind])

@@ -166,12 +166,12 @@ def _verify_backup(backup: sqlite3.Connection, path: Path) -> tuple[str, dict[st
     operator = read_store_owner(backup, path)
     checks.check_integrity(backup, path)
     files = _read_files(backup)
-    has_checksum = bool(files.keys() - _FILE_NAMES)
-    if has_checksum and files.get(checks.CHECKSUM_NAME) != checks.compute_checksum(backup):
+    is_checksummed = bool(files.keys() - _FILE_NAMES)
+    if is_checksummed and files.get(checks.CHECKSUM_NAME) != checks.compute_checksum(backup):
         raise StorageError("its content does not match its checksum")
     agent = checks.load_agent(backup, path)
     checks.check_credentials(files, backup, operator)
-    if not has_checksum:
+    if not is_checksummed:
         checks.check_rows(backup, agent)
     return operator, files
 
@@ -225,6 +225,11 @@ def _compare_with_store(backup: sqlite3.Connection, backup_path: Path, store_pat
             f"{backup_path} has no checksum, and its revision {number} differs from that in {store_path}, so "
             "one of them is damaged; if it is the store, move it away and repeat the command"
         )
+
+
+def has_checksum(backup_path: Path) -> bool:
+    with open_existing(backup_path, "ro") as backup:
+        return checks.CHECKSUM_NAME in _read_files(backup)
 
 
 def _may_hold_revisions(store_path: Path) -> bool:

@@ -26,7 +26,7 @@ from chanmesh.net import pki
 
 TOKEN_FILE = "api-token"
 CHECKSUM_NAME = "checksum"
-"""A row of the table `files`. Backups of 0.5.0 and earlier lack it."""
+"""A row of the table `files`. A backup without it is checked row by row."""
 
 _CONTENT_QUERIES = (
     "SELECT * FROM pragma_application_id, pragma_user_version",
@@ -125,7 +125,7 @@ def find_differing_revision(first: Agent, second: Agent) -> int | None:
 
 
 def _strip_consent(document: Document) -> Document:
-    """The conversion of a store of 0.2.0 adds consent to existing revisions."""
+    """`migration.consent` adds consent to existing revisions."""
     cells = {name: replace(cell, shared_with=()) for name, cell in document.cells.items()}
     return replace(document, cells=cells, accepted={})
 

@@ -134,7 +134,7 @@ def restore_command(source: Path, data_directory: Path, key_text: str | None, fo
     SOURCE is a file that `chanmesh backup` wrote, or the directory of `agent --mirror-dir`. At its next
     start the agent catches up. If `chanmesh status` then says frozen, apply the whole document.
     """
-    from chanmesh.agent.backup import restore_backup
+    from chanmesh.agent.backup import has_checksum, restore_backup
     from chanmesh.agent.mirror.restoring import is_mirror, restore_mirror
 
     refuse_parent_directory(data_directory)
@@ -143,6 +143,8 @@ def restore_command(source: Path, data_directory: Path, key_text: str | None, fo
         operator = restore_mirror(source, directory, key_text, force)
     else:
         operator = restore_backup(source, directory, force)
+        if not has_checksum(source):
+            click.echo(f"{source} has no checksum, so check `chanmesh get document` for damage.", err=True)
     click.echo(
         f"Restored {operator} into {data_directory}. Start `chanmesh agent` to catch up. "
         "If `chanmesh status` then says frozen, apply the whole document."

@@ -207,7 +207,7 @@ async def _verify_server(client: AgentClient) -> None:
     await client.get_band_plan()
 
 
-async def _read_settled_status(client: AgentClient) -> AgentStatus:
+async def read_settled_status(client: AgentClient) -> AgentStatus:
     """Return the status, after a short wait if the store is not yet compared with the registry."""
     status = await client.get_status()
     if status.state in ("connecting", "recovering"):
@@ -218,7 +218,7 @@ async def _read_settled_status(client: AgentClient) -> AgentStatus:
 
 async def _require_whole_document(client: AgentClient) -> AgentStatus:
     """Raise if the document that the agent shows may not be the saved one."""
-    status = await _read_settled_status(client)
+    status = await read_settled_status(client)
     if status.needs_replacement:
         raise ConflictError(f"{FROZEN_REASON}, which needs --replace for tables")
     if status.is_restored:
@@ -280,7 +280,7 @@ async def _save_change(
     is_recovery = False
     if change.is_replacement:
         status = await client.get_status()
-        is_recovery = (await _read_settled_status(client) if status.is_restored else status).needs_replacement
+        is_recovery = (await read_settled_status(client) if status.is_restored else status).needs_replacement
     if is_recovery:
         print_line(describe_recovery(change.new), is_error=True)
     may_contradict = any(any(change.patch.get(section, {}).values()) for section in ("cells", "rules"))

@@ -9,6 +9,7 @@ import click
 from chanmesh.cli.operator.changes import (
     ChangeOptions,
     add_change_options,
+    read_settled_status,
     submit_change,
 )
 from chanmesh.cli.operator.connection import pass_client
@@ -124,12 +125,17 @@ async def apply_command(
         raise InputError("--unshare needs the whole document; pass --replace, or run `chanmesh unshare`")
     if defers_offline and not is_replacing:
         raise InputError("--defer-offline needs the whole document; pass --replace")
-    numbers = NumberFormat(await client.get_band_plan(), comma=files.comma)
-    if is_replacing:
-        document = merge_tables(Document(client.operator, {}), loaded, numbers)
+    is_frozen = is_replacing and (await read_settled_status(client)).state == "frozen"
+    numbers = NumberFormat(await client.get_band_plan(), comma=files.comma, allows_withdrawn=is_frozen)
+
+    def build_replacement(saved: Document) -> Document:
+        document = merge_tables(Document(client.operator, {}), loaded, numbers, replaced=saved)
         if not document.cells:
             raise InputError("--replace would remove every cell, because the files list none")
-        return await submit_document(lambda _: document, is_replacement=True)
+        return document
+
+    if is_replacing:
+        return await submit_document(build_replacement, is_replacement=True)
     return await submit_document(lambda saved: merge_tables(saved, loaded, numbers), is_replacement=False)
 
 

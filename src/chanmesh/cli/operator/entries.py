@@ -79,6 +79,8 @@ async def add_cell(
 ) -> ExitCode:
     """Add a cell. With --replace, the fields that no option names stay as they are."""
     numbers = notation.NumberFormat(await client.get_band_plan(), comma=comma)
+    if is_replacing:
+        numbers = numbers.keep_channels((await client.get_document())[1].cells.get(name))
     fields = {
         "channels": notation.parse_channels(channels, numbers),
         **parse_retuning_fields(retuning_texts, numbers),
