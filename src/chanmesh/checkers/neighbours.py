@@ -1,9 +1,8 @@
-"""The neighbours that a plain JSON document names."""
+"""The neighbours that a plain JSON document names, and what it shares with each."""
 
-import json
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Hashable, Mapping
 
-from chanmesh.checkers.problem import JsonObject, get_neighbour
+from chanmesh.checkers.problem import JsonObject, get_domain, get_neighbour, get_terms, is_shared
 
 _LINK_SECTIONS = ("constraints", "accepted", "declined")
 
@@ -34,29 +33,42 @@ def remove_neighbours(document: JsonObject, neighbours: Collection[str]) -> Json
     return document | {"cells": cells} | sections
 
 
-def _collect_link_entries(document: JsonObject, neighbour: str) -> set[tuple[str, str, str]]:
-    shared = (name for name, cell in document["cells"].items() if neighbour in cell.get("shared_with", ()))
-    return {("cells", name, "") for name in shared} | {
-        (section, name, json.dumps(entry, sort_keys=True))
-        for section in ("constraints", "accepted")
-        for name, entry in document.get(section, {}).items()
-        if get_neighbour(entry) == neighbour
+def list_shared_cells(document: JsonObject, neighbours: Collection[str]) -> set[str]:
+    return {cell for cell in document["cells"] for name in neighbours if is_shared(document, cell, name)}
+
+
+def collect_link_entries(document: JsonObject, neighbour: str) -> set[Hashable]:
+    """Return the standing consent, the acceptances and the constraints of `document` towards `neighbour`."""
+    entries: set[Hashable] = {
+        name for name, cell in document["cells"].items() if neighbour in cell.get("shared_with", ())
     }
+    for section in ("accepted", "constraints"):
+        entries.update(
+            (section, name, get_terms(entry))
+            for name, entry in document.get(section, {}).items()
+            if get_neighbour(entry) == neighbour
+        )
+    return entries
 
 
-def has_outdated_end(
-    in_force: JsonObject, saved: JsonObject, lost: Iterable[JsonObject], neighbour: str
-) -> bool:
-    """Return whether, towards `neighbour`, `in_force` differs from `saved` and predates a revision in `lost`.
+def list_withdrawn_cells(old: JsonObject, new: JsonObject) -> set[str]:
+    """Return the cells of `old` on which `new` drops an entry that can give consent."""
+    cells = {
+        name
+        for name, cell in old["cells"].items()
+        if set(cell.get("shared_with", ())).difference(new["cells"].get(name, {}).get("shared_with", ()))
+    }
+    for section in ("accepted", "constraints"):
+        kept = set(map(get_terms, new.get(section, {}).values()))
+        cells.update(each["cells"][0] for each in old.get(section, {}).values() if get_terms(each) not in kept)
+    return cells
 
-    It then lacks an entry of that revision, or gives consent that both that revision and `saved` lack.
-    `lost` is in the order of the saves.
-    """
-    lost = list(lost)
-    if in_force in lost:  # The revisions before a restored one show nothing that it lacks.
-        lost = lost[lost.index(in_force) :]
-    entries, saved_entries = (_collect_link_entries(each, neighbour) for each in (in_force, saved))
-    withdrawn = {entry for entry in entries - saved_entries if entry[0] != "constraints"}
-    return entries != saved_entries and any(
-        not withdrawn <= each <= entries for each in (_collect_link_entries(row, neighbour) for row in lost)
-    )
+
+def pin_cells(document: JsonObject, channels: Mapping[str, int], cells: Collection[str]) -> JsonObject:
+    """Return `document` with each of `cells` restricted to its entry in `channels`, if it has one."""
+    pinned = {
+        name: cell | {"channels": [each for each in get_domain(cell) if each == channels[name]], "locked": None}
+        for name, cell in document["cells"].items()
+        if name in cells and name in channels
+    }
+    return document | {"cells": document["cells"] | pinned}

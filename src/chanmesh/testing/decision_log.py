@@ -17,8 +17,8 @@ from msgspec import msgpack
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.rows import MemberRecord
+from chanmesh.core.leader.term_start import StartKind, TermStart
 from chanmesh.testing.history.format import Decision, InForce
-from chanmesh.wire.control import Standing
 
 DECISION_DIRECTORY = "decisions"
 
@@ -26,7 +26,8 @@ DECISION_DIRECTORY = "decisions"
 class DecisionLog:
     """The decisions of one leader. Each holds the members that changed since the previous one."""
 
-    def __init__(self, directory: Path, stored: Mapping[str, bytes], epoch: int) -> None:
+    def __init__(self, directory: Path, stored: Mapping[str, bytes], epoch: int, is_cold: bool) -> None:
+        self._is_cold = is_cold
         self._path = directory / f"{time.monotonic_ns():020}.jsonl"
         self._epoch = epoch
         self._members: dict[str, InForce | None] = {}
@@ -37,7 +38,9 @@ class DecisionLog:
     def add_step(self, writes: Mapping[str, bytes | None], epoch: int) -> None:
         self._add_rows(writes)
         if epoch != self._epoch:
-            decision = Decision(time.monotonic(), epoch, self._members, self._is_first)
+            decision = Decision(
+                time.monotonic(), epoch, self._members, self._is_first, self._is_first and self._is_cold
+            )
             self._unwritten += msgspec.json.encode(decision) + b"\n"
             self._epoch, self._members, self._is_first = epoch, {}, False
         if self._unwritten:
@@ -55,9 +58,9 @@ class DecisionLog:
 def _decode_in_force(data: bytes) -> InForce | None:
     record = msgpack.decode(data, type=MemberRecord)
     revision = record.in_force
-    if not revision.number or record.standing is Standing.UNREPORTED:
+    if not revision.number:
         return None
-    return InForce(revision.number, revision.identifier.hex(), revision.deferred, record.vote_id.hex())
+    return InForce(revision.number, revision.identifier.hex(), revision.deferred, record.stamp.hex())
 
 
 def read_decisions(directory: Path) -> Iterator[Decision]:
@@ -71,10 +74,15 @@ def install_decision_log(directory: Path) -> None:
     initialize, step = Leader.__init__, Leader.step
 
     def initialize_with_log(
-        leader: Any, stored: Mapping[str, bytes], *arguments: Any, **keywords: Any
+        leader: Any,
+        stored: Mapping[str, bytes],
+        now: float,
+        start: TermStart,
+        *arguments: Any,
+        **keywords: Any,
     ) -> None:
-        initialize(leader, stored, *arguments, **keywords)
-        leader.decision_log = DecisionLog(directory, stored, leader.epoch)
+        initialize(leader, stored, now, start, *arguments, **keywords)
+        leader.decision_log = DecisionLog(directory, stored, leader.epoch, start.kind is StartKind.COLD)
 
     def step_with_log(leader: Any, now: float) -> LeaderOutput:
         output = step(leader, now)

@@ -10,7 +10,7 @@ from msgspec import msgpack
 from chanmesh.agent.store import Store
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.rows import Candidate
-from chanmesh.errors import EpochUnavailableError
+from chanmesh.errors import EpochUnavailableError, UndecidedError
 from chanmesh.model.result import Result
 from chanmesh.testing.history.format import StoredVote
 
@@ -32,7 +32,7 @@ def read_stored_results(path: Path, operator: str, epochs: Iterable[int]) -> Sto
         for epoch in sorted(
             {each - offset for each in (*epochs, agent.applied_epoch) for offset in range(MAX_GAP)}
         ):
-            with contextlib.suppress(EpochUnavailableError):
+            with contextlib.suppress(EpochUnavailableError, UndecidedError):
                 results.append(agent.get_result(epoch))
         candidates = {key: msgpack.decode(data, type=Candidate) for key, data in store.scan("vote/")}
         votes = [

@@ -10,7 +10,7 @@ from functools import cache, partial
 
 from msgspec import Struct
 
-from chanmesh.checkers.neighbours import has_outdated_end, list_named_neighbours
+from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
@@ -28,14 +28,12 @@ from chanmesh.testing.history.format import (
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.listings import check_consent_listings, check_explanations
 from chanmesh.testing.history.protection import check_protection
-from chanmesh.testing.history.refutations import RefutationChecker
+from chanmesh.testing.history.refutations import REFUTATION_OUTCOMES, RefutationChecker
 from chanmesh.testing.history.restrictions import (
     check_restrictions,
     list_restricted_documents,
     remove_withdrawn,
 )
-
-_REFUTATION_OUTCOMES = {"unsatisfiable": "confirmed", "solved": "false", "undecided": "undecided"}
 
 
 class HistoryReport(Struct):
@@ -54,6 +52,8 @@ def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIM
         *reads.check_durability(history),
         *reads.check_real_time_order(history),
         *history.collect_reports(),
+        *reads.check_lost_saves(history),
+        *reads.check_freezes(history),
         *reads.check_covered_revisions(history),
         *reads.check_retained_channels(history),
         *reads.check_retained_results(history),
@@ -123,7 +123,7 @@ def _check_refutations(
         if report.refuted:
             document = remove_withdrawn(history, report.refuted.document, decided_by)
             status = refutations.solve_revisions({owner: document}, list_in_force)
-            history.counts[f"{_REFUTATION_OUTCOMES[status]}_refutation_count"] += 1
+            history.counts[f"{REFUTATION_OUTCOMES[status]}_refutation_count"] += 1
             if status == "solved":
                 yield Violation("P3", f"epoch {epoch} refutes {owner}, but a central solver found a solution")
 
@@ -159,20 +159,6 @@ def _is_suspended(history: HistoryIndex, epoch: int, *ends: str) -> bool:
         and all(each and set(ends) & set(each.result.get("unverified", ())) for each in reports)
         and any(each and each.refuted and each.refuted == each.in_force for each in reports)
     )
-
-
-def _awaits_replacement(
-    history: HistoryIndex, epoch: int, operator: str, neighbour: str, blocked: set[str]
-) -> bool:
-    """After a lost disk and registry, an entry of `operator` waits for its refuted or `blocked` revision."""
-    report, log = history.by_epoch[epoch].get(operator), history.logs.get(operator)
-    if not (report and log and report.in_force and (report.refuted or operator in blocked)):
-        return False
-    lost = (
-        each.document for each in log.versions if history.has_lost_both(operator, each.invoked_at, math.inf)
-    )
-    saved = report.refuted or log.versions[-1]
-    return has_outdated_end(report.in_force.document, saved.document, lost, neighbour)
 
 
 def _is_deferred_by_left_out(
@@ -216,7 +202,5 @@ def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
                     if lost.isdisjoint((operator, name)) and not (
                         _is_suspended(history, epoch, operator, name)
                         or _is_deferred_by_left_out(history, epoch, operator, name, blocked)
-                        or _awaits_replacement(history, epoch, operator, name, blocked)
-                        or _awaits_replacement(history, epoch, name, operator, blocked)
                     ):
                         yield Violation("P6", f"{operator}: epoch {epoch} still has {name!r} unverified")

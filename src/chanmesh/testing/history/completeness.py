@@ -1,18 +1,26 @@
 """Checks that every saved revision gets a verdict after the last repair, or is rightly blocked (P6)."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from functools import cache, partial
 from itertools import chain, combinations, islice, product
+from typing import NamedTuple
 
-from chanmesh.checkers.neighbours import remove_neighbours
+from chanmesh.checkers.neighbours import (
+    collect_link_entries,
+    list_named_neighbours,
+    list_shared_cells,
+    list_withdrawn_cells,
+    pin_cells,
+    remove_neighbours,
+)
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.testing.history.documents import Version
 from chanmesh.testing.history.epochs import Report
-from chanmesh.testing.history.format import Blocked, Fault, Healed, StoredVote, Violation
+from chanmesh.testing.history.format import Blocked, Frozen, Healed, StoredVote, Violation
 from chanmesh.testing.history.index import HistoryIndex
-from chanmesh.testing.history.protection import get_channels
-from chanmesh.testing.history.refutations import RefutationChecker
+from chanmesh.testing.history.protection import get_channels, list_lost_votes
+from chanmesh.testing.history.refutations import REFUTATION_OUTCOMES, RefutationChecker
 from chanmesh.testing.history.restrictions import list_restricted_documents, remove_withdrawn
 
 MAX_GROUP_COUNT = 128
@@ -30,6 +38,11 @@ def check_liveness(history: HistoryIndex, refutations: RefutationChecker) -> Ite
             log = history.logs[read.operator]
             if result["revision"] >= log.get_acknowledged_revision(math.inf, math.inf):
                 converged_at.setdefault(read.operator, read.completed_at)
+    for event in history.events:
+        if isinstance(event, Frozen) and event.is_refuted and event.at >= healed.at:
+            if event.operator not in converged_at:
+                yield from _check_refuted_replacement(history, refutations, event)
+            converged_at.setdefault(event.operator, event.at)
     deadline = healed.at + healed.timeout_s
     late = [operator for operator in history.logs if converged_at.get(operator, math.inf) > deadline]
     blocked = {
@@ -49,10 +62,65 @@ def check_liveness(history: HistoryIndex, refutations: RefutationChecker) -> Ite
         history.convergence_s = max(converged_at.values(), default=healed.at) - healed.at
 
 
+def _check_refuted_replacement(
+    history: HistoryIndex, refutations: RefutationChecker, event: Frozen
+) -> Iterator[Violation]:
+    """A frozen member gives no result, so only its status has the verdict."""
+    log = history.logs[event.operator]
+    version = log.find_version(event.revision, event.at)
+    if version is None or event.revision < log.get_acknowledged_revision(event.at, event.at):
+        yield Violation("P4", f"{event.operator}: the refuted revision {event.revision} is not the saved one")
+        return
+    list_in_force = cache(partial(list_restricted_documents, history, epoch=event.epoch, decided_by=event.at))
+    status = refutations.solve_revisions(
+        {event.operator: remove_withdrawn(history, version.document, event.at)}, list_in_force
+    )
+    history.counts[f"{REFUTATION_OUTCOMES[status]}_refutation_count"] += 1
+    if status == "solved":
+        yield Violation(
+            "P3", f"{event.operator} is refuted in epoch {event.epoch}, but a central solver found a solution"
+        )
+
+
+class _Pins(NamedTuple):
+    """The cells in force of a member that is not frozen, which no search may move."""
+
+    channels: JsonObject
+    frozen_peers: set[str]
+    """The frozen members that it lists as unverified."""
+    unverified: set[str]
+    """The cells that it shares with `frozen_peers`."""
+    withdrawn: set[str]
+    """The cells on which its saved revision withdraws consent."""
+
+
+def _find_pins(history: HistoryIndex, operator: str, frozen: Collection[str]) -> _Pins:
+    report = None if operator in frozen else history.find_last_solved(operator, math.inf, math.inf)
+    if report is None or report.in_force is None:
+        return _Pins({}, set(), set(), set())
+    document, saved = report.in_force.document, history.logs[operator].versions[-1].document
+    peers = set(report.result.get("unverified", ())).intersection(frozen)
+    return _Pins(
+        get_channels(report), peers, list_shared_cells(document, peers), list_withdrawn_cells(document, saved)
+    )
+
+
+def _needs_frozen_vote(history: HistoryIndex, operator: str, frozen: Collection[str], pins: _Pins) -> bool:
+    """Only removals commit on an unverified link, and a frozen member's links may all be unverified."""
+    saved = history.logs[operator].versions[-1].document
+    if operator in frozen:
+        return not list_named_neighbours(saved).isdisjoint(frozen)
+    report = history.find_last_solved(operator, math.inf, math.inf)
+    old = (report.document if report else None) or {"cells": {}}
+    return any(
+        not collect_link_entries(saved, peer) <= collect_link_entries(old, peer) for peer in pins.frozen_peers
+    )
+
+
 def _check_blocked_change(
     history: HistoryIndex, refutations: RefutationChecker, event: Blocked, blocked: Mapping[str, Blocked]
 ) -> Iterator[Violation]:
-    """It names a member whose rules are lost, or a change that does, and needs such a member to move."""
+    """It names a member with fixed channels, or a change that does, and needs such a member to move."""
     prefix = f"{event.operator}: revision {event.revision} is blocked by {list(event.waiting_for)}"
     lost = {
         operator: history.find_last_solved(operator, event.epoch, event.at)
@@ -64,8 +132,13 @@ def _check_blocked_change(
         named += [
             each for each in (blocked[name].waiting_for if name in blocked else ()) if each not in named
         ]
-    if not (lost.keys() - {event.operator}).intersection(named):
-        yield Violation("P6", f"{prefix}, but it waits for no member that has lost its rules")
+    get_pins = cache(partial(_find_pins, history, frozen=lost))
+    if not any(
+        name in lost or get_pins(name).withdrawn
+        for name in named
+        if name != event.operator and name in history.logs
+    ):
+        yield Violation("P6", f"{prefix}, but it waits for no member that is frozen or has withdrawn consent")
         return
 
     list_in_force = cache(partial(list_restricted_documents, history, epoch=event.epoch, decided_by=event.at))
@@ -79,18 +152,39 @@ def _check_blocked_change(
         {name: saved[name] for name in (event.operator, *each)} for each in islice(subsets, MAX_GROUP_COUNT)
     ] + [saved]
 
-    def solve_beside(fixed: Mapping[str, list[JsonObject]]) -> str:
-        statuses = {
-            refutations.solve_revisions(
-                group, lambda name: fixed[name] if name in fixed else list_in_force(name)
-            )
-            for group in groups
-        }
+    def solve_group(
+        group: Mapping[str, JsonObject], fixed: Mapping[str, list[JsonObject]], has_pins: bool
+    ) -> str:
+        def list_documents(name: str) -> list[JsonObject]:
+            if name in fixed or not has_pins:
+                return fixed[name] if name in fixed else list_in_force(name)
+            pins = get_pins(name)
+            return [
+                pin_cells(each, pins.channels, pins.unverified | pins.withdrawn)
+                for each in list_in_force(name)
+            ]
+
+        if has_pins:
+            if any(
+                _needs_frozen_vote(
+                    history, name, lost.keys() - group.keys() | lost.keys() & {name}, get_pins(name)
+                )
+                for name in group
+            ):
+                return "unsatisfiable"
+            group = {
+                name: pin_cells(each, get_pins(name).channels, get_pins(name).unverified)
+                for name, each in group.items()
+            }
+        return refutations.solve_revisions(group, list_documents)
+
+    def solve_beside(fixed: Mapping[str, list[JsonObject]], has_pins: bool = True) -> str:
+        statuses = {solve_group(group, fixed, has_pins) for group in groups}
         if len(groups) < 2 ** len(others):
             statuses.add("undecided")
         return next(status for status in ("solved", "undecided", "unsatisfiable") if status in statuses)
 
-    votes = {name: _list_lost_votes(history, name, report) for name, report in lost.items()}
+    votes = {name: list_lost_votes(history, name, report) for name, report in lost.items()}
     states = {
         name: _list_lost_states(history, name, report, votes[name], event.epoch)
         for name, report in lost.items()
@@ -100,7 +194,7 @@ def _check_blocked_change(
         report and (votes[name] or history.is_last_before_loss(name, report)) for name, report in lost.items()
     )
     # Their next documents can have any channels, rules and consent, so no constraint with them counts.
-    status_without_lost = solve_beside({name: [] for name in lost})
+    status_without_lost = solve_beside({name: [] for name in lost}, has_pins=False)
     if statuses == {"solved"} and is_exhaustive:
         yield Violation("P6", f"{prefix}, but it fits the channels of {sorted(lost)}, which are fixed")
     elif status_without_lost == "unsatisfiable":
@@ -108,19 +202,6 @@ def _check_blocked_change(
     else:
         is_confirmed = statuses == {"unsatisfiable"} and status_without_lost == "solved"
         history.counts[f"{'confirmed' if is_confirmed else 'undecided'}_blocked_count"] += 1
-
-
-def _list_lost_votes(
-    history: HistoryIndex, operator: str, report: Report | None
-) -> list[tuple[StoredVote, Version]]:
-    """Return the votes that were lost after `report`, each with its version."""
-    return [
-        (vote, version)
-        for event in history.events
-        if isinstance(event, Fault) and (report is None or event.at >= report.invoked_at)
-        for vote in event.votes.get(operator, ())
-        if (version := history.logs[operator].find_version(vote.revision, event.at))
-    ]
 
 
 def _list_lost_states(

@@ -11,18 +11,16 @@ class DecisionIndex:
     def __init__(self, decisions: Iterable[Decision]) -> None:
         self._terms: dict[int, dict[str, list[tuple[int, InForce | None]]]] = {}
         """For each epoch, the changes of each member under the leader that decided it."""
-        self.term_starts: dict[int, int] = {}
-        """For each epoch, the first that its leader decided."""
+        self.cold_starts: dict[int, int] = {}
+        """For each epoch, the first epoch of the last leader without continuity up to it, or 0."""
         self.revision_times: dict[str, float] = {}
         """For each revision identifier, when it first came into force."""
         self.vote_decisions: dict[str, Decision] = {}
         """For each vote, the decision that committed it."""
         term: dict[str, list[tuple[int, InForce | None]]] = defaultdict(list)
-        term_start = 0
+        cold_start = 0
         for decision in decisions:
-            term_start = self.term_starts[decision.epoch] = (
-                decision.epoch if decision.is_first else term_start
-            )
+            cold_start = self.cold_starts[decision.epoch] = decision.epoch if decision.is_cold else cold_start
             term = self._terms[decision.epoch] = defaultdict(list) if decision.is_first else term
             for operator, in_force in decision.members.items():
                 term[operator].append((decision.epoch, in_force))

@@ -91,7 +91,7 @@ class InForce(Struct, frozen=True, array_like=True, gc=False):
     """Distinguishes the revisions that have one number because a disk was lost."""
     deferred: tuple[str, ...] = ()
     vote: str = ""
-    """The identifier of the vote that holds its channels. Empty if the registry copied the state."""
+    """The stamp of its record, which is the identifier of the vote that holds its channels."""
 
 
 class Decision(Struct, tag="decision", omit_defaults=True, gc=False):
@@ -102,6 +102,8 @@ class Decision(Struct, tag="decision", omit_defaults=True, gc=False):
     members: dict[str, InForce | None]
     """Those that changed since this leader's previous decision, or all. None: nothing is in force."""
     is_first: bool = False
+    is_cold: bool = False
+    """With `is_first`: the leader has started without continuity, and is not the cooperative's first."""
 
 
 class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
@@ -112,6 +114,8 @@ class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
     targets: tuple[str, ...] = ()
     lost_disks: tuple[str, ...] = ()
     """Stopped operators whose store was replaced by an older or an empty one."""
+    is_silent: bool = False
+    """The stores of `lost_disks` are older copies that `restore` did not mark."""
     full_disks: tuple[str, ...] = ()
     """Operators whose writes fail until the next repair of `targets`."""
     is_registry_lost: bool = False
@@ -146,6 +150,18 @@ class Blocked(Struct, tag="blocked", gc=False):
     waiting_for: tuple[str, ...]
 
 
+class Frozen(Struct, tag="frozen", gc=False):
+    """The agent's status was `frozen` while `epoch` was the latest that it had applied."""
+
+    at: float
+    operator: str
+    epoch: int
+    revision: int
+    """The revision in force, or a later one that is refuted."""
+    is_refuted: bool = False
+    """Its operator has confirmed a document, which is the refuted `revision`."""
+
+
 class QuietNightly(Struct, tag="quiet_nightly", gc=False):
     """A nightly run was requested after `epoch`, which covers every change. No change follows."""
 
@@ -166,6 +182,7 @@ Event = (
     | Withdrawal
     | Healed
     | Blocked
+    | Frozen
     | QuietNightly
 )
 

@@ -20,6 +20,7 @@ from chanmesh.testing.history.format import (
     Decision,
     Event,
     Fault,
+    Frozen,
     Initial,
     QuietNightly,
     Request,
@@ -56,6 +57,7 @@ class HistoryIndex:
         self.by_operator: dict[str, dict[int, Report]] = defaultdict(dict)
         self.epochs_without_channels: dict[str, dict[int, _Answer]] = defaultdict(dict)
         self._last_stored_epochs: set[tuple[str, int]] = set()
+        self._silent_loss_times: dict[str, list[float]] = defaultdict(list)
         documents = {event.document["operator"]: event for event in events if isinstance(event, Initial)}
         if not documents:
             raise InputError("the history has no initial documents")
@@ -75,6 +77,13 @@ class HistoryIndex:
                 self._last_stored_epochs.update(event.last_epochs.items())
                 for operator in event.lost_disks:
                     loss_times[operator].append(event.at)
+                    if event.is_silent:
+                        self._silent_loss_times[operator].append(event.at)
+            elif isinstance(event, Frozen):
+                self.counts["frozen_count"] += 1
+                self.epochs_without_channels[event.operator].setdefault(
+                    event.epoch, _Answer(event.at, event.revision)
+                )
         self._registry_loss_times = [
             event.at for event in events if isinstance(event, Fault) and event.is_registry_lost
         ]
@@ -128,7 +137,8 @@ class HistoryIndex:
                     linked.update(
                         name
                         for name in unverified.difference(decided.deferred)
-                        if self.may_hide_state(name, epoch) or self.is_deferred_by(operator, name, epoch)
+                        if self.may_be_unreported(operator, name, epoch)
+                        or self.is_deferred_by(operator, name, epoch)
                         if not self.has_lost_link((operator, name), report.completed_at)
                     )
                 deferred = (unverified - linked) & list_named_neighbours(report.in_force.document)
@@ -150,32 +160,42 @@ class HistoryIndex:
             log.has_lost_disk(-math.inf, until) for log in logs
         )
 
-    def may_hide_state(self, operator: str, epoch: int) -> bool:
-        """Return whether the leader of `epoch` is not the first, and may not have heard from `operator`.
+    def may_be_unreported(self, operator: str, neighbour: str, epoch: int) -> bool:
+        """Return whether a cold start precedes `epoch`, and no reads show the link as verified since.
 
-        Such a leader cannot exclude that a silent rollback lost an epoch which moved that operator's cells.
+        Such a leader cannot exclude that a silent rollback lost an epoch which moved the neighbour's cells.
         """
-        term_start = self._find_term_start(epoch)
+        if not (start := self._find_cold_start(epoch)):
+            return False
         deadline = self.get_earliest_decision(epoch - 1) - MAX_BATCH_DELAY_S
-        return term_start > 1 and not any(
-            term_start <= number and read_at < deadline for number, read_at in self._shown_states[operator]
+        is_reported = any(
+            start <= number
+            and read.completed_at < deadline
+            and operator not in (read.result or {}).get("unverified", ())
+            for number, read in self._shown_states[neighbour]
+        )
+        return not is_reported or not any(
+            start <= number < epoch
+            and report.in_force
+            and neighbour not in report.result.get("unverified", ())
+            for number, report in self.by_operator[operator].items()
         )
 
-    def _find_term_start(self, epoch: int) -> int:
-        """A new leader skips epoch numbers. Without its log, any gap in the reads may be such a skip."""
+    def _find_cold_start(self, epoch: int) -> int:
+        """A new leader skips epoch numbers. Without its log, any gap in the reads may be a cold start."""
         if self.decisions.has_epoch(epoch):
-            return self.decisions.term_starts[epoch]
+            return self.decisions.cold_starts[epoch]
         while self.by_epoch.get(epoch - 1):
             epoch -= 1
-        return epoch
+        return epoch if epoch > min(self.by_epoch, default=epoch) else 0
 
     @cached_property
-    def _shown_states(self) -> dict[str, list[tuple[int, float]]]:
-        """For each operator, the epoch and the end of each read of the latest epoch that gave channels."""
+    def _shown_states(self) -> dict[str, list[tuple[int, AssignmentRead]]]:
+        """For each operator, each read of the latest epoch that gave channels, with that epoch."""
         states = defaultdict(list)
         for read, result in self.reads:
             if read.epoch is None and get_in_force(result):
-                states[read.operator].append((result["epoch"], read.completed_at))
+                states[read.operator].append((result["epoch"], read))
         return states
 
     def _add_report(self, read: AssignmentRead, result: JsonObject, prefix: str) -> Iterator[Violation]:
@@ -199,7 +219,7 @@ class HistoryIndex:
         report = Report(result, versions[0], versions[1], read.invoked_at, read.completed_at)
         self.by_operator[operator][epoch] = self.by_epoch[epoch][operator] = report
 
-    def find_last_solved(self, operator: str, epoch: int, until: float) -> Report | None:
+    def find_last_solved(self, operator: str, epoch: float, until: float) -> Report | None:
         """Return the last report before `epoch`, or for it by `until`, whose epoch has its channels."""
         reports = self.by_operator[operator]
         epochs = [
@@ -241,6 +261,23 @@ class HistoryIndex:
 
     def has_lost_registry(self, since: float, until: float) -> bool:
         return any(since <= at <= until for at in self._registry_loss_times)
+
+    def may_be_undetected(self, operator: str, since: float, until: float) -> bool:
+        """E2: return whether a store went back silently in that period, beside a registry that did too.
+
+        A read of the latest epoch between the two faults shows that the first was repaired.
+        """
+        reads = self._shown_states[operator]
+        return any(
+            not any(
+                min(lost_at, at) <= read.invoked_at and read.completed_at <= max(lost_at, at)
+                for _, read in reads
+            )
+            for lost_at in self._silent_loss_times[operator]
+            if since <= lost_at <= until
+            for at in self._registry_loss_times
+            if at <= until
+        )
 
     def has_lost_both(self, operator: str, since: float, until: float) -> bool:
         """Only the operator's store and the registry know which revision was covered."""

@@ -9,8 +9,9 @@ from chanmesh.checkers.problem import JsonObject, build_problem
 from chanmesh.checkers.refuted import get_in_force
 from chanmesh.checkers.verify import check_relations
 from chanmesh.testing.history.candidates import list_possible_documents
+from chanmesh.testing.history.documents import Version
 from chanmesh.testing.history.epochs import Report
-from chanmesh.testing.history.format import Violation
+from chanmesh.testing.history.format import Fault, StoredVote, Violation
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.refutations import intersect_documents
 
@@ -30,6 +31,31 @@ def check_protection(history: HistoryIndex) -> Iterator[Violation]:
 def get_channels(report: Report | None) -> JsonObject:
     in_force = report and get_in_force(report.result)
     return dict(in_force["assignment"]) if in_force else {}
+
+
+def list_lost_votes(
+    history: HistoryIndex, operator: str, report: Report | None
+) -> list[tuple[StoredVote, Version]]:
+    """Return the votes that were lost with a store after `report`, each with its version."""
+    return [
+        (vote, version)
+        for event in history.events
+        if isinstance(event, Fault) and (report is None or event.at >= report.invoked_at)
+        for vote in event.votes.get(operator, ())
+        if (version := history.logs[operator].find_version(vote.revision, event.at))
+    ]
+
+
+def _list_unheard_moves(
+    history: HistoryIndex, epoch: int, operator: str, earlier: Report
+) -> list[JsonObject]:
+    """Return the channels of the lost votes that an epoch after `earlier`, and up to `epoch`, committed."""
+    return [
+        vote.channels
+        for vote, _ in list_lost_votes(history, operator, earlier)
+        if (decision := history.decisions.vote_decisions.get(vote.identifier))
+        and earlier.result["epoch"] < decision.epoch <= epoch
+    ]
 
 
 def _list_held_channels(
@@ -70,7 +96,7 @@ def _check_neighbours(
     decided_by = history.get_latest_decision(epoch)
     candidates = list_possible_documents(history, operator, epoch, decided_by)
     document = intersect_documents([earlier.document or {}, *candidates])
-    assignments = {name: get_channels(reports[name]) for name in neighbours} | {operator: channels}
+    assignments = {name: get_channels(reports[name]) for name in neighbours}
     problem = build_problem(
         [document | {"rules": {}}, *(reports[name].document or {} for name in neighbours)]
     )
@@ -80,7 +106,14 @@ def _check_neighbours(
         if any(problem.cells[each][0] == operator for each in relation.cells)
     ]
     history.counts["protected_relation_count"] += len(problem.relations)
-    for message in check_relations(problem, [assignments[name].get(cell) for name, cell in problem.cells]):
-        yield Violation(
-            "P12", f"epoch {epoch} does not protect the channels that {operator} was told: {message}"
-        )
+
+    def list_conflicts(held: JsonObject) -> list[str]:
+        values = [(held if name == operator else assignments[name]).get(cell) for name, cell in problem.cells]
+        return list(check_relations(problem, values))
+
+    # A committed move that its agent never heard of counts as made.
+    if all(map(list_conflicts, _list_unheard_moves(history, epoch, operator, earlier))):
+        for message in list_conflicts(channels):
+            yield Violation(
+                "P12", f"epoch {epoch} does not protect the channels that {operator} was told: {message}"
+            )

@@ -1,5 +1,6 @@
 """Checks what each reply owes to earlier writes and replies (P2, P4, P12), and the answers to what-ifs."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from functools import cache
@@ -10,6 +11,7 @@ from chanmesh.checkers.refuted import get_in_force
 from chanmesh.testing.history.format import (
     AssignmentRead,
     DocumentRead,
+    Frozen,
     Violation,
     WhatIf,
 )
@@ -25,6 +27,42 @@ def check_durability(history: HistoryIndex) -> Iterator[Violation]:
     for read, result in history.reads:
         if read.epoch is None:
             yield from history.logs[read.operator].check_latest_read(read, result)
+
+
+def check_lost_saves(history: HistoryIndex) -> Iterator[Violation]:
+    """A store that lacks a save which a leader has heard of gives no result, until it has a new document.
+
+    A read that began after the acknowledgement shows that a leader has heard of the save (exclusion E1).
+    """
+    heard: dict[str, tuple[int, float]] = {}
+    for read, result in history.reads:
+        operator, log = read.operator, history.logs[read.operator]
+        if read.epoch is not None or not log.loss_times:
+            continue
+        expected, heard_at = heard.get(operator, (0, read.invoked_at))
+        revision = result.get("saved_revision", result["revision"])
+        version = log.find_version(revision, read.completed_at)
+        is_new = version is not None and version.invoked_at > heard_at
+        if revision < expected and heard_at < read.invoked_at and not is_new:
+            if history.may_be_undetected(operator, heard_at, read.completed_at):
+                history.counts["excluded_rollback_count"] += 1
+            else:
+                yield Violation(
+                    "P4",
+                    f"{operator}: the read at {read.invoked_at:.3f} s has revision {revision}, so "
+                    f"revision {expected} has vanished unnoticed",
+                )
+        elif acknowledged := log.get_acknowledged_revision(read.invoked_at, read.completed_at):
+            heard[operator] = (acknowledged, read.completed_at)
+
+
+def check_freezes(history: HistoryIndex) -> Iterator[Violation]:
+    """Only a member whose store was replaced is frozen."""
+    for event in history.events:
+        if isinstance(event, Frozen) and not history.logs[event.operator].has_lost_disk(-math.inf, event.at):
+            yield Violation(
+                "P6", f"{event.operator} was frozen at {event.at:.3f} s, although its store was intact"
+            )
 
 
 def check_real_time_order(history: HistoryIndex) -> Iterator[Violation]:
@@ -60,7 +98,7 @@ def check_covered_revisions(history: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
-    """Only a lost disk excuses missing channels, until a later revision is in force."""
+    """A member with a revision in force gives its channels, or no result while it is frozen."""
     for read, result in history.reads:
         operator, epoch, until = read.operator, result["epoch"], read.completed_at
         prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
@@ -78,7 +116,7 @@ def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
         for neighbour in set(result.get("unverified", ())) - (report.deferred if report else set()):
             if not (
                 history.has_lost_link((operator, neighbour), until)
-                or history.may_hide_state(neighbour, epoch)
+                or history.may_be_unreported(operator, neighbour, epoch)
                 or (
                     history.is_deferred_by(operator, neighbour, epoch)
                     and (version is None or neighbour in list_named_neighbours(version.document))

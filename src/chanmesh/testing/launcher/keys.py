@@ -11,6 +11,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.store_setup import open_store
 from chanmesh.errors import ChanmeshError
 from chanmesh.net.pki import Authority, Credentials, Role, create_generation
 from chanmesh.testing.launcher.layout import count_cores
@@ -68,6 +69,7 @@ def _enrol_batch(authority_directory: Path, enrolments: Sequence[Enrolment]) -> 
     for enrolment in enrolments:
         path = Path(enrolment.directory)
         provision_operator(authority, enrolment.operator, path, enrolment.coordinators)
+        open_store(OperatorDirectory(path), enrolment.operator, is_first=True)[0].close()
         tokens[enrolment.operator] = OperatorDirectory(path).create_token(is_durable=False)
     return tokens
 

@@ -17,12 +17,11 @@ from typing import TypeVar
 import msgspec
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
-from chanmesh.errors import ChanmeshError
 from chanmesh.limits import MAX_CHANNEL
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
-from chanmesh.testing.launcher.chaos.recorder import RETRY_INTERVAL_S, Recorder
+from chanmesh.testing.launcher.chaos.recorder import RETRY_INTERVAL_S, Recorder, is_replacement_refuted
 from chanmesh.testing.launcher.chaos.workload import create_claim
 from chanmesh.testing.launcher.polling import join_tasks
 from chanmesh.testing.stored_results import StoredResults
@@ -77,6 +76,8 @@ class ClientLoad:
         """For each operator, the revision in force in each epoch that it was read at."""
         self._endangered: list[tuple[str, int]] = []
         """Each operator with the last epoch that it had reported when a registry was lost."""
+        self._damaged: set[str] = set()
+        """The operators whose disks were replaced."""
         self._recorder = recorder
         self._random = Random(seed)
         self._documents = {document.operator: document for document in documents}
@@ -136,9 +137,10 @@ class ClientLoad:
             await asyncio.sleep(delay_s)
 
     async def handle_disk_loss(
-        self, operators: Sequence[str], read_store: Callable[[str, list[int]], StoredResults]
+        self, operators: Sequence[str], read_store: Callable[[str, list[int]], StoredResults], is_silent: bool
     ) -> None:
         """Call while `operators` are stopped. Each then restores its document from its own copy."""
+        self._damaged.update(operators)
         writers = [self._get_writer(operator) for operator in operators]
         tasks = [writer.task for writer in writers if writer.task is not None]
         for writer in writers:
@@ -146,7 +148,9 @@ class ClientLoad:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        self._recorder.record_disk_loss({name: read_store(name, list(self._epochs)) for name in operators})
+        self._recorder.record_disk_loss(
+            {name: read_store(name, list(self._epochs)) for name in operators}, is_silent
+        )
         for operator, writer in zip(operators, writers, strict=True):
             writer.is_suspended = False
             writer.task = self._start_task(self._write_backlog(operator, writer))
@@ -236,11 +240,11 @@ class ClientLoad:
             self._start_task(self._follow_change(operator, write.revision, timings))
 
     async def _wait_for_session(self, operator: str) -> None:
-        """An agent accepts a replacement for lost revisions only after the leader has named them."""
+        """Wait until the agent is frozen, or has resumed and gives a result without the operator's help."""
         while True:
-            with contextlib.suppress(ChanmeshError):
-                if (await self._recorder.clients[operator].get_status()).state != "connecting":
-                    return
+            status = await self._recorder.read_status(operator)
+            if status is not None and (status.state == "frozen" or await self._read_assignment(operator)):
+                return
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _read_assignment(self, operator: str, **query: int) -> Result | None:
@@ -254,33 +258,48 @@ class ClientLoad:
                 self._refuted_epochs.setdefault((operator, result.revision), result.epoch)
         return result
 
-    async def _wait_for_result(self, operator: str, get_revision: Callable[[], int], **query: int) -> Result:
+    async def _wait_for_result(
+        self, operator: str, get_revision: Callable[[], int], **query: int
+    ) -> Result | None:
+        """Return None if the agent stays frozen, because its document is refuted or blocked."""
         while True:
             revision = get_revision()
             result = await self._read_assignment(operator, revision=revision, **query)
-            is_decided = result is not None and result.status != "pending"
-            if result and is_decided and result.revision >= revision and result.epoch > query.get("after", 0):
-                return result
-            if (
-                result
-                and result.epoch > query.get("after", 0)
-                and self._recorder.get_time() > self._blocked_after
-                and await self._recorder.read_blockers(operator, result.epoch)
-            ):
-                return result
+            is_late = self._recorder.get_time() > self._blocked_after
+            if result is None:
+                status = await self._recorder.read_status(operator) if operator in self._damaged else None
+                if status is not None and status.state == "frozen" and status.saved_revision >= revision:
+                    if is_replacement_refuted(status) or (
+                        is_late and await self._recorder.read_blockers(operator)
+                    ):
+                        return None
+            elif result.epoch > query.get("after", 0):
+                is_decided = result.status != "pending" and result.revision >= revision
+                if is_decided or (is_late and await self._recorder.read_blockers(operator)):
+                    return result
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _wait_for_coverage(self, operator: str) -> Result:
+    async def _wait_for_coverage(self, operator: str) -> Result | None:
         return await self._wait_for_result(
             operator, lambda: self._writers[operator].revision if operator in self._writers else 1
         )
+
+    async def _is_frozen(self, operator: str) -> bool:
+        status = await self._recorder.read_status(operator) if operator in self._damaged else None
+        return status is not None and status.state == "frozen"
 
     async def _wait_for_links(self, deadline: float, operator: str) -> None:
         """The repair of a link is an attempt too. The checker reports one that remains at `deadline`."""
         while self._recorder.get_time() < deadline:
             result = await self._read_assignment(operator)
+            if result is None and await self._is_frozen(operator):
+                return
             if result is not None:
-                names = [name for name in result.unverified if name in self._recorder.clients]
+                names = [
+                    name
+                    for name in result.unverified
+                    if name in self._recorder.clients and not await self._is_frozen(name)
+                ]
                 others = [await self._read_assignment(name) for name in names]
                 if result.assignment is None or all(each and each.assignment is None for each in others):
                     return
@@ -289,7 +308,7 @@ class ClientLoad:
     async def _follow_change(self, operator: str, revision: int, timings: list[ChangeTiming]) -> None:
         writer = self._writers[operator]
         result = await self._wait_for_result(operator, lambda: min(revision, writer.revision))
-        if result.status == "pending":
+        if result is None or result.status == "pending":
             return
         for timing in timings:
             timing.covered_at = self._recorder.get_time()
@@ -348,7 +367,8 @@ class ClientLoad:
 
         async def read_listing(operator: str) -> None:
             visited.add(operator)
-            operators.update(await self._recorder.read_listing(operator, epoch))
+            if not await self._is_frozen(operator):
+                operators.update(await self._recorder.read_listing(operator, epoch))
 
         while remaining := operators - visited:
             await _map_concurrently(read_listing, remaining)
@@ -383,12 +403,16 @@ class ClientLoad:
                 gaps += [gap[: middle + 1], gap[middle:]] if is_known else [gap[:middle] + gap[middle + 1 :]]
 
     async def _run_quiet_nightly(self, request_nightly: Callable[[], Awaitable[object]]) -> Result:
-        epoch = (await self._wait_for_coverage(self._operators[0])).epoch
-        await self._read_epoch(epoch, self._operators)
-        self._recorder.record_quiet_nightly(epoch)
-        await request_nightly()
-        result = await self._wait_for_result(self._operators[0], lambda: 1, after=epoch)
+        witness = min(self._operators, key=self._damaged.__contains__)
+        result = await self._wait_for_coverage(witness)
+        assert result is not None
         await self._read_epoch(result.epoch, self._operators)
+        self._recorder.record_quiet_nightly(result.epoch)
+        await request_nightly()
+        result = await self._wait_for_result(witness, lambda: 1, after=result.epoch)
+        assert result is not None
+        await self._read_epoch(result.epoch, self._operators)
+        await _map_concurrently(self._is_frozen, self._damaged)
         return result
 
 

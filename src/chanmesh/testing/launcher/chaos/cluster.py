@@ -1,16 +1,21 @@
 """A local cluster whose processes can be partitioned, and whose disks can fill, hang or be replaced."""
 
+import asyncio
 import contextlib
 import shutil
+import subprocess
+import sys
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
-from typing import Self
+from typing import Literal, Self
 
 import psutil
 
 from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.recovery_key import RECOVERY_KEY_FILE
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.errors import ChanmeshError
 from chanmesh.testing import decision_log
 from chanmesh.testing.decision_log import DECISION_DIRECTORY
 from chanmesh.testing.history.format import Decision
@@ -94,6 +99,20 @@ class ChaosCluster(LocalCluster):
 
     def list_store_paths(self, operator: str) -> list[Path]:
         return _list_sqlite_paths(OperatorDirectory(self.get_operator_directory(operator)).store_path)
+
+    def get_recovery_key_path(self, operator: str) -> Path:
+        return self.get_operator_directory(operator) / RECOVERY_KEY_FILE
+
+    async def run_backup_command(self, name: Literal["backup", "restore"], operators: Sequence[str]) -> None:
+        """Run that command of `chanmesh` for each of `operators`. `restore` deletes the backup."""
+        for operator in operators:
+            path, directory = self.directory / f"{operator}.backup", self.get_operator_directory(operator)
+            command = [sys.executable, "-m", "chanmesh", name, str(path), f"--data-dir={directory}"]
+            process = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+            if process.returncode:
+                raise ChanmeshError(f"`chanmesh {name}` failed for {operator}: {process.stderr}")
+            if name == "restore":
+                path.unlink()
 
     def read_stored_results(self, operator: str, epochs: Iterable[int]) -> StoredResults:
         return read_stored_results(self.list_store_paths(operator)[0], operator, epochs)

@@ -22,7 +22,9 @@ FAULT_WEIGHTS = {
     "pause": 4,
     "partition": 6,
     "old-disk": 2,
-    "empty-disk": 2,
+    "empty-disk": 1,
+    "keyless-disk": 1,
+    "restored-disk": 2,
     "kill-all": 0.5,
     "old-registry": 0.5,
     "empty-registry": 0.5,
@@ -206,11 +208,22 @@ class FaultInjector:
 
     async def _replace_stores(self, fault: PlannedFault, name: str, random: Random) -> None:
         operators = self._choose_operators(name, random)
-        paths = [path for operator in operators for path in self._cluster.list_store_paths(operator)]
+        cluster, is_restored = self._cluster, fault.kind == "restored-disk"
+        paths = [path for operator in operators for path in cluster.list_store_paths(operator)]
+        if fault.kind == "keyless-disk":
+            paths += map(cluster.get_recovery_key_path, operators)
+        if is_restored:
+            await self._wait_for_listener(name)
+            await cluster.run_backup_command("backup", operators)
+            await asyncio.sleep(fault.duration_s)
         await self._age_snapshot(fault, [name], paths)
         async with self._stop_processes([name]):
-            await self._load.handle_disk_loss(operators, self._cluster.read_stored_results)
+            await self._load.handle_disk_loss(
+                operators, cluster.read_stored_results, fault.kind == "old-disk"
+            )
             restore_snapshot(paths)
+            if is_restored:
+                await cluster.run_backup_command("restore", operators)
             await asyncio.sleep(fault.duration_s / 2)
 
     async def _replace_registry(self, fault: PlannedFault) -> None:
@@ -237,18 +250,18 @@ class FaultInjector:
         store_paths = [path for operator in operators for path in cluster.list_store_paths(operator)]
         self._recorder.record_fault(f"{fault.kind}-offline", [*names, offline])
         aging = fault._replace(duration_s=0.0)
-        if random.random() < 0.5:
+        if is_silent := random.random() < 0.5:
             await self._age_snapshot(aging._replace(kind="old-disk"), [damaged], store_paths)
         await self._age_snapshot(aging, names, paths)
         async with self._stop_processes([offline]):
             if damaged == offline:
-                await self._load.handle_disk_loss(operators, self._cluster.read_stored_results)
+                await self._load.handle_disk_loss(operators, cluster.read_stored_results, is_silent)
             await asyncio.sleep(random.uniform(0, 3))
             async with self._stop_processes(
                 [*names, *([damaged] if operators and damaged != offline else [])]
             ):
                 if damaged != offline:
-                    await self._load.handle_disk_loss(operators, self._cluster.read_stored_results)
+                    await self._load.handle_disk_loss(operators, cluster.read_stored_results, is_silent)
                 self._load.handle_registry_loss()
                 restore_snapshot([*paths, *store_paths])
             await asyncio.sleep(fault.duration_s)

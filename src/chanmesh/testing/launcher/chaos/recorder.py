@@ -14,7 +14,7 @@ from chanmesh.checkers.problem import JsonObject
 from chanmesh.client import AgentClient, AuthenticationError, RateLimitError
 from chanmesh.errors import ChanmeshError, ConflictError, EpochUnavailableError, InputError
 from chanmesh.model.document import Document
-from chanmesh.model.result import Result
+from chanmesh.model.result import AgentStatus, Result
 from chanmesh.testing.history.format import (
     AssignmentRead,
     Audit,
@@ -23,6 +23,7 @@ from chanmesh.testing.history.format import (
     DocumentRead,
     Event,
     Fault,
+    Frozen,
     Healed,
     Initial,
     Listing,
@@ -43,6 +44,12 @@ REQUEST_TIMEOUT_S = 15.0
 RETRY_INTERVAL_S = 0.25
 WHAT_IF_TIMEOUT_S = 5.0
 _REFUSALS = (InputError, ConflictError, EpochUnavailableError, AuthenticationError, RateLimitError)
+
+
+def is_replacement_refuted(status: AgentStatus) -> bool:
+    """A member stays frozen until its document commits, so an epoch that covers the document refutes it."""
+    is_confirmed = status.state == "frozen" and not status.needs_replacement
+    return is_confirmed and status.covered_revision >= status.saved_revision > 0
 
 
 class Recorder:
@@ -79,7 +86,7 @@ class Recorder:
     def record_fault(self, action: str, targets: Iterable[str] = (), full_disks: Iterable[str] = ()) -> None:
         self._append_event(Fault(self.get_time(), action, tuple(targets), full_disks=tuple(full_disks)))
 
-    def record_disk_loss(self, stores: Mapping[str, StoredResults]) -> None:
+    def record_disk_loss(self, stores: Mapping[str, StoredResults], is_silent: bool) -> None:
         """The results that are about to be lost count as reads by number."""
         for operator, store in stores.items():
             request: dict[str, Any] = self._start_request(operator) | {"outcome": "ok"}
@@ -91,7 +98,12 @@ class Recorder:
         votes = {operator: store.votes for operator, store in stores.items() if store.votes}
         self._append_event(
             Fault(
-                self.get_time(), "disk_loss", lost_disks=tuple(stores), last_epochs=last_epochs, votes=votes
+                self.get_time(),
+                "disk_loss",
+                lost_disks=tuple(stores),
+                is_silent=is_silent,
+                last_epochs=last_epochs,
+                votes=votes,
             )
         )
 
@@ -115,16 +127,36 @@ class Recorder:
     def record_audit(self, state: str) -> None:
         self._append_event(Audit(self.get_time(), state))
 
-    async def read_blockers(self, operator: str, epoch: int) -> bool:
-        """Record whom the saved revision waits for, and return True, if it is blocked."""
-        with contextlib.suppress(ChanmeshError):
-            status = await self.clients[operator].get_status()
-            if status.state == "blocked":
-                self._append_event(
-                    Blocked(self.get_time(), operator, epoch, status.saved_revision, status.waiting_for)
+    async def read_status(self, operator: str) -> AgentStatus | None:
+        """Send one request, and record the status if it is `frozen`."""
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                status = await self.clients[operator].get_status()
+        except (ChanmeshError, TimeoutError):
+            return None
+        if status.state == "frozen":
+            self._append_event(
+                Frozen(
+                    self.get_time(),
+                    operator,
+                    status.epoch,
+                    status.covered_revision,
+                    is_replacement_refuted(status),
                 )
-                return True
-        return False
+            )
+        return status
+
+    async def read_blockers(self, operator: str) -> bool:
+        """Record whom the saved revision waits for, and return True, if it is blocked."""
+        status = await self.read_status(operator)
+        if status is None or not (
+            status.state == "blocked" or (status.state == "frozen" and status.waiting_for)
+        ):
+            return False
+        self._append_event(
+            Blocked(self.get_time(), operator, status.epoch, status.saved_revision, status.waiting_for)
+        )
+        return True
 
     async def write_document(self, operator: str, method: Literal["PUT", "PATCH"], body: JsonObject) -> Write:
         """Repeat the write under one idempotency key until it is acknowledged or refused."""

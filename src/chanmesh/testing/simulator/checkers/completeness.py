@@ -7,8 +7,14 @@ is not in force. A change stays blocked only if it needs such a member to move, 
 from collections.abc import Iterator
 from itertools import combinations
 
-from chanmesh.checkers.neighbours import list_named_neighbours
-from chanmesh.checkers.problem import JsonObject, get_neighbour, get_terms, is_shared
+from chanmesh.checkers.neighbours import (
+    collect_link_entries,
+    list_named_neighbours,
+    list_shared_cells,
+    list_withdrawn_cells,
+    pin_cells,
+)
+from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.history import History, Snapshot
 from chanmesh.testing.simulator.oracle import is_component_satisfiable, is_satisfiable, restrict_document
 
@@ -59,18 +65,9 @@ def _list_withdrawn_cells(snapshot: Snapshot, operator: str) -> set[str]:
     """Return the cells in force on which the saved document drops an entry that can give consent."""
     if operator not in snapshot.states or operator not in snapshot.saved:
         return set()
-    old, new = snapshot.states[operator].revision.document, snapshot.saved[operator].document
-    cells = {
-        name
-        for name, cell in old["cells"].items()
-        if set(cell.get("shared_with", ())).difference(new["cells"].get(name, {}).get("shared_with", ()))
-    }
-    for section in ("accepted", "constraints"):
-        kept = set(map(get_terms, new.get(section, {}).values()))
-        cells.update(
-            each["cells"][0] for each in old.get(section, {}).values() if get_terms(each) not in kept
-        )
-    return cells
+    return list_withdrawn_cells(
+        snapshot.states[operator].revision.document, snapshot.saved[operator].document
+    )
 
 
 def _names_fixed_member(snapshot: Snapshot, operator: str) -> bool:
@@ -102,16 +99,6 @@ def _list_documents_in_force(snapshot: Snapshot, is_strictest: bool = True) -> d
     }
 
 
-def _pin_cells(snapshot: Snapshot, document: JsonObject, cells: set[str]) -> JsonObject:
-    channels = snapshot.states[document["operator"]].channels
-    pinned = {
-        name: cell | {"channels": [each for each in cell["channels"] if each == channels[name]]}
-        for name, cell in document["cells"].items()
-        if name in cells and name in channels
-    }
-    return document | {"cells": document["cells"] | pinned}
-
-
 def _list_frozen_peers(snapshot: Snapshot, operator: str) -> set[str]:
     """Return the frozen members whose links to `operator` are not verified."""
     if operator in snapshot.frozen:
@@ -124,30 +111,20 @@ def _pin_unverified_links(snapshot: Snapshot, document: JsonObject) -> JsonObjec
     operator = document["operator"]
     if operator not in snapshot.states:
         return document
-    old, peers = snapshot.states[operator].revision.document, _list_frozen_peers(snapshot, operator)
-    cells = {cell for cell in old["cells"] for peer in peers if is_shared(old, cell, peer)}
-    return _pin_cells(snapshot, document, cells)
+    _, revision, channels = snapshot.states[operator]
+    return pin_cells(
+        document, channels, list_shared_cells(revision.document, _list_frozen_peers(snapshot, operator))
+    )
 
 
 def _list_fixed_documents(snapshot: Snapshot) -> dict[str, JsonObject]:
     documents = _list_documents_in_force(snapshot)
     for name, document in documents.items():
         cells = set(document["cells"]) if name in snapshot.frozen else _list_withdrawn_cells(snapshot, name)
-        documents[name] = _pin_unverified_links(snapshot, _pin_cells(snapshot, document, cells))
-    return documents
-
-
-def _collect_link_entries(document: JsonObject, peer: str) -> set[object]:
-    entries: set[object] = {
-        name for name, cell in document["cells"].items() if peer in cell.get("shared_with", ())
-    }
-    for section in ("accepted", "constraints"):
-        entries.update(
-            (section, name, get_terms(each))
-            for name, each in document.get(section, {}).items()
-            if get_neighbour(each) == peer
+        documents[name] = _pin_unverified_links(
+            snapshot, pin_cells(document, snapshot.states[name].channels, cells)
         )
-    return entries
+    return documents
 
 
 def _needs_frozen_vote(snapshot: Snapshot, operator: str, owners: set[str]) -> bool:
@@ -156,7 +133,7 @@ def _needs_frozen_vote(snapshot: Snapshot, operator: str, owners: set[str]) -> b
     if operator in snapshot.frozen or operator not in snapshot.states:
         return bool(peers)
     old = snapshot.states[operator].revision.document
-    return any(not _collect_link_entries(saved, peer) <= _collect_link_entries(old, peer) for peer in peers)
+    return any(not collect_link_entries(saved, peer) <= collect_link_entries(old, peer) for peer in peers)
 
 
 def _iterate_pending_sets(snapshot: Snapshot, operator: str) -> Iterator[tuple[str, ...]]:

@@ -168,7 +168,7 @@ class ScriptRun:
 
     def _save_edit(self, step: Step) -> None:
         operator, agent = step.actor, self.cluster.agents[step.actor].agent
-        document = {"accepted": {}} | self._get_document(operator)
+        document: JsonObject = {"accepted": {}} | self._get_document(operator)
         if step.action in OWN_EDITS:
             channel = self._channels.get(operator, document["cells"]["x"]["current"])
             document = edit_own_cells(document, step.action, channel)
