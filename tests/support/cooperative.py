@@ -154,7 +154,7 @@ class Cooperative:
         return self.submit_document(operator, document, is_forced, defers_offline)
 
     def is_frozen(self, operator):
-        return self.agents[operator].agent.get_status().state == "frozen"
+        return self.agents[operator].agent.is_frozen
 
     def add_member(self, document):
         self.documents[document["operator"]] = document

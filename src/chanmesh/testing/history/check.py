@@ -28,12 +28,14 @@ from chanmesh.testing.history.format import (
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.listings import check_consent_listings, check_explanations
 from chanmesh.testing.history.protection import check_protection
-from chanmesh.testing.history.refutations import REFUTATION_OUTCOMES, RefutationChecker
+from chanmesh.testing.history.refutations import RefutationChecker
 from chanmesh.testing.history.restrictions import (
     check_restrictions,
     list_restricted_documents,
     remove_withdrawn,
 )
+
+_REFUTATION_OUTCOMES = {"unsatisfiable": "confirmed", "solved": "false", "undecided": "undecided"}
 
 
 class HistoryReport(Struct):
@@ -123,7 +125,7 @@ def _check_refutations(
         if report.refuted:
             document = remove_withdrawn(history, report.refuted.document, decided_by)
             status = refutations.solve_revisions({owner: document}, list_in_force)
-            history.counts[f"{REFUTATION_OUTCOMES[status]}_refutation_count"] += 1
+            history.counts[f"{_REFUTATION_OUTCOMES[status]}_refutation_count"] += 1
             if status == "solved":
                 yield Violation("P3", f"epoch {epoch} refutes {owner}, but a central solver found a solution")
 

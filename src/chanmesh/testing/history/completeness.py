@@ -17,10 +17,10 @@ from chanmesh.checkers.neighbours import (
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.testing.history.documents import Version
 from chanmesh.testing.history.epochs import Report
-from chanmesh.testing.history.format import Blocked, Frozen, Healed, StoredVote, Violation
+from chanmesh.testing.history.format import Blocked, Healed, StoredVote, Violation
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.protection import get_channels, list_lost_votes
-from chanmesh.testing.history.refutations import REFUTATION_OUTCOMES, RefutationChecker
+from chanmesh.testing.history.refutations import RefutationChecker
 from chanmesh.testing.history.restrictions import list_restricted_documents, remove_withdrawn
 
 MAX_GROUP_COUNT = 128
@@ -38,11 +38,6 @@ def check_liveness(history: HistoryIndex, refutations: RefutationChecker) -> Ite
             log = history.logs[read.operator]
             if result["revision"] >= log.get_acknowledged_revision(math.inf, math.inf):
                 converged_at.setdefault(read.operator, read.completed_at)
-    for event in history.events:
-        if isinstance(event, Frozen) and event.is_refuted and event.at >= healed.at:
-            if event.operator not in converged_at:
-                yield from _check_refuted_replacement(history, refutations, event)
-            converged_at.setdefault(event.operator, event.at)
     deadline = healed.at + healed.timeout_s
     late = [operator for operator in history.logs if converged_at.get(operator, math.inf) > deadline]
     blocked = {
@@ -60,26 +55,6 @@ def check_liveness(history: HistoryIndex, refutations: RefutationChecker) -> Ite
         )
     else:
         history.convergence_s = max(converged_at.values(), default=healed.at) - healed.at
-
-
-def _check_refuted_replacement(
-    history: HistoryIndex, refutations: RefutationChecker, event: Frozen
-) -> Iterator[Violation]:
-    """A frozen member gives no result, so only its status has the verdict."""
-    log = history.logs[event.operator]
-    version = log.find_version(event.revision, event.at)
-    if version is None or event.revision < log.get_acknowledged_revision(event.at, event.at):
-        yield Violation("P4", f"{event.operator}: the refuted revision {event.revision} is not the saved one")
-        return
-    list_in_force = cache(partial(list_restricted_documents, history, epoch=event.epoch, decided_by=event.at))
-    status = refutations.solve_revisions(
-        {event.operator: remove_withdrawn(history, version.document, event.at)}, list_in_force
-    )
-    history.counts[f"{REFUTATION_OUTCOMES[status]}_refutation_count"] += 1
-    if status == "solved":
-        yield Violation(
-            "P3", f"{event.operator} is refuted in epoch {event.epoch}, but a central solver found a solution"
-        )
 
 
 class _Pins(NamedTuple):

@@ -151,15 +151,10 @@ class Blocked(Struct, tag="blocked", gc=False):
 
 
 class Frozen(Struct, tag="frozen", gc=False):
-    """The agent's status was `frozen` while `epoch` was the latest that it had applied."""
+    """The agent's status was `frozen`: it asked its operator for a document."""
 
     at: float
     operator: str
-    epoch: int
-    revision: int
-    """The revision in force, or a later one that is refuted."""
-    is_refuted: bool = False
-    """Its operator has confirmed a document, which is the refuted `revision`."""
 
 
 class QuietNightly(Struct, tag="quiet_nightly", gc=False):

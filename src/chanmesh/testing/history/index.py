@@ -81,9 +81,6 @@ class HistoryIndex:
                         self._silent_loss_times[operator].append(event.at)
             elif isinstance(event, Frozen):
                 self.counts["frozen_count"] += 1
-                self.epochs_without_channels[event.operator].setdefault(
-                    event.epoch, _Answer(event.at, event.revision)
-                )
         self._registry_loss_times = [
             event.at for event in events if isinstance(event, Fault) and event.is_registry_lost
         ]

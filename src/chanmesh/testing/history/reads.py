@@ -40,7 +40,7 @@ def check_lost_saves(history: HistoryIndex) -> Iterator[Violation]:
         if read.epoch is not None or not log.loss_times:
             continue
         expected, heard_at = heard.get(operator, (0, read.invoked_at))
-        revision = result.get("saved_revision", result["revision"])
+        revision: int = result.get("saved_revision") or result["revision"]
         version = log.find_version(revision, read.completed_at)
         is_new = version is not None and version.invoked_at > heard_at
         if revision < expected and heard_at < read.invoked_at and not is_new:
@@ -98,7 +98,7 @@ def check_covered_revisions(history: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
-    """A member with a revision in force gives its channels, or no result while it is frozen."""
+    """Only a lost disk excuses missing channels, until a later revision is in force."""
     for read, result in history.reads:
         operator, epoch, until = read.operator, result["epoch"], read.completed_at
         prefix = f"{operator}: the read at {read.invoked_at:.3f} s"

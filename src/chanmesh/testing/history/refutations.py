@@ -14,8 +14,6 @@ from chanmesh.checkers.problem import JsonObject, Problem, Relation, build_probl
 MAX_INLINE_CELL_COUNT = 20_000
 """Up to this size the solver runs in this process, which is faster and has no timeout."""
 REGION_CELL_COUNTS = (32, 256, 2048)
-REFUTATION_OUTCOMES = {"unsatisfiable": "confirmed", "solved": "false", "undecided": "undecided"}
-"""The name of the counter for each status of `RefutationChecker.solve_revisions`."""
 
 DocumentSource = Callable[[str], Sequence[JsonObject]]
 """Returns the documents that an operator may have in the epoch. A history rarely shows which one it has."""

@@ -98,9 +98,7 @@ class EventPlan:
             self._clients.supply_lost_document(operator)
             if operator in self._cancelled:
                 status = driver.agent.get_status()
-                if driver.is_running and status.state in ("cancelled", "frozen"):
-                    if status.state == "frozen":  # It hides whether the change is cancelled.
-                        self._cancelled.remove(operator)
+                if driver.is_running and status.state == "cancelled":
                     self.request_solve(is_cold=False)
         if self._recorder.is_awaiting_first_solve:
             self.request_solve(is_cold=True)

@@ -13,8 +13,8 @@ from chanmesh.testing.simulator.history import DiskFault, History, Save
 
 
 def _was_read(history: History, operator: str, since: float, until: float) -> bool:
-    """A result shows that the store and the registry have compared their states after `since`."""
-    read = history.find_last_read(operator, until)
+    """A result with channels shows that the store and the registry have compared their states after `since`."""
+    read = history.find_last_read(operator, until, has_channels=True)
     return read is not None and read.started_at >= since
 
 
@@ -124,8 +124,8 @@ def list_binding_saves(
 
 def has_certain_record(history: History, operator: str, time: float) -> bool:
     """Return whether no fault since the last result of `operator` has cost it its key or a certain record."""
-    read = history.find_last_read(operator, time)
-    if read is None or read.result.channels is None:
+    read = history.find_last_read(operator, time, has_channels=True)
+    if read is None:
         return False
     since = read.started_at
     faults = history.list_disk_faults(operator, 0.0, time)

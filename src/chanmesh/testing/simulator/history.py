@@ -46,7 +46,7 @@ class Request(NamedTuple):
     file: JsonObject
     is_forced: bool = True
     is_confirmation: bool = False
-    """The agent's status was `frozen`."""
+    """The member was frozen."""
     omits_consent: bool = False
     """The file has no sections `accepted` and `declined`."""
     defers_offline: bool = False
@@ -160,7 +160,6 @@ class Snapshot(NamedTuple):
     """The latest result of each running agent, with the newest revision that each had saved."""
 
     results: dict[str, Result]
-    """A frozen member gives no result, so its entry has the last epoch's verdict on its saved revision."""
     saved: dict[str, SavedRevision]
     audit_state: str | None
     """None unless the last epoch refutes a revision."""
@@ -168,8 +167,7 @@ class Snapshot(NamedTuple):
     states: dict[str, OperatorState]
     """The last known state of each member."""
     frozen: frozenset[str]
-    confirmed: frozenset[str]
-    """The frozen members whose agents no longer ask for a document."""
+    """The members that have asked for a document, and whose replacement is not in force."""
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
 
@@ -265,9 +263,12 @@ class History:
     def has_cold_start(self, since: float, until: float) -> bool:
         return any(since <= time <= until for time in self.cold_starts)
 
-    def find_last_read(self, operator: str, until: float) -> Read | None:
+    def find_last_read(self, operator: str, until: float, has_channels: bool = False) -> Read | None:
         reads = (each for each in reversed(self.reads) if each.result.operator == operator)
-        return next((each for each in reads if each.ended_at <= until), None)
+        return next(
+            (each for each in reads if each.ended_at <= until and (each.result.channels or not has_channels)),
+            None,
+        )
 
     def find_last_epoch(self, until: float) -> Epoch | None:
         return next((each for each in reversed(self.epochs) if each.time <= until), None)

@@ -2,11 +2,12 @@
 
 from collections.abc import Callable, Iterable
 from functools import partial
+from math import inf
 
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster
-from chanmesh.testing.simulator.history import Epoch, SavedRevision, Snapshot
+from chanmesh.testing.simulator.history import History, Snapshot
 from chanmesh.testing.simulator.recorder import Recorder
 
 SETTLE_TIMEOUT_S = 600.0
@@ -19,11 +20,11 @@ class LivelockError(Exception):
     """A run exceeded `MAX_EVENT_COUNT`."""
 
 
-def _build_verdict(operator: str, saved: SavedRevision, epoch: Epoch) -> Result:
-    """Return the cooperative's verdict on the saved revision of the frozen `operator`."""
-    refuted = epoch.refuted.get(operator)
-    is_refuted = refuted is not None and refuted.save_index == saved.save_index
-    return Result(operator, epoch.number, saved.number, "unsatisfiable" if is_refuted else "pending")
+def _is_frozen(history: History, operator: str, result: Result | None) -> bool:
+    """Return whether `operator` has asked for a document, and has given no channels since."""
+    times = history.freezes.get(operator, ())
+    read = history.find_last_read(operator, inf, has_channels=True)
+    return bool(times) and not (result and result.channels) and (read is None or read.ended_at <= times[-1])
 
 
 def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Result]) -> Snapshot:
@@ -32,13 +33,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     audit = leader.leader.get_status(leader.read_clock()).audit
     saved = {name: recorder.get_saved_revision(driver) for name, driver in running.items()}
     statuses = {name: driver.agent.get_status() for name, driver in running.items()}
-    frozen = frozenset(name for name, status in statuses.items() if status.state == "frozen")
-    confirmed = frozenset(name for name in frozen if not running[name].agent.needs_replacement)
-    verdicts = {
-        name: _build_verdict(name, saved[name], each)
-        for name in sorted(frozen)
-        for each in history.epochs[-1:]
-    }
+    frozen = frozenset(name for name in running if _is_frozen(history, name, results.get(name)))
     states = {
         name: state
         for name in cluster.agents
@@ -46,9 +41,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         if (state := next(history.iterate_states(name, epoch), None))
     }
     audit_state = audit.state if audit else None
-    return Snapshot(
-        verdicts | results, saved, audit_state, statuses, states, frozen, confirmed, history.band_plans[-1][1]
-    )
+    return Snapshot(results, saved, audit_state, statuses, states, frozen, history.band_plans[-1][1])
 
 
 class SnapshotReader:
@@ -74,7 +67,8 @@ class SnapshotReader:
         for driver in drivers:
             self._clients.read_latest(driver.operator, partial(results.__setitem__, driver.operator))
         self.run_for(
-            timeout_s, lambda: all(each.operator in results or each.agent.is_frozen for each in drivers)
+            timeout_s,
+            lambda: all(each.operator in results or each.agent.needs_replacement for each in drivers),
         )
         return dict(results)
 

@@ -21,7 +21,7 @@ from chanmesh.limits import MAX_CHANNEL
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
-from chanmesh.testing.launcher.chaos.recorder import RETRY_INTERVAL_S, Recorder, is_replacement_refuted
+from chanmesh.testing.launcher.chaos.recorder import RETRY_INTERVAL_S, Recorder
 from chanmesh.testing.launcher.chaos.workload import create_claim
 from chanmesh.testing.launcher.polling import join_tasks
 from chanmesh.testing.stored_results import StoredResults
@@ -76,8 +76,6 @@ class ClientLoad:
         """For each operator, the revision in force in each epoch that it was read at."""
         self._endangered: list[tuple[str, int]] = []
         """Each operator with the last epoch that it had reported when a registry was lost."""
-        self._damaged: set[str] = set()
-        """The operators whose disks were replaced."""
         self._recorder = recorder
         self._random = Random(seed)
         self._documents = {document.operator: document for document in documents}
@@ -140,7 +138,6 @@ class ClientLoad:
         self, operators: Sequence[str], read_store: Callable[[str, list[int]], StoredResults], is_silent: bool
     ) -> None:
         """Call while `operators` are stopped. Each then restores its document from its own copy."""
-        self._damaged.update(operators)
         writers = [self._get_writer(operator) for operator in operators]
         tasks = [writer.task for writer in writers if writer.task is not None]
         for writer in writers:
@@ -258,48 +255,33 @@ class ClientLoad:
                 self._refuted_epochs.setdefault((operator, result.revision), result.epoch)
         return result
 
-    async def _wait_for_result(
-        self, operator: str, get_revision: Callable[[], int], **query: int
-    ) -> Result | None:
-        """Return None if the agent stays frozen, because its document is refuted or blocked."""
+    async def _wait_for_result(self, operator: str, get_revision: Callable[[], int], **query: int) -> Result:
         while True:
             revision = get_revision()
             result = await self._read_assignment(operator, revision=revision, **query)
-            is_late = self._recorder.get_time() > self._blocked_after
-            if result is None:
-                status = await self._recorder.read_status(operator) if operator in self._damaged else None
-                if status is not None and status.state == "frozen" and status.saved_revision >= revision:
-                    if is_replacement_refuted(status) or (
-                        is_late and await self._recorder.read_blockers(operator)
-                    ):
-                        return None
-            elif result.epoch > query.get("after", 0):
-                is_decided = result.status != "pending" and result.revision >= revision
-                if is_decided or (is_late and await self._recorder.read_blockers(operator)):
-                    return result
+            is_decided = result is not None and result.status != "pending"
+            if result and is_decided and result.revision >= revision and result.epoch > query.get("after", 0):
+                return result
+            if (
+                result
+                and result.epoch > query.get("after", 0)
+                and self._recorder.get_time() > self._blocked_after
+                and await self._recorder.read_blockers(operator, result.epoch)
+            ):
+                return result
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _wait_for_coverage(self, operator: str) -> Result | None:
+    async def _wait_for_coverage(self, operator: str) -> Result:
         return await self._wait_for_result(
             operator, lambda: self._writers[operator].revision if operator in self._writers else 1
         )
-
-    async def _is_frozen(self, operator: str) -> bool:
-        status = await self._recorder.read_status(operator) if operator in self._damaged else None
-        return status is not None and status.state == "frozen"
 
     async def _wait_for_links(self, deadline: float, operator: str) -> None:
         """The repair of a link is an attempt too. The checker reports one that remains at `deadline`."""
         while self._recorder.get_time() < deadline:
             result = await self._read_assignment(operator)
-            if result is None and await self._is_frozen(operator):
-                return
             if result is not None:
-                names = [
-                    name
-                    for name in result.unverified
-                    if name in self._recorder.clients and not await self._is_frozen(name)
-                ]
+                names = [name for name in result.unverified if name in self._recorder.clients]
                 others = [await self._read_assignment(name) for name in names]
                 if result.assignment is None or all(each and each.assignment is None for each in others):
                     return
@@ -308,7 +290,7 @@ class ClientLoad:
     async def _follow_change(self, operator: str, revision: int, timings: list[ChangeTiming]) -> None:
         writer = self._writers[operator]
         result = await self._wait_for_result(operator, lambda: min(revision, writer.revision))
-        if result is None or result.status == "pending":
+        if result.status == "pending":
             return
         for timing in timings:
             timing.covered_at = self._recorder.get_time()
@@ -367,8 +349,7 @@ class ClientLoad:
 
         async def read_listing(operator: str) -> None:
             visited.add(operator)
-            if not await self._is_frozen(operator):
-                operators.update(await self._recorder.read_listing(operator, epoch))
+            operators.update(await self._recorder.read_listing(operator, epoch))
 
         while remaining := operators - visited:
             await _map_concurrently(read_listing, remaining)
@@ -403,16 +384,12 @@ class ClientLoad:
                 gaps += [gap[: middle + 1], gap[middle:]] if is_known else [gap[:middle] + gap[middle + 1 :]]
 
     async def _run_quiet_nightly(self, request_nightly: Callable[[], Awaitable[object]]) -> Result:
-        witness = min(self._operators, key=self._damaged.__contains__)
-        result = await self._wait_for_coverage(witness)
-        assert result is not None
-        await self._read_epoch(result.epoch, self._operators)
-        self._recorder.record_quiet_nightly(result.epoch)
+        epoch = (await self._wait_for_coverage(self._operators[0])).epoch
+        await self._read_epoch(epoch, self._operators)
+        self._recorder.record_quiet_nightly(epoch)
         await request_nightly()
-        result = await self._wait_for_result(witness, lambda: 1, after=result.epoch)
-        assert result is not None
+        result = await self._wait_for_result(self._operators[0], lambda: 1, after=epoch)
         await self._read_epoch(result.epoch, self._operators)
-        await _map_concurrently(self._is_frozen, self._damaged)
         return result
 
 

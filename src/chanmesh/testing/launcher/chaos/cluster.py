@@ -13,7 +13,7 @@ from typing import Literal, Self
 import psutil
 
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.recovery_key import RECOVERY_KEY_FILE
+from chanmesh.agent.recovery_key import KEY_FILE
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.errors import ChanmeshError
 from chanmesh.testing import decision_log
@@ -101,7 +101,7 @@ class ChaosCluster(LocalCluster):
         return _list_sqlite_paths(OperatorDirectory(self.get_operator_directory(operator)).store_path)
 
     def get_recovery_key_path(self, operator: str) -> Path:
-        return self.get_operator_directory(operator) / RECOVERY_KEY_FILE
+        return self.get_operator_directory(operator) / KEY_FILE
 
     async def run_backup_command(self, name: Literal["backup", "restore"], operators: Sequence[str]) -> None:
         """Run that command of `chanmesh` for each of `operators`. `restore` deletes the backup."""

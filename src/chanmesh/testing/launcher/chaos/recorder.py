@@ -46,12 +46,6 @@ WHAT_IF_TIMEOUT_S = 5.0
 _REFUSALS = (InputError, ConflictError, EpochUnavailableError, AuthenticationError, RateLimitError)
 
 
-def is_replacement_refuted(status: AgentStatus) -> bool:
-    """A member stays frozen until its document commits, so an epoch that covers the document refutes it."""
-    is_confirmed = status.state == "frozen" and not status.needs_replacement
-    return is_confirmed and status.covered_revision >= status.saved_revision > 0
-
-
 class Recorder:
     """A context manager. `documents` were saved as revision 1, then `earlier_changes`, and nothing else."""
 
@@ -129,32 +123,21 @@ class Recorder:
 
     async def read_status(self, operator: str) -> AgentStatus | None:
         """Send one request, and record the status if it is `frozen`."""
-        try:
+        with contextlib.suppress(ChanmeshError, TimeoutError):
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 status = await self.clients[operator].get_status()
-        except (ChanmeshError, TimeoutError):
-            return None
-        if status.state == "frozen":
-            self._append_event(
-                Frozen(
-                    self.get_time(),
-                    operator,
-                    status.epoch,
-                    status.covered_revision,
-                    is_replacement_refuted(status),
-                )
-            )
-        return status
+            if status.state == "frozen":
+                self._append_event(Frozen(self.get_time(), operator))
+            return status
+        return None
 
-    async def read_blockers(self, operator: str) -> bool:
+    async def read_blockers(self, operator: str, epoch: int) -> bool:
         """Record whom the saved revision waits for, and return True, if it is blocked."""
         status = await self.read_status(operator)
-        if status is None or not (
-            status.state == "blocked" or (status.state == "frozen" and status.waiting_for)
-        ):
+        if status is None or status.state != "blocked":
             return False
         self._append_event(
-            Blocked(self.get_time(), operator, status.epoch, status.saved_revision, status.waiting_for)
+            Blocked(self.get_time(), operator, epoch, status.saved_revision, status.waiting_for)
         )
         return True
 

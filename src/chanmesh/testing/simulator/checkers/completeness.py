@@ -44,8 +44,6 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
         result = snapshot.results.get(operator)
         if result is None:
             yield f"{operator} does not answer"
-        elif operator in snapshot.frozen - snapshot.confirmed:
-            yield f"{operator} still asks for a document"
         elif result.status == "pending" and _names_fixed_member(snapshot, operator):
             yield from _check_blocked(snapshot, operator)
         elif result.status == "pending" or result.revision != saved.number:
@@ -74,7 +72,7 @@ def _names_fixed_member(snapshot: Snapshot, operator: str) -> bool:
     """Return whether `operator` waits for a member with fixed channels, or for a change that does."""
     named = [operator]
     for name in named:
-        if (status := snapshot.statuses.get(name)) and status.state in ("blocked", "frozen"):
+        if (status := snapshot.statuses.get(name)) and status.state == "blocked":
             others = set(status.waiting_for) - {name}
             if any(each in snapshot.frozen or _list_withdrawn_cells(snapshot, each) for each in others):
                 return True

@@ -25,7 +25,7 @@ def check_freezes(history: History) -> Iterator[str]:
 
 def _find_last_recovery(history: History, operator: str, time: float) -> float:
     """Return when `operator` last gave a result, or saved a document while it was frozen."""
-    read = history.find_last_read(operator, time)
+    read = history.find_last_read(operator, time, has_channels=True)
     confirmations = (
         save.time
         for save in history.saves.get(operator, ())

@@ -50,7 +50,7 @@ def _list_told_states(history: History, operator: str, epoch: Epoch) -> list[Ope
 
 
 def _check_told_channels(history: History) -> Iterator[str]:
-    """A member that was told channels gives no later result without any, unless it is revoked."""
+    """A member that was told channels gives no result without any, unless its disk is lost or it is revoked."""
     told: dict[str, Read] = {}
     for read in history.reads:
         operator = read.result.operator
@@ -61,7 +61,7 @@ def _check_told_channels(history: History) -> Iterator[str]:
             since = decided.time if decided else 0.0
             if not (
                 history.was_revoked(operator, since, read.ended_at)
-                or has_undetectable_fault(history, operator, since, read.ended_at)
+                or history.was_disk_lost(operator, told[operator].ended_at, read.ended_at)
             ):
                 yield f"{read.result} has no channels, after {told[operator].result}"
 

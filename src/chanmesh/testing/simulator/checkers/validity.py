@@ -1,6 +1,7 @@
 """P1: the channels in force satisfy the revisions in force, and each status says what is left out."""
 
 from collections.abc import Hashable, Iterator
+from math import inf
 
 from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms
@@ -56,9 +57,12 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
 def _check_channels(
     history: History, epoch: Epoch, result: Result, assignment: dict[str, int] | None
 ) -> Iterator[str]:
+    """A frozen member has no channels to give, also if its replacement is refuted."""
     operator = result.operator
     if result.channels is None:
-        yield f"{operator} reports no channels for its revision in force"
+        saved_at = history.get_save(operator, epoch.in_force[operator]).time
+        if operator not in epoch.refuted or not history.was_disk_lost(operator, saved_at, inf):
+            yield f"{operator} reports no channels for its revision in force"
         return
     earlier = next((each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None)
     if operator not in epoch.committed and earlier and earlier.epoch.history_id == epoch.history_id:
