@@ -17,7 +17,7 @@ from tests.support.data_directories import CHANNEL, create_directory, remove_che
 def test_flipped_unused_channel_is_refused_unless_no_copy_shows_it(
     tmp_path, has_checksum, has_store, exit_code
 ):
-    """Without a checksum and without the store, the flipped backup equals an intact one of another document."""
+    """Without a checksum and the store, the flipped backup equals an intact one of another document."""
     cooperative = Cooperative({"operator": "a", "cells": {"x": {"channels": [1, CHANNEL], "current": 1}}})
     rows = dict(cooperative.agents["a"].store.scan(""))
     directory, backup_path = create_directory(tmp_path / "a", rows), tmp_path / "a.backup"

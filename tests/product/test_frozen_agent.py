@@ -1,8 +1,10 @@
 """What a frozen agent answers and refuses, and which channels its replacement regains."""
 
+import json
+
 import pytest
 
-from chanmesh.errors import UndecidedError
+from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
 from tests.support.cooperative import create_separation
 from tests.support.live import poll_until

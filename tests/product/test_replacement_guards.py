@@ -2,11 +2,14 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 
+from chanmesh.cli.operator import changes
+from chanmesh.model.consent import ConsentChangeError
 from tests.support.consent_kinds import CELLS, CONSENT, DECLARATION, WITHDRAWALS, add_neighbours
-from tests.support.cooperative import create_separation
+from tests.support.cooperative import CONTRADICTION, create_separation
 from tests.support.live import poll_until
 
 

@@ -189,7 +189,8 @@ class DocumentEditor:
         if has_current_links:
             with suppress(UndecidedError):
                 listed = set(agent.get_result().unverified)  # A refutation without channels lists nobody.
-                return {peer for peer in linked if peer in listed or links[peer].state}
+                stale = (peer for peer in linked if peer in listed or links[peer].state)
+                return {peer for peer in stale if not links[peer].is_assumed}
         return linked | (peers & agent.list_voted_peers())
 
     def _store_effects(self, revision: int, changes: tuple[ConsentChange, ...]) -> None:
