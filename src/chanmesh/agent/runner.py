@@ -30,7 +30,7 @@ from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError, UndecidedError
 from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
-from chanmesh.migration.consent import ConvertingAgent
+from chanmesh.migration.converting_agent import ConvertingAgent
 from chanmesh.migration.store import convert_store
 from chanmesh.model.result import InForce
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence, Sync

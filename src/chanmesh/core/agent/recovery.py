@@ -118,7 +118,7 @@ class StoreRecovery:
         self.add_links(dict.fromkeys(created, True))
         is_new = (end.values and peer not in committed.index.declarations for peer, end in created.items())
         if self._tracker.is_intact and header.state_epoch and not is_record_certain and any(is_new):
-            header.stamp = self._context.stamps.issue()
+            header.stamp = self._context.stamps.issue()  # `open_gap` has delayed the report until its sync.
 
     @property
     def _report_kind(self) -> ReportKind:

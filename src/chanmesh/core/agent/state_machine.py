@@ -10,7 +10,7 @@ import os
 from collections.abc import Callable, Collection, Mapping
 from itertools import chain
 from math import inf
-from typing import cast
+from typing import ClassVar, cast
 
 from msgspec.structs import replace
 
@@ -34,7 +34,6 @@ from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.core.recovery.draft import Draft
 from chanmesh.core.recovery.states import StoreState
-from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure
@@ -64,6 +63,8 @@ MAX_READ_DELAY_S = 3.0
 
 
 class Agent:
+    replayer_type: ClassVar[type[LogReplayer]] = LogReplayer
+
     def __init__(
         self,
         operator: str,
@@ -82,8 +83,6 @@ class Agent:
         self.completed_read = 0
         context = AgentContext(operator, store, random_bytes, options, request_vote, wall_clock)
         self._context = context
-        self.metadata = Table(context.transaction, "metadata/", str, bytes)
-        """Rows that the core stores for its driver, and never reads."""
         self.history, self.counters, self.load = context.history, context.counters, context.load
         self.links: Mapping[str, Link] = context.committed.links
         self.revisions = context.revisions
@@ -91,7 +90,7 @@ class Agent:
         self._tracker = context.committed.tracker
         self._copier = LinkCopier(context, lambda: self.session.request_sync())
         self._recovery = recovery = StoreRecovery(context, self._copier)
-        self._replayer = LogReplayer(context, recovery)
+        self._replayer = self.replayer_type(context, recovery)
         self.attempts = attempts = AttemptTable(context)
         self._auditor = Auditor(context, attempts)
         self._completions = CompletionSelector(context, self._auditor)

@@ -50,6 +50,8 @@ class Suspect(Struct, frozen=True, tag=True):
     previous: Intact | Resuming | Frozen = Intact()
     is_contradicted: bool = False
     """A neighbour has shown the foreign stamp, so the registry's record is old too."""
+    lacks_revision: bool = False
+    """The saved document is known to differ from the operator's last one, whatever the stamps show."""
 
 
 StoreState = Intact | Suspect | Resuming | Frozen

@@ -140,9 +140,13 @@ class StoreTracker:
             return True
         return False
 
-    def suspect_store(self, is_contradicted: bool = False) -> None:
-        was_contradicted = isinstance(self.state, Suspect) and self.state.is_contradicted
-        self._set_state(Suspect(self._trusted_state, is_contradicted or was_contradicted))
+    def suspect_store(self, is_contradicted: bool = False, lacks_revision: bool = False) -> None:
+        old = self.state if isinstance(self.state, Suspect) else Suspect(self.state)
+        self._set_state(
+            Suspect(
+                old.previous, old.is_contradicted or is_contradicted, old.lacks_revision or lacks_revision
+            )
+        )
 
     def apply_answer(self, answer: ReportAnswer, epoch: int, update: Update, draft_epoch: int) -> None:
         """Decide what a store without a state may do. `update` carries `answer`, and the record's rows."""
@@ -152,7 +156,9 @@ class StoreTracker:
                 StateSummary(answer.in_force, answer.stamp, update.record, None), update.stamp_epoch
             )
             adoption = adoption if self._open_adoption(adoption) else None
-        frozen, is_complete = self.frozen, answer.is_certain and not self.lacks_saved_revision(update)
+        lacks_revision = isinstance(self.state, Suspect) and self.state.lacks_revision
+        is_complete = answer.is_certain and not (lacks_revision or self.lacks_saved_revision(update))
+        frozen = self.frozen
         if frozen is None and is_complete and (adoption or not answer.state_epoch):
             self._set_state(Resuming(adoption) if adoption else _INTACT)
         elif frozen is not None and (is_complete or not self.is_suspect):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_violated
 from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkState, build_end
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import LinkChange, Listing
@@ -138,6 +138,9 @@ class LogReplayer:
         link = self._committed.links.get(peer) or Link(UNKNOWN_END, UNKNOWN_END)
         self._committed.set_link(peer, replace(link, state=LinkState.UNVERIFIED))
 
+    def _open_end(self, link: Link, sealed: bytes, peer: str, entry: LogEntry) -> LinkEnd:
+        return open_link_update(link, sealed, peer, self._operator)
+
     def _apply_link_update(self, peer: str, sealed: bytes, entry: LogEntry) -> None:
         link = self._committed.links.get(peer)
         if link is None and self._committed.is_in_force:
@@ -145,7 +148,7 @@ class LogReplayer:
         if link is None or link.state is LinkState.UNVERIFIED:
             return
         try:
-            end = open_link_update(link, sealed, peer, self._operator)
+            end = self._open_end(link, sealed, peer, entry)
             link = Link(link.own, end, link.state, entry.stamps.get(peer, b""), entry.epoch)
             self._counters["link_update_count"] += 1
         except PeerProtocolError:

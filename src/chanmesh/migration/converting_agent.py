@@ -1,0 +1,97 @@
+"""Finishes the conversion of a store, as far as that needs the registry's log."""
+
+from msgspec import Struct
+
+from chanmesh.core.agent import Agent
+from chanmesh.core.agent.link.sealing import build_checked_end
+from chanmesh.core.agent.link.state import Link, LinkEnd, derive_key
+from chanmesh.core.agent.storage.replay import LogReplayer
+from chanmesh.core.sealing import open_content
+from chanmesh.errors import PeerProtocolError
+from chanmesh.migration.consent import add_implied_consent, merge_consent
+from chanmesh.migration.declarations import convert_declaration, has_outdated_mark, read_entries
+from chanmesh.model.document import Document
+from chanmesh.wire.control import LogEntry, Update
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.fields import Channel
+
+CONVERSION_KEY = "conversion"
+
+
+class Conversion(Struct, frozen=True):
+    """The row of a converted store until its first update."""
+
+    has_implied_consent: bool
+    """The store had format 1, so its unapplied link updates may have constraints that bound by implication."""
+
+
+class _OldEndUpdate(Struct, frozen=True, array_like=True):
+    declaration: Declaration | None
+    values: tuple[Channel, ...]
+
+
+class _ConvertingReplayer(LogReplayer):
+    """Also opens the link updates that an earlier release left in the log, which have another key."""
+
+    old_ends: dict[str, Declaration] | None = None
+    """While it is not None, it collects the neighbours' declarations from those of format 1."""
+
+    def _open_end(self, link: Link, sealed: bytes, peer: str, entry: LogEntry) -> LinkEnd:
+        try:
+            return super()._open_end(link, sealed, peer, entry)
+        except PeerProtocolError:
+            key = derive_key(link.own.declaration, link.peer.declaration, b"mail")
+            update = open_content(
+                key, (entry.epoch, peer) if entry.is_migrated else peer, sealed, _OldEndUpdate
+            )
+        declaration = link.peer.declaration
+        if update.declaration is not None:
+            if has_outdated_mark(read_entries(update.declaration)):
+                raise PeerProtocolError(f"the end of {peer!r} lacks entries of a lost revision")
+            declaration = convert_declaration(update.declaration, link.own.declaration)
+        if entry.is_migrated and self.old_ends is not None:
+            self.old_ends[peer] = declaration
+        return build_checked_end(declaration, update.values, self._operator)
+
+
+class ConvertingAgent(Agent):
+    """An agent whose store or log may come from an earlier release."""
+
+    replayer_type = _ConvertingReplayer
+
+    def _apply_update(self, update: Update, now: float) -> None:
+        context, replayer, header = self._context, self._replayer, self._committed.header
+        is_first = not self.session.answered_sequence
+        if (conversion := context.transaction.load(CONVERSION_KEY, Conversion) if is_first else None) is None:
+            super()._apply_update(update, now)
+            return
+        assert isinstance(replayer, _ConvertingReplayer)
+        # Another conversion of a store of format 1 may have derived other consent under the same revision.
+        is_old = self._tracker.has_foreign_stamp(update)
+        replayer.old_ends = {}
+        super()._apply_update(update, now)
+        old_ends, replayer.old_ends = replayer.old_ends, None
+        if not self.session.answered_sequence:
+            return
+        context.transaction.delete(CONVERSION_KEY)
+        if conversion.has_implied_consent and is_old:
+            self._tracker.suspect_store(lacks_revision=True)
+        elif self._tracker.is_intact and header.state_epoch:
+            context.stamps.adopt_stamps(0, update.stamp)
+            header.stamp = (
+                context.stamps.issue()
+            )  # The record's new stamp shows that earlier backups are old.
+            context.transaction.require_sync(delays_report=True)
+            if conversion.has_implied_consent:
+                self._add_implied_consent(old_ends)
+
+    def _add_implied_consent(self, ends: dict[str, Declaration]) -> None:
+        header = self._committed.header
+        # A later revision may be one that this release has acknowledged, so its content must stay.
+        old = self.revisions.rows.documents.get(header.in_force.number, Document(self.operator, {}))
+        if (converted := add_implied_consent(old, ends)) is old:
+            return
+        self.revisions.rewrite_document(header.in_force.number, converted)
+        self._committed.refresh_state()
+        if (document := merge_consent(self.document, old, converted)) != self.document:
+            self.save_document(document)
