@@ -34,9 +34,17 @@ ALLOWED_IMPORTS = {
     "net": FOUNDATION | {"wire"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
-    "control_protocol": CORE | {"coordinator.directory_layout", "net"},
+    "control_protocol": CORE | {"net"},
     "control_client": CORE | {"control_protocol", "net"},
-    "coordinator": CORE | {"control_client", "control_protocol", "core.leader", "migration.registry", "net"},
+    "coordinator": CORE
+    | {
+        "control_client",
+        "control_protocol",
+        "core.leader",
+        "migration.registry",
+        "migration.replica_state",
+        "net",
+    },
     "agent": CORE
     | {
         "core.agent",
@@ -89,7 +97,6 @@ UNRESTRICTED = {
     "testing.__init__",
     "testing.decision_log",
     "testing.injection",
-    "testing.next_release",
     "testing.stored_results",
     "testing.stuck_disk",
 }

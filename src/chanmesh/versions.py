@@ -1,8 +1,4 @@
-"""What this build can speak. Protocol versions and feature levels are one scale.
-
-A connection uses the highest version that both ends support. The cooperative's *feature level* is the version
-that every member must support, so a message that involves more than two processes follows the feature level.
-"""
+"""The release of this build, and its protocol version. Two processes connect only if their versions match."""
 
 from msgspec import Struct
 
@@ -10,19 +6,14 @@ from msgspec import Struct
 class Build(Struct, frozen=True, array_like=True, gc=False):
     release: str = ""
     """Empty if a peer has not reported it."""
-    min_level: int = 0
-    max_level: int = 0
+    protocol_version: int = 0
 
-    def supports_level(self, level: int) -> bool:
-        return self.min_level <= level <= self.max_level
-
-    def format_levels(self) -> str:
-        if self.min_level == self.max_level:
-            return f"level {self.min_level}"
-        return f"levels {self.min_level} to {self.max_level}"
+    def describe(self) -> str:
+        version = f"protocol version {self.protocol_version}"
+        return f"release {self.release} ({version})" if self.release else version
 
 
-_BUILD = Build("0.6.0", 5, 6)
+_BUILD = Build("0.7.0", 7)
 
 
 def get_build() -> Build:

@@ -86,10 +86,7 @@ class Host:
         return self._control.policy
 
     def get_connectivity(self, operator: str) -> Connectivity:
-        feature_level = None if self.policy is None else self.policy.feature_level
-        return Connectivity(
-            *self._control.get_state(operator), feature_level, *self._mesh.describe_paths(operator)
-        )
+        return Connectivity(*self._control.get_state(operator), *self._mesh.describe_paths(operator))
 
     def get_metrics(self) -> dict[str, float]:
         """Return totals over the process. Names that end in `_count` or `_seconds` are counters."""
@@ -176,7 +173,6 @@ class Host:
         self._mesh.handle_connection_request(peer)
 
     def on_policy_changed(self, policy: Policy) -> None:
-        self._mesh.set_feature_level(policy.feature_level)
         for runner in self.runners.values():
             runner.set_band_plan(policy.band_plan)
 

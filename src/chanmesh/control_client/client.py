@@ -10,22 +10,18 @@ from typing import Protocol
 
 from chanmesh import limits
 from chanmesh.backoff import Backoff
+from chanmesh.control_client.enrolment import fetch_refusals
 from chanmesh.control_client.load_report import LoadMeter
 from chanmesh.control_client.member_files import MemberFiles
 from chanmesh.control_client.replica_dialler import ReplicaDialler
 from chanmesh.control_protocol import wire
 from chanmesh.control_protocol.outbox import AgentMessageOutbox
 from chanmesh.control_protocol.policy import Policy
-from chanmesh.control_protocol.policy_copies import PolicyCopy
+from chanmesh.control_protocol.policy_copy import PolicyCopy
 from chanmesh.control_protocol.refusals import reject_build, reject_expired, reject_replaced, reject_revoked
 from chanmesh.control_protocol.wire import DirectoryEntry
-from chanmesh.errors import InputError
-from chanmesh.model.connectivity import (
-    REPLACED_AUTHORITY_HINT,
-    REPLACED_KEY_REASON,
-    Connectivity,
-    CoordinatorState,
-)
+from chanmesh.errors import ChanmeshError, InputError
+from chanmesh.model.connectivity import REPLACED_AUTHORITY_HINT, CoordinatorState
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, describe_error
 from chanmesh.net.preface import VersionMismatchError
@@ -50,6 +46,13 @@ _ENROLMENT_CHECK_INTERVAL_S = 1.0
 _MAX_ENROLMENT_CHECK_COUNT = 16
 _REPLACED_KEY_CHECK_INTERVAL_S = 5.0
 _SAVE_RETRY_INTERVAL_S = 2.0
+_REFUSAL_TIMEOUT_S = 3.0
+
+
+def _is_untrusted_authority(error: Exception) -> bool:
+    """Return whether either end of a TLS handshake did not know the issuer of the other's certificate."""
+    cause = describe_error(error)
+    return "certificate verify failed" in cause or "unknown ca" in cause
 
 
 class ControlListener(Protocol):
@@ -90,6 +93,10 @@ class ControlListener(Protocol):
         """`ControlClient.revocations` has new entries."""
         return
 
+    def on_key_replaced(self, operator: str) -> None:
+        """`operator` has joined with another key, so another agent decides its channels."""
+        return
+
     def on_identity_changed(self) -> None:
         """The host id changed, so peers no longer accept the existing connections."""
         return
@@ -107,7 +114,6 @@ class ControlClient:
         credentials: Sequence[pki.Credentials],
         listener: ControlListener,
         coordinators: Sequence[str] = (),
-        is_relay: bool = False,
     ) -> None:
         self.entries: dict[str, DirectoryEntry] = {}
         """The directory's last answer for each watched operator."""
@@ -122,7 +128,6 @@ class ControlClient:
         with contextlib.suppress(InputError):
             self._enrolment_addresses = pki.read_coordinators(self.identity.credentials.directory)
         self._listener = listener
-        self._is_relay = is_relay
         self._loop = asyncio.get_running_loop()
         self._generator = random.Random()
         self._dialler = ReplicaDialler(self.files, self._generator)
@@ -135,7 +140,7 @@ class ControlClient:
         self._fragments = wire.FragmentBuffer()
         self._connection_error = ""
         self._required_build: Build | None = None
-        """The levels that the coordinator accepts, while this build supports none of them."""
+        """The coordinator's build, while its protocol version differs from this one's."""
         self._last_rejections: dict[str, wire.Rejected] = {}
         self._peer_address = ""
         self._challenge = b""
@@ -200,6 +205,8 @@ class ControlClient:
         rejection, credentials = self._last_rejections.get(operator), self.files.credentials[operator]
         if is_certificate_removed(credentials):
             rejection = reject_revoked(operator)
+        elif self._has_replaced_key(operator):
+            rejection = reject_replaced(operator, 0)
         elif (identity := credentials.identity).expires_at < time.time():
             rejection = reject_expired(identity)
         elif self._required_build is not None:
@@ -228,7 +235,7 @@ class ControlClient:
 
     def _has_replaced_key(self, operator: str) -> bool:
         rejection = self._last_rejections.get(operator)
-        return rejection is not None and rejection.reason == REPLACED_KEY_REASON
+        return rejection is not None and rejection.kind == "replaced"
 
     def _ask_for_revocation(self) -> None:
         """Present a replaced key again, because a host without a session gets no later revocation."""
@@ -269,6 +276,8 @@ class ControlClient:
                 if not isinstance(error, OSError):
                     logger.exception("the connection to the coordinator failed")
                 self._record_failure(self.replica_address or self._dialler.address, error)
+                if _is_untrusted_authority(error):
+                    await self._fetch_refusals()
             self.replica_address = None
             was_stable = connected_at is not None and self._loop.time() - connected_at > _STABLE_CONNECTION_S
             await self._dialler.wait_before_retry(was_stable, self._required_build is not None)
@@ -276,6 +285,7 @@ class ControlClient:
     async def _serve_connection(self, connection: Connection) -> Connection:
         """Raise OSError when `connection` ends. After a `wire.Move`, return one to another replica."""
         self._connection, self.replica_address, self._challenge = connection, self._dialler.address, b""
+        self._required_build = None
         self._outbox, self._fragments = AgentMessageOutbox(connection), wire.FragmentBuffer()
         self._is_leaving, self._extra_timeout_s, self._has_returned_policy = asyncio.Event(), 0, False
         self._reset_failover_timeout()
@@ -298,11 +308,22 @@ class ControlClient:
         if isinstance(error, VersionMismatchError):
             self._required_build = error.peer_build
         cause = describe_error(error)
-        if "certificate verify failed" in cause or "unknown ca" in cause:
+        if _is_untrusted_authority(error):
             cause += f"; {REPLACED_AUTHORITY_HINT}"
         self._connection_error = f"no connection to the coordinator at {address}: {cause}"
         if self._dialler.failure_count % 20 == 0:
             logger.warning("no connection to the coordinator", extra={"replica": address, "error": cause})
+
+    async def _fetch_refusals(self) -> None:
+        """A member that was revoked before a rotation gets no connection on which it could learn of that."""
+        unrefused = [each for name, each in self.files.credentials.items() if name not in self.rejections]
+        sample = self._generator.sample(unrefused, min(len(unrefused), wire.MAX_RETIRED_CERTIFICATE_COUNT))
+        with contextlib.suppress(OSError, ValueError, ChanmeshError):
+            async with asyncio.timeout(_REFUSAL_TIMEOUT_S):
+                refusals = await fetch_refusals(self._dialler.address, sample) if sample else []
+            for rejection in refusals:
+                if rejection.operator in self.files.credentials:
+                    self._handle_rejection(rejection)
 
     def _update_primary(self) -> None:
         """Present another operator's certificate in TLS if the present one is refused or has expired."""
@@ -324,8 +345,7 @@ class ControlClient:
         if extra_timeout_s != self._extra_timeout_s:
             self._extra_timeout_s = extra_timeout_s
             self._send_frame(wire.Load(extra_timeout_s))
-        expects_session = not self._sessions and self._required_build is None
-        if expects_session and now > self._failover_at and len(self.files.coordinators) > 1:
+        if not self._sessions and now > self._failover_at and len(self.files.coordinators) > 1:
             self._leaderless_count += 1
             self._connection.close("the replica has no leader")
         if now > self._save_retry_at:
@@ -399,7 +419,7 @@ class ControlClient:
             credentials = self.files.credentials[operator]
             proof = credentials.sign_proof(challenge, self.identity.host_id)
             claims.append(wire.Claim(operator, credentials.certificate, proof))
-        self._send_frame(wire.Register(self._peer_address, claims, self._is_relay))
+        self._send_frame(wire.Register(self._peer_address, claims))
         self._loop.call_soon(self._register, operators[wire.MAX_CLAIMS_PER_FRAME :], challenge)
 
     def _open_sessions(self, operators: list[str]) -> None:
@@ -418,22 +438,14 @@ class ControlClient:
             self._listener.on_session_opened(operator)
 
     def _return_policy_copy(self, policy: Policy) -> None:
-        """A replica of 0.5.0 signs no policy, and cannot decode the frame."""
         copy = self.files.policy_copy.latest
-        is_lost = policy.copy_signature and copy.is_ahead_of(PolicyCopy.extract_from(policy))
-        if is_lost and not self._has_returned_policy:
+        if copy.is_ahead_of(PolicyCopy.extract_from(policy)) and not self._has_returned_policy:
             self._has_returned_policy = True
             self._send_frame(wire.ReturnPolicy(copy))
 
     def _apply_policy(self, policy: Policy) -> None:
-        """A build that does not support the feature level gets the policy, but no session."""
-        level = policy.feature_level
-        self._required_build = None if get_build().supports_level(level) else Build("", level, level)
         if policy == self.policy:
             return
-        if self._required_build is not None:
-            reason = reject_build("", get_build(), self._required_build).reason
-            logger.error("the coordinator refuses this release", extra={"reason": reason})
         self.policy = policy
         self.files.apply_policy(policy)
         self.watch(policy.relays)
@@ -456,8 +468,10 @@ class ControlClient:
             self._loop.call_later(_REGISTER_RETRY_DELAY_S, self._register, [operator], self._challenge)
             return
         self.rejections[operator] = rejection.reason
-        if Connectivity(rejection.kind, rejection.reason).is_removed:
+        if rejection.kind == "revoked":
             save_removal_marker(self.files.credentials[operator])
+        elif rejection.kind == "replaced":
+            self._listener.on_key_replaced(operator)
         if operator == self.identity.credentials.operator and self._connection is not None:
             self._connection.close(rejection.reason)
 

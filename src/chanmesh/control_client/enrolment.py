@@ -7,7 +7,6 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -21,6 +20,7 @@ from chanmesh.errors import ChanmeshError, InputError, UndecidedError
 from chanmesh.files import write_private_file
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
+from chanmesh.net.lineage import is_descendant
 from chanmesh.net.tls import TlsContext
 
 Reply = TypeVar("Reply")
@@ -38,6 +38,8 @@ class Token(msgspec.Struct, frozen=True, array_like=True):
     secret: bytes
     authority_hash: bytes
     coordinators: tuple[str, ...]
+    is_first: bool = False
+    """The invitation is for a new name, so no earlier store of the operator exists."""
 
     def encode(self) -> str:
         content = msgspec.msgpack.encode(self)
@@ -103,7 +105,7 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
             f"{path}: {pki.AUTHORITY_FILE}, {pending_path.name} or {authority_path.name} is damaged: {error}"
         ) from error
 
-    async def enrol_at(key: Ed25519PrivateKey, address: str) -> bytes:
+    async def enrol_at(address: str) -> bytes:
         # This connection is unverified. It carries no secret, and its answer is checked against the token.
         offered_pem = await fetch_authority(address)
         pinned_pem = _select_pinned_certificates(offered_pem, token.authority_hash + learned_hash)
@@ -119,15 +121,7 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
         request = wire.Enrol(token.secret, key.public_key().public_bytes_raw())
         return await _exchange_frames(address, context, request)
 
-    try:
-        reply = await _try_replicas(token.coordinators, partial(enrol_at, key), timeout_s)
-    except (InputError, UndecidedError):
-        raise
-    except ChanmeshError:
-        if (legacy_key := _read_legacy_key(path)) is None:
-            raise
-        key = legacy_key
-        reply = await _try_replicas(token.coordinators, partial(enrol_at, key), timeout_s)
+    reply = await _try_replicas(token.coordinators, enrol_at, timeout_s)
     certificate, policy = msgspec.msgpack.decode(reply, type=tuple[bytes, Policy])
     credentials = pki.Credentials(path, key, certificate)
     public_key = key.public_key().public_bytes_raw()
@@ -137,13 +131,6 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
     credentials.save(policy.authority_pem, token.coordinators)
     for each in (*path.glob("pending-key*.pem"), *path.glob("pending-ca-*.pem")):
         each.unlink(missing_ok=True)
-
-
-def _read_legacy_key(path: Path) -> Ed25519PrivateKey | None:
-    """Return the key with which an interrupted `join` of 0.5.0 or earlier may have used its token."""
-    with suppress(OSError, ValueError):
-        return pki.decode_key((path / "pending-key.pem").read_bytes())
-    return None
 
 
 def _read_enrolled_operator(path: Path) -> str:
@@ -168,6 +155,16 @@ async def leave_cooperative(path: Path, timeout_s: float = 30.0) -> None:
 async def fetch_authority(address: str) -> bytes:
     """Return the certificates that the replica at `address` claims to trust, oldest first and unverified."""
     return await _exchange_frames(address, TlsContext(None), wire.FetchAuthority())
+
+
+async def fetch_refusals(address: str, credentials: Sequence[pki.Credentials]) -> list[wire.Rejected]:
+    """Return the revocations of `credentials`, if the replica's authority has replaced the one they trust."""
+    offered_pem = pki.split_certificates(await fetch_authority(address))[0]
+    if not is_descendant(offered_pem, (credentials[0].directory / pki.AUTHORITY_FILE).read_bytes()):
+        return []
+    request = wire.FetchRefusals([each.certificate for each in credentials])
+    reply = await _exchange_frames(address, TlsContext(offered_pem), request)
+    return msgspec.msgpack.decode(reply, type=list[wire.Rejected])
 
 
 async def _exchange_frames(address: str, context: TlsContext, request: wire.HostFrame) -> bytes:

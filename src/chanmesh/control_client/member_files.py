@@ -13,7 +13,7 @@ import msgspec
 
 from chanmesh.control_protocol.band_plan_file import save_band_plan
 from chanmesh.control_protocol.policy import Policy
-from chanmesh.control_protocol.policy_copies import PolicyCopy, StoredPolicy
+from chanmesh.control_protocol.policy_copy import PolicyCopy, StoredPolicy
 from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
 from chanmesh.net import pki
@@ -113,9 +113,8 @@ class MemberFiles:
             logger.info("coordinator addresses changed", extra={"coordinators": policy.addresses})
         if policy.authority_pem:
             self.identity.context.load_authorities(policy.authority_pem)
-        if policy.copy_signature:
-            self.policy_copy.replace_copy(PolicyCopy.extract_from(policy))
-            self.policy_copy.save_changes(self.identity.credentials.directory)
+        self.policy_copy.replace_copy(PolicyCopy.extract_from(policy))
+        self.policy_copy.save_changes(self.identity.credentials.directory)
         self._unsaved = set(self.credentials)
         if len(self.credentials) == 1:
             self._save_policy(*self.credentials)

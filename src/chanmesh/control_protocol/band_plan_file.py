@@ -1,7 +1,6 @@
-"""Copies of the band plan. A member's serves while it is offline, and a replica's outlives the registry."""
+"""A member's copy of the band plan, which serves while the member is offline."""
 
 import functools
-import logging
 from pathlib import Path
 
 import msgspec
@@ -11,8 +10,6 @@ from chanmesh.files import write_private_file
 from chanmesh.model.band_plan import BandPlan
 
 BAND_PLAN_FILE = "band-plan.json"
-
-logger = logging.getLogger(__name__)
 
 
 class VersionedBandPlan(msgspec.Struct, frozen=True):
@@ -59,34 +56,3 @@ def save_band_plan(directory: Path, published: VersionedBandPlan) -> bool:
         pass
     write_private_file(directory / BAND_PLAN_FILE, msgspec.json.encode(published) + b"\n")
     return True
-
-
-class ReplicaBandPlan:
-    """The newest plan that a replica has seen. A file error is logged, as the registry has the plan too."""
-
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self._is_unsaved = False
-        self.latest = VersionedBandPlan()
-        try:
-            self.latest = _decode_file(path.read_bytes())
-        except FileNotFoundError:
-            pass
-        except (OSError, msgspec.DecodeError) as error:
-            logger.error("cannot load the copy of the band plan", extra={"error": str(error)})
-
-    def save_if_newer(self, published: VersionedBandPlan) -> None:
-        if published.version > self.latest.version:
-            self.latest, self._is_unsaved = published, True
-            if (error := self.save_changes()) is not None:
-                logger.error("cannot save the copy of the band plan", extra={"error": str(error)})
-
-    def save_changes(self) -> OSError | None:
-        """Return the error of a failed write, which the next call repeats."""
-        if self._is_unsaved:
-            try:
-                write_private_file(self._path, msgspec.json.encode(self.latest) + b"\n")
-            except OSError as error:
-                return error
-            self._is_unsaved = False
-        return None

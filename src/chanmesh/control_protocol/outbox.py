@@ -87,7 +87,7 @@ class Outbox(ABC, Generic[Message]):
             wire.send_encoded_frame(self._connection, data)
             return True
         try:
-            self._fragments = deque(wire.split_frame(data, self._connection.protocol_version))
+            self._fragments = deque(wire.split_frame(data))
         except ValueError as error:
             # Closing the connection would end the sessions of the co-hosted operators too.
             logger.error("cannot send a control message", extra={"operator": item[0], "error": str(error)})

@@ -3,15 +3,11 @@
 from msgspec import Struct, field
 
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
-from chanmesh.versions import get_build
 
 
 class Policy(Struct, frozen=True):
-    """It is encoded as a map, so a release ignores the fields that it does not know."""
-
     addresses: tuple[str, ...] = ()
     """The replicas' addresses. Empty until the cooperative publishes some."""
-    feature_level: int = field(default_factory=lambda: get_build().min_level)
     relays: tuple[str, ...] = ()
     """The members that run `chanmesh relay`."""
     band_plan: VersionedBandPlan = field(default_factory=VersionedBandPlan)
@@ -20,4 +16,4 @@ class Policy(Struct, frozen=True):
     issuer_number: int = 1
     """A member renews a certificate from an earlier authority at once."""
     copy_signature: bytes = b""
-    """For `PolicyCopy`. Each replica adds it, unless it runs 0.5.0."""
+    """For `PolicyCopy`. Each replica adds it."""

@@ -3,7 +3,6 @@
 from datetime import UTC, datetime
 
 from chanmesh.control_protocol.wire import Rejected
-from chanmesh.model.connectivity import REPLACED_KEY_REASON
 from chanmesh.net.pki import Identity
 from chanmesh.versions import Build
 
@@ -17,7 +16,11 @@ def reject_revoked(operator: str) -> Rejected:
 
 
 def reject_replaced(operator: str, removal_epoch: int) -> Rejected:
-    return Rejected(operator, "revoked", REPLACED_KEY_REASON, removal_epoch)
+    reason = (
+        "this key was revoked when the operator joined with a new one; run the agent with that key, "
+        "or ask for a new token"
+    )
+    return Rejected(operator, "replaced", reason, removal_epoch)
 
 
 def reject_duplicate(operator: str) -> Rejected:
@@ -36,11 +39,8 @@ def reject_expired(identity: Identity) -> Rejected:
 
 
 def reject_build(operator: str, build: Build, required: Build) -> Rejected:
-    """`build` supports none of the levels of `required`."""
-    mismatch = (
-        f"release {build.release} supports feature {build.format_levels()}, "
-        f"but the cooperative requires {required.format_levels()}"
-    )
-    if build.max_level < required.min_level:
+    """`build` has another protocol version than the coordinator's, which is `required`."""
+    mismatch = f"this agent runs {build.describe()}, but the coordinator runs {required.describe()}"
+    if build.protocol_version < required.protocol_version:
         return Rejected(operator, "outdated", f"{mismatch}; upgrade chanmesh and restart the agent")
-    return Rejected(operator, "too_new", f"{mismatch}; run an earlier release until the cooperative upgrades")
+    return Rejected(operator, "too_new", f"{mismatch}; the agent connects once the cooperative has upgraded")

@@ -2,7 +2,7 @@
 
 The replica opens with a `Challenge`. The host answers with a `Register` for its operators, and each
 operator gets a session once the leader has accepted its certificate. A client without a certificate
-may only send `FetchAuthority` or `Enrol`.
+may only send `FetchAuthority`, `FetchRefusals` or `Enrol`.
 """
 
 import re
@@ -14,7 +14,7 @@ from msgspec import Meta, Struct
 
 from chanmesh import limits
 from chanmesh.control_protocol.policy import Policy
-from chanmesh.control_protocol.policy_copies import PolicyCopy
+from chanmesh.control_protocol.policy_copy import PolicyCopy
 from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.connection import Connection, format_address, parse_address
@@ -25,12 +25,13 @@ from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
 Name = Annotated[str, Meta(max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
 Address = Annotated[str, Meta(max_length=300)]
 PublicKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
+Certificate = Annotated[bytes, Meta(max_length=4096)]
 
 MAX_CLAIMS_PER_FRAME = 64
+MAX_RETIRED_CERTIFICATE_COUNT = 8
 MAX_ITEMS_PER_FRAME = 2_000
 
 _FRAGMENT_BYTES = 1 << 20
-_FRAGMENT_PROTOCOL_VERSION = 6
 _MAX_ADDRESS_COUNT = 256
 _HOST = re.compile(r"[\w:%-]{1,63}(\.[\w:%-]{1,63})*\.?", re.ASCII)
 
@@ -48,7 +49,7 @@ class Claim(Struct, frozen=True, array_like=True, gc=False):
     """An operator's certificate and its signature over the challenge and the host id."""
 
     operator: Name
-    certificate: Annotated[bytes, Meta(max_length=4096)]
+    certificate: Certificate
     proof: Annotated[bytes, Meta(max_length=64)]
 
 
@@ -56,8 +57,6 @@ class Register(Struct, array_like=True, tag=0):
     address: Address
     """Where peers reach the host. The replica replaces a wildcard IP address by the connection's source."""
     claims: Annotated[list[Claim], Meta(max_length=MAX_CLAIMS_PER_FRAME)]
-    is_relay: bool = False
-    """The host is a dedicated relay, so it sends no `Sync`."""
 
 
 class Send(Struct, array_like=True, tag=1):
@@ -114,9 +113,15 @@ class Fragment(Struct, array_like=True, tag=12):
 
 
 class ReturnPolicy(Struct, array_like=True, tag=13):
-    """The host's copy, if the replica's policy lacks a part of it. A connection carries at most one."""
+    """The host's copy, if the replica's band plan is older. A connection carries at most one."""
 
     copy: PolicyCopy
+
+
+class FetchRefusals(Struct, array_like=True, tag=14):
+    """Ask which of these DER certificates, whose authority is retired, were also revoked."""
+
+    certificates: Annotated[list[Certificate], Meta(max_length=MAX_RETIRED_CERTIFICATE_COUNT)]
 
 
 HostFrame = (
@@ -132,6 +137,7 @@ HostFrame = (
     | Revocations
     | Fragment
     | ReturnPolicy
+    | FetchRefusals
 )
 
 
@@ -160,7 +166,7 @@ class Rejected(Struct, array_like=True, tag=3):
     @property
     def is_permanent(self) -> bool:
         """Whether the certificate is refused. Otherwise the host may register the operator again."""
-        return self.kind in ("revoked", "expired", "invalid")
+        return self.kind in ("revoked", "replaced", "expired", "invalid")
 
 
 class Deliver(Struct, array_like=True, tag=4):
@@ -177,7 +183,7 @@ class Renewed(Struct, array_like=True, tag=6):
 
 
 class PolicyChanged(Struct, array_like=True, tag=7):
-    """Sent before a host's first session. Its tag never changes, so that an outdated host can read it."""
+    """Sent before a host's first session."""
 
     policy: Policy
 
@@ -194,7 +200,7 @@ class Move(Struct, array_like=True, tag=11):
 
 
 class Answer(Struct, array_like=True, tag=8):
-    """The reply to `Leave`, `FetchAuthority` or `Enrol`."""
+    """The reply to `Leave`, `FetchAuthority`, `FetchRefusals` or `Enrol`."""
 
     content: bytes = b""
     error: str = ""
@@ -254,10 +260,8 @@ def send_encoded_frame(connection: Connection, data: bytes) -> None:
         connection.close(str(error))
 
 
-def split_frame(data: bytes, protocol_version: int) -> list[Fragment]:
-    """Raise ValueError if a receiver at `protocol_version` would refuse the fragments of `data`."""
-    if protocol_version < _FRAGMENT_PROTOCOL_VERSION:
-        raise ValueError(f"a message of {len(data)} bytes needs release 0.6.0 or later at the receiver")
+def split_frame(data: bytes) -> list[Fragment]:
+    """Raise ValueError if the receiver would refuse the fragments of `data`."""
     if len(data) > limits.MAX_CONTROL_MESSAGE_BYTES:
         raise ValueError(f"a message of {len(data)} bytes exceeds {limits.MAX_CONTROL_MESSAGE_BYTES} bytes")
     return [

@@ -83,16 +83,14 @@ class PublishBandPlan(Request, frozen=True):
     """Allow a plan that withdraws channels. `is_forced` does too."""
 
 
-class RaiseFeatureLevel(Request, frozen=True):
-    level: Annotated[int, Meta(ge=1, le=0xFFFF)]
-    is_forced: bool = False
-    """Disconnect the members that do not support `level`."""
+class ConfirmRegistry(Request, frozen=True):
+    """The cooperative states that the registry was not rolled back before the last cold start."""
 
 
 class RotateAuthority(Request, frozen=True):
     action: Literal["start", "finish"]
     is_forced: bool = False
-    """Finish although members and tokens still depend on the old authority."""
+    """Start although a replica is down, or finish although members and tokens need the old authority."""
 
 
 class ReadRows(Request, frozen=True):
@@ -119,7 +117,7 @@ AnyRequest = (
     | Audit
     | ChangeSettings
     | PublishBandPlan
-    | RaiseFeatureLevel
+    | ConfirmRegistry
     | RotateAuthority
     | ReadRows
     | Redeem
@@ -131,7 +129,6 @@ class ReplicaStatus(Struct, frozen=True):
     address: str
     operator_count: int
     version: str
-    max_feature_level: int
 
 
 class SearchTrend(Struct, frozen=True):
@@ -143,7 +140,7 @@ class SearchTrend(Struct, frozen=True):
 
 class AuthorityStatus(Struct, frozen=True):
     number: int
-    """Of the newest certificate authority. The first is 1."""
+    """The number of the newest certificate authority. The first is 1."""
     phase: Phase
     expires_at: float
     old_invitations: tuple[str, ...] = ()
@@ -156,6 +153,8 @@ class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     replicas: tuple[ReplicaStatus, ...]
     down_replicas: dict[str, float]
     """The address of each known replica that is not connected to the leader, and since when."""
+    outdated_replicas: dict[str, str]
+    """The host and release of each replica that the leader has recently refused for its protocol version."""
     trends: dict[str, SearchTrend]
     """By attempt id. An attempt that is younger than a second may have none."""
     unbound: dict[str, int]
@@ -171,9 +170,6 @@ class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     """The members in each condition that any member has."""
     versions: dict[str, int]
     """How many members last connected with each release."""
-    feature_level: int
-    max_feature_level: int
-    """The highest level that every connected replica and every member supports."""
     authority: AuthorityStatus
     band_plan: BandPlan | None
 
@@ -189,7 +185,6 @@ class MemberStatus(Struct, frozen=True):
     invitation_expires_at: float | None = None
     condition: Condition | None = None
     version: str | None = None
-    max_feature_level: int | None = None
     last_seen_at: float | None = None
     certificate_expires_at: float | None = None
     unbound_count: int = 0

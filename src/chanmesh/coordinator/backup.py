@@ -1,7 +1,6 @@
 """The backup format of the registry, which is the same for SQLite and etcd."""
 
 import asyncio
-import contextlib
 import gzip
 import io
 import time
@@ -15,15 +14,15 @@ from chanmesh.coordinator.leadership.administration import Administration
 from chanmesh.coordinator.leadership.membership import Member, Membership
 from chanmesh.coordinator.leadership.rotation import Rotation
 from chanmesh.coordinator.leadership.tables import (
-    CORE_PREFIX,
     INVITATION_TABLE,
     MEMBER_TABLE,
     REVOCATION_TABLE,
+    apply_writes,
     select_core_rows,
 )
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
-from chanmesh.core.leader import Leader
-from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.core.leader import Leader, StartKind, TermStart, mark_restored
+from chanmesh.core.leader.rows import CORE_PREFIX
 from chanmesh.errors import ChanmeshError, ConflictError, InputError
 from chanmesh.files import create_temporary_file, publish_file, resolve_output_path
 from chanmesh.migration.registry import convert_registry
@@ -32,7 +31,6 @@ from chanmesh.net.pki import Authority, parse_cooperative_id
 _RESTORE_ADDRESS = "restore.invalid:1"
 """Published as the leader's address during a restore. The name is reserved and never resolves."""
 _ROTATION_KEY = "rotation/latest"
-_FEATURE_LEVEL_KEY = "feature-level/current"
 _LOAD_ERRORS = (ChanmeshError, msgspec.DecodeError, LookupError, ValueError, TypeError)
 _SIGNATURE = b"\x84\xaeformat_version"
 """The start of a decompressed backup, so that another large archive is refused without reading it."""
@@ -91,11 +89,12 @@ def _decode_backup(source: Path | io.BytesIO, name: str) -> Backup:
 
 
 def read_backup(path: Path, authority: Authority) -> Backup:
-    """Return the verified backup, with the rotations that `authority` has had since."""
+    """Return the verified backup in the present format, with the rotations that `authority` has had since."""
     backup = _decode_backup(path, str(path))
     if backup.authority_hash != authority.cooperative_id:
         raise InputError(f"{path}: the backup belongs to another cooperative")
     try:
+        backup = replace(backup, rows=_convert_rows(backup.rows))
         administration = _load_rows(backup.rows, authority)
     except _LOAD_ERRORS as error:
         raise InputError(f"{path}: this release cannot load the backup: {error}") from error
@@ -105,15 +104,21 @@ def read_backup(path: Path, authority: Authority) -> Backup:
     return replace(backup, rows=backup.rows | {key: msgspec.msgpack.encode(row) for key, row in rows.items()})
 
 
-def _load_core(rows: dict[str, bytes]) -> Leader:
-    core_rows = select_core_rows(rows)
-    converted = core_rows | convert_registry(core_rows)[0]
-    return Leader({key: row for key, row in converted.items() if row is not None}, 0.0)
+def _convert_rows(rows: dict[str, bytes]) -> dict[str, bytes]:
+    return dict(apply_writes(rows, convert_registry(rows)))
 
 
 def _load_rows(rows: dict[str, bytes], authority: Authority) -> Administration:
     """Load `rows` as a leader does, without writing anything."""
-    _load_core(rows)
+    start = TermStart(
+        kind=StartKind.COLD,
+        minimum_epoch=0,
+        seen_epoch=0,
+        removals={},
+        saved_revisions={},
+        list_member_names=tuple,
+    )
+    Leader(select_core_rows(rows), 0.0, start)
     return Administration(rows, {}, authority)
 
 
@@ -122,42 +127,26 @@ def _is_renewal(member: Member, earlier: Member) -> bool:
     return member.generation == earlier.generation and new > old
 
 
-def _read_feature_level(rows: dict[str, bytes]) -> int:
-    return msgspec.msgpack.decode(rows[_FEATURE_LEVEL_KEY], type=int) if _FEATURE_LEVEL_KEY in rows else 0
-
-
 def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, bytes | None]:
-    """Return the writes that keep the later membership, rotation, level and revisions of `replaced`."""
+    """Return the writes that keep the later membership and rotation of `replaced`."""
     writes: dict[str, bytes | None] = {}
     try:
         rotation = msgspec.msgpack.decode(replaced[_ROTATION_KEY], type=Rotation)
         if parse_cooperative_id(rotation.certificate_pem) != backup.authority_hash:
             return {}
-        newer = Membership(replaced, {})
-        if _read_feature_level(replaced) > _read_feature_level(backup.rows):
-            writes[_FEATURE_LEVEL_KEY] = replaced[_FEATURE_LEVEL_KEY]
-    except (KeyError, ValueError, msgspec.DecodeError):
+        newer = Membership(_convert_rows(replaced), {})
+    except _LOAD_ERRORS:
         return {}  # It is empty or damaged.
-    with contextlib.suppress(*_LOAD_ERRORS):  # The damage may be the reason for the restore.
-        rows = _load_core(backup.rows).select_later_rows(_load_core(replaced))
-        writes |= {CORE_PREFIX + key: row for key, row in rows.items()}
     restored_row = backup.rows.get(_ROTATION_KEY)
     if not restored_row or rotation.progress > msgspec.msgpack.decode(restored_row, type=Rotation).progress:
         writes[_ROTATION_KEY] = replaced[_ROTATION_KEY]
     membership = Membership(backup.rows, writes)
-    membership.complete_removals(lambda _: False)
     for name, member in newer.members.items():
         restored = membership.members.get(name)
         lowest = restored.generation + 1 if restored else membership.revocations.get(name, 0)
         if member.generation >= lowest or (restored and _is_renewal(member, restored)):
             membership.members[name] = member
     membership.merge_revocations(newer.revocations, newer.removals)
-    for name, removal in membership.removals.items():
-        if not removal.has_valid_key:
-            # A leader of 0.5.0 removes a member only when a replica's copy raises its revocation.
-            # Later ones apply the removal record when they start.
-            writes.pop(f"{REVOCATION_TABLE}/{name}", None)
-            writes.pop(f"{MEMBER_TABLE}/{name}", None)
     return writes
 
 
@@ -175,7 +164,7 @@ async def restore_backup(backup: Backup, registry: Registry) -> None:
         writes: dict[str, bytes | None] = dict.fromkeys(replaced)
         writes |= {key: row for key, row in backup.rows.items() if not key.startswith(f"{INVITATION_TABLE}/")}
         writes |= _select_newer_rows(backup, replaced)
-        writes[CORE_PREFIX + RESTORED_KEY] = b""
+        writes |= {CORE_PREFIX + key: row for key, row in mark_restored({}).items()}
         await lease.commit(writes)
     finally:
         renewal.cancel()

@@ -3,7 +3,6 @@
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
-from enum import Enum, auto
 from pathlib import Path
 
 from chanmesh.errors import InputError
@@ -20,18 +19,7 @@ from chanmesh.net.pki import (
 
 _INIT_HINT = "create it with `chanmesh cooperative init`"
 _MOVABLE = b" replica"
-
-
-class Origin(Enum):
-    """What a directory shows about the cooperative's first start."""
-
-    NEW = auto()
-    """It is where `init` or `add-replica` created it before that start, and has used no registry."""
-    MOVED_REPLICA = auto()
-    """The same for the output of `add-replica`, on its own machine."""
-    UNKNOWN = auto()
-    """It is a copy from before that start, such as the offline one, or an earlier release created it."""
-    STARTED = auto()
+"""Ends the marker in the output of `add-replica`, which is meant to be moved to its own machine."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,39 +47,19 @@ class CooperativeDirectory:
         return self.path / "registry.sqlite"
 
     @property
-    def revocations_path(self) -> Path:
-        """The replica's copy of the revocations, which outlives a lost or restored registry."""
-        return self.path / "revocations.json"
-
-    @property
-    def band_plan_path(self) -> Path:
-        """The same for the band plan."""
-        return self.path / "last-band-plan.json"
-
-    @property
-    def revisions_path(self) -> Path:
-        """The same for the members' revision numbers."""
-        return self.path / "revisions.json"
-
-    @property
-    def epoch_marker_path(self) -> Path:
-        """The latest epoch that this replica committed, which reveals a lost or older registry."""
-        return self.path / "last-epoch"
+    def state_path(self) -> Path:
+        """The replica's copies that outlive a lost or restored registry (`replica_state`)."""
+        return self.path / "replica-state.sqlite"
 
     @property
     def change_time_path(self) -> Path:
-        """An empty file whose change time reveals a copied directory."""
+        """An empty file whose change time, which no program can set, reveals a copied directory."""
         return self.path / "created"
 
     @property
     def first_start_path(self) -> Path:
         """Exists until the replica has used a registry. It holds the original directory's change time."""
         return self.path / "never-started"
-
-    @property
-    def level_marker_path(self) -> Path:
-        """The highest feature level of the release that ran `init`, until the replica has used a registry."""
-        return self.path / "highest-level"
 
     @property
     def etcd_marker_path(self) -> Path:
@@ -120,15 +88,8 @@ class CooperativeDirectory:
         copy._create_directory()
         for name in (self.token_path.name, COORDINATORS_FILE):
             write_private_file(path / name, (self.path / name).read_bytes())
-        if self.level_marker_path.exists():
-            write_private_file(copy.level_marker_path, self.level_marker_path.read_bytes())
-        if self.first_start_path.exists():
-            is_original = self.read_origin() is Origin.NEW
-            write_private_file(
-                copy.first_start_path, b"%d" % copy.create_change_time() + _MOVABLE if is_original else b""
-            )
-        elif self.change_time_path.exists():
-            copy.create_change_time()
+        if self.is_new():
+            write_private_file(copy.first_start_path, _MOVABLE)
         authority.save(path)
         return copy
 
@@ -138,28 +99,19 @@ class CooperativeDirectory:
             write_private_file(self.change_time_path, b"")
         return self.change_time_path.stat().st_ctime_ns
 
-    def renew_change_time(self) -> int:
-        """Like `create_change_time`, with a value that no existing copy of another file holds."""
-        write_private_file(self.change_time_path, b"")
-        return self.create_change_time()
-
-    def mark_if_moved(self) -> None:
-        """Have a renamed directory count as a copy, since another may have been used in its place.
-
-        A rename updates only its change time. Call this before creating an entry, which updates both times.
-        """
-        status = self.path.stat()
-        if status.st_ctime_ns > status.st_mtime_ns and self.epoch_marker_path.exists():
-            self.renew_change_time()
-
-    def read_origin(self) -> Origin:
+    def is_new(self) -> bool:
+        """Return whether no replica has run on this directory. A copy of it does not count as new."""
         try:
             content = self.first_start_path.read_bytes()
         except FileNotFoundError:
-            return Origin.STARTED if self.change_time_path.exists() else Origin.UNKNOWN
-        if content.removesuffix(_MOVABLE) == b"%d" % self.create_change_time():
-            return Origin.NEW
-        return Origin.MOVED_REPLICA if content.endswith(_MOVABLE) else Origin.UNKNOWN
+            return False
+        return content.endswith(_MOVABLE) or content == b"%d" % self.create_change_time()
+
+    def mark_started(self) -> None:
+        """The change time is renewed, because an incremental restore would return only the marker."""
+        if self.first_start_path.exists():
+            write_private_file(self.change_time_path, b"")
+            self.first_start_path.unlink()
 
     def load_authority(self) -> Authority:
         return Authority.load(self.path)

@@ -33,9 +33,7 @@ class RelayService(ControlListener):
         self.counters: Counter[str] = Counter()
         self._listen = listen
         self._advertise = advertise
-        self._control = ControlClient(
-            [pki.Credentials.load(data_directory)], self, coordinators, is_relay=True
-        )
+        self._control = ControlClient([pki.Credentials.load(data_directory)], self, coordinators)
         self.server = RelayServer(self._control.revocations.is_revoked, self.counters)
         self.listener = Listener(
             self._control.identity.context,

@@ -7,29 +7,34 @@ from msgspec import Struct
 
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
 from chanmesh.control_protocol.policy import Policy
-from chanmesh.control_protocol.policy_copies import PolicyCopy
 from chanmesh.control_protocol.wire import DirectoryEntry, Rejected
 from chanmesh.coordinator.admin import AnyRequest
-from chanmesh.core.leader.changes import DatedRevision
-from chanmesh.model.connectivity import RefusalKind
+from chanmesh.coordinator.replica_state import ReplicaList
+from chanmesh.core.leader import DatedRevision
 from chanmesh.net.pki import Identity
 from chanmesh.net.revocations import RemovalRecord
 from chanmesh.versions import Build
 from chanmesh.wire.control import AgentMessage, LeaderMessage
 
 
+class Copies(Struct, array_like=True, tag=7):
+    """Rows of a replica's state, or copies that a member has returned, which the registry may have lost."""
+
+    generations: dict[str, int] = {}
+    removals: dict[str, RemovalRecord] = {}
+    band_plan: VersionedBandPlan | None = None
+    member_names: list[str] = []
+    epoch: int = 0
+
+
 class Hello(Struct, array_like=True, tag=0):
     """The replica's first frame."""
 
     address: str
-    revocations: dict[str, int]
-    """The replica's own copy, which restores revocations that the registry has lost."""
     build: Build
-    band_plan: VersionedBandPlan
-    removals: dict[str, RemovalRecord] = {}
-    member_names: list[str] = []
-    feature_level: int = 0
-    """These four are its copies too."""
+    copies: Copies
+    rotation: bytes
+    """The encoded `Rotation` that the replica's own authority files show."""
 
 
 class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
@@ -41,7 +46,6 @@ class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
     address: str
     host_id: bytes
     build: Build
-    is_relay: bool = False
 
     @property
     def operator(self) -> str:
@@ -80,20 +84,10 @@ class Refusal(Struct, frozen=True, array_like=True, tag=6):
     """The replica refused the holder of a valid certificate for its build."""
 
     operator: str
-    kind: RefusalKind
     build: Build
 
 
-class Revocations(Struct, array_like=True, tag=7):
-    """Revocations that the replica lacked and a member has returned."""
-
-    generations: dict[str, int]
-    removals: dict[str, RemovalRecord] = {}
-    policy: PolicyCopy | None = None
-    """Returned in the same way. It has no event of its own, which a leader of 0.5.0 could not decode."""
-
-
-Event = Hello | Attach | Detach | Relay | Call | ConnectionRequest | Refusal | Revocations
+Event = Hello | Attach | Detach | Relay | Call | ConnectionRequest | Refusal | Copies
 
 
 class Reply(Struct, array_like=True):
@@ -127,12 +121,16 @@ class Publication(Struct, array_like=True):
     """How many operators this replica should ask to move. Sent at most once a second."""
     replies: list[Reply] = []
     epoch: int = 0
-    """The latest committed epoch, for the replica's `EpochMarker`. Sent once a second."""
+    """The latest committed epoch, for the replica's state. Sent once a second."""
     removals: dict[str, RemovalRecord] = {}
     member_names: list[str] = []
     """These two are applied with `revocations`, and are complete in a snapshot."""
     revisions: dict[str, DatedRevision] = {}
-    """The changes of the leader's `ReplicaRevisions`, or all its rows in a snapshot."""
+    """The changes of the leader's `ReplicaState.revisions`, or all its rows in a snapshot."""
+    replicas: dict[str, ReplicaList] = {}
+    """The leader's `ReplicaState.replicas`, in a snapshot and after a change."""
+    is_fenced: bool = False
+    """The step has just written to the registry, or confirmed that it is unchanged."""
 
 
 class Downlink(Protocol):

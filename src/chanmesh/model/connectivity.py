@@ -4,13 +4,10 @@ from typing import Literal
 
 from msgspec import Struct
 
-RefusalKind = Literal["revoked", "expired", "invalid", "outdated", "too_new", "duplicate"]
+RefusalKind = Literal["revoked", "replaced", "expired", "invalid", "outdated", "too_new", "duplicate"]
+"""`revoked`: the operator is out of force. `replaced`: it stays in force, and has joined with a new key."""
 CoordinatorState = Literal["connected", "connecting", "unreachable", "no_leader", RefusalKind]
 UNKNOWN_NAME_REASON = "no agent of that name has connected to the coordinator"
-REPLACED_KEY_REASON = (
-    "this key was revoked when the operator joined with a new one; run the agent with that key, "
-    "or ask for a new token"
-)
 REPLACED_AUTHORITY_HINT = (
     "if this machine's clock is right, the cooperative may have replaced its certificate "
     "authority: ask it for a new token (`invite --replace`) and run `chanmesh join`"
@@ -21,8 +18,6 @@ class Connectivity(Struct, frozen=True):
     coordinator: CoordinatorState = "connecting"
     reason: str = ""
     """Why the agent has no session, with the remedy if the operator has one."""
-    feature_level: int | None = None
-    """The cooperative's, once a coordinator has stated it."""
     relayed: dict[str, str] = {}
     """Neighbour to the address of the relay that carries the connection."""
     unreachable: dict[str, str] = {}
@@ -31,4 +26,4 @@ class Connectivity(Struct, frozen=True):
     @property
     def is_removed(self) -> bool:
         """Whether the operator is out of force. It stays in force when only its key is replaced."""
-        return self.coordinator == "revoked" and self.reason != REPLACED_KEY_REASON
+        return self.coordinator == "revoked"

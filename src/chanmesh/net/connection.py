@@ -1,6 +1,6 @@
 """Length-prefixed frames over mutual TLS 1.3, with heartbeats and bounded buffers.
 
-Each side's first frame is its preface, which names its protocol versions. Frames that are sent during one
+Each side's first frame is its preface, which names its protocol version. Frames that are sent during one
 event loop iteration leave in one write. TLS runs over memory buffers on a plain transport, which
 lets handshakes run in time slices and costs less CPU time per small frame (journal/decisions/transport.md).
 """
@@ -17,12 +17,12 @@ from ipaddress import ip_address
 from typing import cast
 
 from chanmesh.errors import ChanmeshError, InputError, PeerProtocolError
-from chanmesh.net.framing import HEADER, PING, PONG, PROGRESS, PROGRESS_PROTOCOL_VERSION, FrameDecoder
+from chanmesh.net.framing import HEADER, PING, PONG, PROGRESS, FrameDecoder
 from chanmesh.net.monitor import ConnectionMonitor
-from chanmesh.net.preface import VersionMismatchError, decode_preface, encode_preface, negotiate_version
+from chanmesh.net.preface import VersionMismatchError, decode_preface, encode_preface
 from chanmesh.net.sockets import get_peer_host, open_transport, start_server
 from chanmesh.net.tls import TlsContext
-from chanmesh.versions import Build
+from chanmesh.versions import Build, get_build
 
 logger = logging.getLogger(__name__)
 
@@ -106,8 +106,6 @@ class Connection(asyncio.Protocol):
     ) -> None:
         self.peer_host = self.peer_service = ""
         self.peer_build = Build()
-        self.protocol_version = 0
-        """The highest that both ends support."""
         self.is_established = False
         self.close_reason: str | None = None
         self.on_drain: Callable[[], None] | None = None
@@ -146,7 +144,7 @@ class Connection(asyncio.Protocol):
 
     @property
     def has_version_mismatch(self) -> bool:
-        return bool(self.peer_build.max_level) and not self.protocol_version
+        return self.peer_build.protocol_version not in (0, get_build().protocol_version)
 
     @property
     def max_frame_bytes(self) -> int:
@@ -349,8 +347,7 @@ class Connection(asyncio.Protocol):
             is_receiving or self._queued_ticks > 1 or self._unanswered_bytes > _MAX_UNANSWERED_BYTES
         )
         if is_answer_due and not self._is_congested:
-            is_supported = self.protocol_version >= PROGRESS_PROTOCOL_VERSION
-            self._queue_write(PROGRESS if is_receiving and is_supported else PONG)
+            self._queue_write(PROGRESS if is_receiving else PONG)
 
     def _report_transfer(self) -> None:
         if self.on_transfer is not None and not self._is_transfer_reported:
@@ -377,7 +374,8 @@ class Connection(asyncio.Protocol):
             raise PeerProtocolError(f"more than {_MAX_UNREAD_FRAMES} frames before the opening exchange")
         if self._unread and not self.is_established:
             self.peer_build, self.peer_service = decode_preface(self._unread.popleft())
-            self.protocol_version = negotiate_version(self.peer_build)
+            if self.peer_build.protocol_version != get_build().protocol_version:
+                raise VersionMismatchError(self.peer_build)
             self.is_established = True
             self._on_established(self)
         self._wake_receiver()

@@ -8,7 +8,6 @@ HEADER = struct.Struct(">I")
 PING, PONG = 0xFFFFFFFF, 0xFFFFFFFE
 PROGRESS = 0xFFFFFFFD
 """An unrequested `PONG` from a peer that is in the middle of receiving a frame."""
-PROGRESS_PROTOCOL_VERSION = 6
 
 
 class FrameDecoder:

@@ -102,6 +102,5 @@ async def send_signed_request(
             if signature_count == MAX_SIGNATURE_COUNT:
                 return Reply(401, {}, _UNPROVED_REFUSAL)
     raise UnverifiedServerError(
-        f"the HTTP {response.status} response has no proof of the token, so it is from another program or "
-        "from a release before 0.4.0"
+        f"the HTTP {response.status} response has no proof of the token, so it is from another program"
     )

@@ -48,8 +48,6 @@ class ConnectorEnvironment:
     options: MeshOptions
     identify_peer: Callable[[bytes], pki.Identity]
     """Takes a DER certificate. Raises CertificateError unless it is a member's."""
-    check_build: Callable[[Connection], None]
-    """Closes the connection and raises ConnectionError if the peer is below the feature level."""
     relay_client: RelayClient
     metrics: Counter[str] = field(default_factory=Counter)
     dial_limiter: DialLimiter = field(default_factory=DialLimiter)
@@ -217,7 +215,6 @@ class PeerConnector:
                 )
             finally:
                 timer.cancel()
-        environment.check_build(connection)
         environment.metrics["peer_dial_count"] += 1
         environment.metrics["peer_dial_microseconds"] += round((loop.time() - started_at) * 1e6)
         return connection
@@ -283,5 +280,4 @@ class PeerConnector:
         except BaseException:
             circuit.close()
             raise
-        self._environment.check_build(connection)
         return connection, circuit.relay_address

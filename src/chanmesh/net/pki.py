@@ -32,6 +32,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from chanmesh.errors import ChanmeshError, InputError
 from chanmesh.files import sync_path, write_private_file
 from chanmesh.net.connection import parse_address
+from chanmesh.net.lineage import sign_successor
 from chanmesh.net.tls import TlsContext
 
 AUTHORITY_FILE = "ca.pem"
@@ -221,7 +222,9 @@ class Issuer:
         )
         if predecessor is not None:
             uri = _COOPERATIVE_ID_PREFIX + parse_cooperative_id(predecessor.certificate_pem).hex()
-            names = x509.SubjectAlternativeName([x509.UniformResourceIdentifier(uri)])
+            public_key = key.public_key().public_bytes_raw()
+            uris = [uri, *sign_successor(predecessor.key, predecessor.certificate, public_key)]
+            names = x509.SubjectAlternativeName(map(x509.UniformResourceIdentifier, uris))
             builder = builder.add_extension(names, critical=False)
         return cls(key, builder.sign(key, None))
 

@@ -38,8 +38,6 @@ Signature = Annotated[bytes, Meta(max_length=64)]
 
 
 class Revocation(Struct, frozen=True, array_like=True, gc=False):
-    """Releases before 0.6.0 keep only the first two fields."""
-
     generation: int = 0
     signature: Signature = b""
     removal: RemovalRecord = NO_REMOVAL

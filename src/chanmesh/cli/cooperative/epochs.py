@@ -10,7 +10,7 @@ import msgspec
 
 from chanmesh.cli.cooperative.attempts import print_attempts, print_changes
 from chanmesh.cli.cooperative.connection import confirm_action, pass_client
-from chanmesh.cli.cooperative.policy import describe_authority, describe_feature_level
+from chanmesh.cli.cooperative.policy import describe_authority
 from chanmesh.cli.operator.output import (
     format_count,
     format_names,
@@ -27,6 +27,11 @@ from chanmesh.errors import ExitCode, UndecidedError
 
 _STATUS_EPOCH_COUNT = 5
 _STATUS_ROW_COUNT = 20
+_REGISTRY_ADVICE = {
+    "unconfirmed": "if the registry was not rolled back, run `chanmesh cooperative confirm-registry`",
+    "behind": "the registry has lost epochs, so start their agents or revoke them",
+    "confirmed": "start their agents, have them replace their documents, or revoke them",
+}
 
 
 def _describe_epoch(summary: EpochSummary) -> str:
@@ -61,7 +66,19 @@ def _describe_unbound(status: CooperativeStatus) -> str:
 
 def _describe_replicas(status: CooperativeStatus) -> str:
     down = [f"{address} (since {format_time(down_at)})" for address, down_at in status.down_replicas.items()]
-    return f"{len(down)} of {len(down) + len(status.replicas)} down: {format_names(down)}" if down else ""
+    parts = [f"{len(down)} of {len(down) + len(status.replicas)} down: {format_names(down)}"] if down else []
+    parts += [f"outdated: {host} runs {build}" for host, build in status.outdated_replicas.items()]
+    return "; ".join(parts)
+
+
+def _describe_unreported(status: CooperativeStatus) -> str:
+    advice = _REGISTRY_ADVICE[status.registry]
+    names = format_names(status.unreported)
+    return f"{names}; their neighbours are incomplete: {advice}" if names else ""
+
+
+def _describe_versions(status: CooperativeStatus) -> str:
+    return "; ".join(f"{format_count(count, 'member')} on {name}" for name, count in status.versions.items())
 
 
 def _describe_changes(status: CooperativeStatus) -> str:
@@ -118,6 +135,7 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
         "Attempts": f"{len(status.attempts)} open",
         "Members": f"{status.online_count} of {status.member_count} online",
         "Offline": format_names(status.offline),
+        "Unreported": _describe_unreported(status),
         "Unavailable": format_names(status.unavailable),
         **{
             condition.replace("_", " ").capitalize(): format_names(names)
@@ -125,7 +143,7 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
             if condition != "old_authority"
         },
         "Replicas": _describe_replicas(status),
-        "Versions": describe_feature_level(status),
+        "Versions": _describe_versions(status),
         "Authority": "" if status.authority.phase == "finished" else describe_authority(status),
         "Band plan": status.band_plan.describe_bands() if status.band_plan else "",
         "Nightly": _describe_schedule(status),

@@ -7,20 +7,12 @@ import click
 
 from chanmesh.cli.cooperative.connection import pass_client
 from chanmesh.cli.operator import changes
-from chanmesh.cli.operator.output import format_count, format_names, format_time, print_json, print_line
+from chanmesh.cli.operator.output import format_names, format_time, print_json, print_line
 from chanmesh.cli.parameters import EXISTING_FILE, add_json_option
 from chanmesh.cli.settings import ADDRESS
 from chanmesh.coordinator.admin import CooperativeStatus
 from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.model.band_plan import describe_withdrawal, load_band_plan
-
-
-def describe_feature_level(status: CooperativeStatus) -> str:
-    text = f"feature level {status.feature_level}"
-    if status.max_feature_level > status.feature_level:
-        text += f", which can be raised to {status.max_feature_level}"
-    versions = (f"{format_count(count, 'member')} on {version}" for version, count in status.versions.items())
-    return "; ".join([text, *versions])
 
 
 def describe_authority(status: CooperativeStatus) -> str:
@@ -114,33 +106,13 @@ async def band_plan_command(
 
 
 @click.command()
-@click.argument("level", type=click.IntRange(1), required=False)
-@click.option("--force", "is_forced", is_flag=True, help="Disconnect members that do not support LEVEL.")
-@add_json_option
-@pass_client
-async def feature_level_command(
-    client: CooperativeClient, level: int | None, is_forced: bool, is_json: bool
-) -> None:
-    """Raise the feature level after an upgrade, or show it.
-
-    Every replica must support LEVEL. The level cannot be lowered again.
-    """
-    if level is not None:
-        await client.raise_feature_level(level, is_forced)
-    status = await client.get_status()
-    outdated = status.conditions.get("outdated", ())
-    if is_json:
-        fields = {name: getattr(status, name) for name in ("feature_level", "max_feature_level", "versions")}
-        print_json({**fields, "outdated": outdated})
-        return
-    print_line(f"Versions: {describe_feature_level(status)}")
-    if outdated:
-        print_line(f"Offline until they upgrade: {format_names(outdated)}")
-
-
-@click.command()
 @click.argument("action", type=click.Choice(["start", "finish"]), required=False)
-@click.option("--force", "is_forced", is_flag=True, help="Finish although members have not renewed.")
+@click.option(
+    "--force",
+    "is_forced",
+    is_flag=True,
+    help="Start although a replica is down, or finish although members have not renewed.",
+)
 @add_json_option
 @pass_client
 async def rotate_authority_command(

@@ -10,8 +10,8 @@ from chanmesh.cli.cooperative.connection import (
     add_etcd_options,
     pass_client,
 )
-from chanmesh.cli.operator.output import format_time, print_line
-from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE, FILE
+from chanmesh.cli.operator.output import format_names, format_time, print_json, print_line
+from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE, FILE, add_json_option
 from chanmesh.cli.settings import ADDRESS
 from chanmesh.control_protocol.wire import validate_addresses
 from chanmesh.coordinator.api.client import CooperativeClient
@@ -21,7 +21,6 @@ from chanmesh.coordinator.registry.etcd_certificates import create_etcd_certific
 from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
-from chanmesh.versions import get_build
 
 
 @click.command()
@@ -37,8 +36,7 @@ from chanmesh.versions import get_build
 def init_command(data_directory: Path, addresses: tuple[str, ...]) -> None:
     """Create the certificate authority and the API token."""
     validate_addresses(addresses)
-    (directory := CooperativeDirectory(data_directory)).create(addresses)
-    write_private_file(directory.level_marker_path, b"%d" % get_build().max_level)
+    CooperativeDirectory(data_directory).create(addresses)
     print_line(f"Created the cooperative in {data_directory}. Keep a copy of that directory offline.")
     print_line("Next, start `chanmesh coordinator`.")
 
@@ -109,3 +107,23 @@ def restore_command(
     asyncio.run(restore_registry())
     print_line(f"Restored the registry of {format_time(backup.created_at)}. Open invitations were dropped.")
     print_line("Start the replicas, then check the settings and the band plan in `cooperative status`.")
+
+
+@click.command()
+@add_json_option
+@pass_client
+async def confirm_registry_command(client: CooperativeClient, is_json: bool) -> None:
+    """State that the coordinator only restarted, and that its registry was not rolled back.
+
+    After a restart of every replica, the neighbours of each offline member are `incomplete`, and their shared
+    cells are pinned. This command ends that. Do not run it if the coordinator's disk, or etcd, was restored
+    from a snapshot: cells could then move onto the channels of offline members.
+    """
+    await client.confirm_registry()
+    status = await client.get_status()
+    if is_json:
+        print_json({"registry": status.registry, "unreported": status.unreported})
+        return
+    print_line("The registry is confirmed.")
+    if status.unreported:
+        print_line(f"Still unreported since an earlier loss: {format_names(status.unreported)}")

@@ -57,7 +57,7 @@ class CooperativeApi:
             ("GET", "/v1/band-plan", self._get_band_plan),
             ("PUT", "/v1/band-plan", self._publish_band_plan),
             ("DELETE", "/v1/band-plan", self._publish_band_plan),
-            ("PUT", "/v1/feature-level", self._raise_feature_level),
+            ("POST", "/v1/registry/confirmation", self._confirm_registry),
             ("POST", "/v1/authority/rotation", self._rotate_authority),
             ("GET", "/v1/backup", self._create_backup),
         )
@@ -114,9 +114,8 @@ class CooperativeApi:
         return create_json_response(admin.MemberStatus(operator, "revoked"))
 
     async def _create_invitations(self, request: web.Request) -> web.Response:
-        created = await self._call_leader(
-            await _parse_body(request, admin.Invite), list[admin.InvitationSecret]
-        )
+        invite = await _parse_body(request, admin.Invite)
+        created = await self._call_leader(invite, list[admin.InvitationSecret])
         authority_hash = hash_authority(self._replica.authority.certificate_pem)
         addresses = self._replica.router.addresses or self._initial_addresses
         logger.info("invitations created", extra={"invitation_count": len(created)})
@@ -124,7 +123,9 @@ class CooperativeApi:
             [
                 admin.InvitationToken(
                     item.operator,
-                    Token(item.operator, item.secret, authority_hash, addresses).encode(),
+                    Token(
+                        item.operator, item.secret, authority_hash, addresses, not invite.is_replacement
+                    ).encode(),
                     item.expires_at,
                 )
                 for item in created
@@ -152,11 +153,9 @@ class CooperativeApi:
         logger.info("band plan removed" if plan is None else "band plan published")
         return create_json_response(plan)
 
-    async def _raise_feature_level(self, request: web.Request) -> web.Response:
-        change = await _parse_body(request, admin.RaiseFeatureLevel)
-        await self._call_leader(change, NoneType)
-        logger.info("feature level set", extra={"feature_level": change.level})
-        return create_json_response({"level": change.level})
+    async def _confirm_registry(self, request: web.Request) -> web.Response:
+        await self._call_leader(admin.ConfirmRegistry(), NoneType)
+        return create_json_response({"registry": "confirmed"})
 
     async def _rotate_authority(self, request: web.Request) -> web.Response:
         rotation = await _parse_body(request, admin.RotateAuthority)

@@ -121,8 +121,9 @@ class CooperativeClient:
     async def remove_band_plan(self) -> None:
         await self._send_request("DELETE", "band-plan", None)
 
-    async def raise_feature_level(self, level: int, is_forced: bool = False) -> None:
-        await self._send_request("PUT", "feature-level", {"level": level, "is_forced": is_forced})
+    async def confirm_registry(self) -> None:
+        """State that the registry was not rolled back. Raise ConflictError if it is known to have been."""
+        await self._send_request("POST", "registry/confirmation", None)
 
     async def rotate_authority(
         self, action: Literal["start", "finish"], is_forced: bool = False

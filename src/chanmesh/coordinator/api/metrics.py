@@ -105,8 +105,9 @@ def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
         ),
         ("last_nightly_timestamp_seconds", "Last decided nightly or cold solve.", status.last_nightly_at),
         ("next_nightly_timestamp_seconds", "Next scheduled nightly run.", status.next_nightly_at),
-        ("feature_level", "The level that every member must support.", status.feature_level),
-        ("max_feature_level", "The level that every replica and member supports.", status.max_feature_level),
+        ("unreported_names", "Names whose records are uncertain since a cold start.", len(status.unreported)),
+        ("is_registry_behind", "1 if the last cold start followed lost epochs.", status.registry == "behind"),
+        ("outdated_replicas", "Replicas refused for their protocol version.", len(status.outdated_replicas)),
         (
             "is_rotating_authority",
             "1 during a rotation of the authority.",

@@ -6,17 +6,16 @@ from collections.abc import Collection, Container, Iterable, Mapping
 from chanmesh import limits
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
 from chanmesh.control_protocol.policy import Policy
-from chanmesh.control_protocol.policy_copies import PolicyCopy
 from chanmesh.coordinator import admin
+from chanmesh.coordinator.leadership.known_replicas import KnownReplicas
 from chanmesh.coordinator.leadership.member_health import ACTIVITY_INTERVAL_S, MemberHealth, Requirements
 from chanmesh.coordinator.leadership.membership import MICROSECONDS_PER_S, Membership
 from chanmesh.coordinator.leadership.rotation import RotationRecord
 from chanmesh.coordinator.leadership.schedule import Schedule
 from chanmesh.coordinator.leadership.tables import Table
-from chanmesh.errors import ConflictError, IncompatibleReplicaError
+from chanmesh.errors import ConflictError
 from chanmesh.model.band_plan import describe_withdrawal
 from chanmesh.net import pki
-from chanmesh.versions import Build, get_build
 
 _MAX_NAMED_COUNT = 10
 
@@ -29,47 +28,28 @@ class Administration:
         stored: Mapping[str, bytes],
         writes: dict[str, bytes | None],
         authority: pki.Authority,
-        is_new: bool = False,
     ) -> None:
-        """A cooperative that `is_new` has no member that needs an earlier feature level."""
         self.membership = Membership(stored, writes)
         self.health = MemberHealth(stored, writes, self.membership, time.time())
         self.schedule = Schedule(stored, writes, time.time())
         self.rotation = RotationRecord(stored, writes, authority, time.monotonic())
         self.membership.assume_renewals(self.rotation.unrecorded_retirements)
         self._band_plans = Table("band-plan", VersionedBandPlan, stored, writes)
-        self._feature_levels = Table("feature-level", int, stored, writes)
-        self._replicas: Table[float] = Table("replica", float, stored, writes)
-        """Each replica's address, and since when it is not connected, or 0."""
+        self.replicas = KnownReplicas(stored, writes)
         self._activity_due_at = time.monotonic() + ACTIVITY_INTERVAL_S
-        build = get_build()
-        if self._feature_levels.get("current", 0) < build.min_level:
-            self._feature_levels["current"] = build.max_level if is_new else build.min_level
-        if not build.supports_level(self.feature_level):
-            raise IncompatibleReplicaError(
-                f"the cooperative's feature level is {self.feature_level}, but release {build.release} "
-                f"supports {build.format_levels()}"
-            )
-
-    @property
-    def feature_level(self) -> int:
-        return self._feature_levels["current"]
 
     @property
     def band_plan(self) -> VersionedBandPlan:
         return self._band_plans["current"] if self._band_plans else VersionedBandPlan()
 
-    def merge_policy(self, copy: PolicyCopy) -> None:
-        if copy.band_plan.version > self.band_plan.version:
-            self._band_plans["current"] = copy.band_plan
-        if copy.feature_level > self.feature_level and get_build().supports_level(copy.feature_level):
-            self._feature_levels["current"] = copy.feature_level
+    def merge_band_plan(self, copy: VersionedBandPlan) -> None:
+        if copy.version > self.band_plan.version:
+            self._band_plans["current"] = copy
 
     @property
     def requirements(self) -> Requirements:
         published = self.band_plan
         return Requirements(
-            self.feature_level,
             self.rotation.latest,
             published.version if published.plan else 0,
             frozenset(self.schedule.settings.relays),
@@ -79,7 +59,6 @@ class Administration:
         settings, rotation = self.schedule.settings, self.rotation.latest
         return Policy(
             addresses=settings.addresses,
-            feature_level=self.feature_level,
             relays=settings.relays,
             band_plan=self.band_plan,
             authority_pem=rotation.trusted_pem,
@@ -93,21 +72,6 @@ class Administration:
             rotation.number, rotation.phase, rotation.expires_at, tuple(sorted(invited))
         )
 
-    def record_replicas(self, connected: Collection[str]) -> None:
-        """A lone coordinator is not recorded, because it may return under another address."""
-        if self._replicas or len(connected) > 1:
-            for address in {*self._replicas, *connected}:
-                self._replicas[address] = (
-                    0.0 if address in connected else self._replicas[address] or time.time()
-                )
-
-    def list_down_replicas(self, connected: Container[str]) -> dict[str, float]:
-        return {
-            address: down_at or time.time()
-            for address, down_at in sorted(self._replicas.items())
-            if address not in connected
-        }
-
     def run_maintenance(self, online: Container[str]) -> None:
         now = time.monotonic()
         self.rotation.advance_phase(now)
@@ -117,8 +81,8 @@ class Administration:
             # The delay ensures that a clock that is briefly ahead deletes no valid one.
             self.membership.delete_expired_invitations(time.time() - limits.MAX_INVITATION_LIFETIME_S)
 
-    def handle_request(self, request: admin.AnyRequest, replica_builds: Mapping[str, Build]) -> object:
-        """Return the reply to `request`. `replica_builds` maps connected replicas' addresses to builds."""
+    def handle_request(self, request: admin.AnyRequest, connected: Collection[str]) -> object:
+        """Return the reply to `request`. `connected` has the addresses of the connected replicas."""
         membership, now = self.membership, time.time()
         match request:
             case admin.Invite():
@@ -132,16 +96,10 @@ class Administration:
             case admin.ChangeSettings():
                 self.schedule.change_settings(request.changes, now, membership.members)
                 if "addresses" in request.changes:
-                    for address in self._replicas.keys() - {
-                        *replica_builds,
-                        *self.schedule.settings.addresses,
-                    }:
-                        del self._replicas[address]
+                    self.replicas.remove_others({*connected, *self.schedule.settings.addresses})
                 return self.schedule.settings
             case admin.PublishBandPlan():
                 self._publish_band_plan(request, now)
-            case admin.RaiseFeatureLevel():
-                self._raise_feature_level(request, replica_builds)
             case admin.RotateAuthority():
                 self._rotate_authority(request, now)
                 return self.get_authority_status()
@@ -164,39 +122,15 @@ class Administration:
         version = max(int(now * MICROSECONDS_PER_S), self.band_plan.version + 1)
         self._band_plans["current"] = VersionedBandPlan(version, new, None if new else last)
 
-    def _raise_feature_level(
-        self, request: admin.RaiseFeatureLevel, replica_builds: Mapping[str, Build]
-    ) -> None:
-        level = request.level
-        if level == self.feature_level:
-            return
-        if level < self.feature_level:
-            raise ConflictError(
-                f"level is {level}, but the feature level {self.feature_level} cannot be lowered"
-            )
-        for address, build in replica_builds.items():
-            if not build.supports_level(level):
-                raise ConflictError(
-                    f"level is {level}, but {address} supports {build.format_levels()}; upgrade it first"
-                )
-        members = self.membership.members.items()
-        outdated = [
-            name for name, row in members if row.last_build and not row.last_build.supports_level(level)
-        ]
-        if outdated and not request.is_forced:
-            raise ConflictError(
-                f"members do not support level {level}: {_format_names(outdated)}; with --force, they keep "
-                "their channels and are offline until they upgrade"
-            )
-        if (unrecorded := self.membership.list_unrecorded_members()) and not request.is_forced:
-            raise ConflictError(
-                f"members have not connected since the registry was lost, and may not support level {level}: "
-                f"{_format_names(unrecorded)}; with --force, those that do not are offline until they upgrade"
-            )
-        self._feature_levels["current"] = level
-
     def _rotate_authority(self, request: admin.RotateAuthority, now: float) -> None:
         if request.action == "start":
+            unheard = self.replicas.list_unheard() if self.rotation.latest.phase == "finished" else []
+            if unheard and not request.is_forced:
+                raise ConflictError(
+                    "replicas have not connected since the last cold start, and may hold a rotation that the "
+                    f"registry has lost: {_format_names(unheard)}; start them, or use --force if they are "
+                    "gone for good"
+                )
             self.rotation.start_rotation(time.monotonic())
             return
         rotation = self.rotation.latest

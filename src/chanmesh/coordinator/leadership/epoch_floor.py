@@ -3,14 +3,10 @@
 A coordinator cannot tell that all its files are an old copy, but its clock has still advanced. The floor
 counts the milliseconds since the cooperative was created, and a leader decides at most one epoch in each.
 The floor therefore exceeds the epochs of all earlier terms, including those that the disks have lost.
-
-A clock that was ahead leaves the epochs above that floor, and the offset that records this can be lost with
-the registry. One that is known to be behind therefore continues from a much higher *recovery floor*,
-unless the replica's epoch marker rules that out. A later rollback to a snapshot would undo that lead.
+If the epochs are ahead of the clock, a stored offset keeps the floor above them.
 """
 
 from collections.abc import Mapping
-from math import isqrt
 
 from chanmesh.coordinator.leadership.tables import Table
 
@@ -18,8 +14,6 @@ MAX_EPOCHS_PER_S = 1_000
 
 _CLOCK_CORRECTION_MARGIN = 1_000_000
 """A clock that went back does not measure the lost time, so the floor also skips this many epochs."""
-_RECOVERY_BASE = 10**12
-"""Exceeds the ordinary floor of a clock that is 31 years ahead."""
 
 
 class EpochFloor:
@@ -38,19 +32,10 @@ class EpochFloor:
             self._table["offset"] = epoch + _CLOCK_CORRECTION_MARGIN - elapsed_count
         return elapsed_count + self._table.get("offset", 0)
 
-    def get_recovery_floor(self, now: float) -> int:
-        """Return the floor without an offset, plus a lead of 1 to 3 times `_RECOVERY_BASE`.
-
-        The lead grows, to exceed a clock correction after an earlier recovery. It stays 44 years below
-        `MAX_EPOCH_LEAD`, above which a leader on an older registry ignores every member.
-        """
-        elapsed_count = self._count_elapsed(now)
-        return elapsed_count + _RECOVERY_BASE + 2 * isqrt(min(elapsed_count, _RECOVERY_BASE) * _RECOVERY_BASE)
-
     def continue_from(self, epoch: int, now: float) -> int:
-        """Like `advance_past`, without a margin: a recovery has jumped to `epoch`, and no time is lost."""
-        offset = epoch + 1 - self._count_elapsed(now)
-        self._table["offset"] = max(offset, self._table.get("offset", 0))
+        """Like `advance_past`, without a margin: this term has reached `epoch`, and no time is lost."""
+        if (offset := epoch + 1 - self._count_elapsed(now)) > self._table.get("offset", 0):
+            self._table["offset"] = offset
         return self.advance_past(epoch, now)
 
     def _count_elapsed(self, now: float) -> int:

@@ -2,7 +2,7 @@
 
     outside_band_plan   It has a channel in force that the band plan lacks.
     expired             Its certificate has expired, or its issuer was retired. It needs `invite --replace`.
-    outdated            Its agent does not support the feature level.
+    outdated            Its agent last had another protocol version than the coordinator, so it is refused.
     never_started       It has joined, but its agent has never connected.
     expiring            Its certificate expires within `EXPIRY_WARNING_S`.
     old_authority       It has not renewed its certificate during the rotation in progress.
@@ -23,7 +23,7 @@ from chanmesh.coordinator.leadership.membership import MICROSECONDS_PER_S, Membe
 from chanmesh.coordinator.leadership.rotation import Rotation
 from chanmesh.coordinator.leadership.tables import Table
 from chanmesh.net.pki import DAY_S
-from chanmesh.versions import Build
+from chanmesh.versions import Build, get_build
 from chanmesh.wire.control import Sync
 
 EXPIRY_WARNING_S = 30 * DAY_S
@@ -33,7 +33,6 @@ ACTIVITY_INTERVAL_S = 60.0
 class Requirements(Struct, frozen=True):
     """What a member's agent and certificate must satisfy."""
 
-    feature_level: int
     rotation: Rotation
     band_plan_version: int = 0
     """0 without a plan."""
@@ -44,8 +43,6 @@ class Requirements(Struct, frozen=True):
 class HealthSummary(Struct, frozen=True):
     conditions: dict[admin.Condition, tuple[str, ...]]
     versions: dict[str, int]
-    max_levels: frozenset[int]
-    """The highest feature levels of the members that are not outdated."""
     unbound: dict[str, int]
 
 
@@ -60,7 +57,7 @@ def iterate_conditions(
         yield "outside_band_plan"
     if is_expired:
         yield "expired"
-    if member.build is not None and not member.build.supports_level(requirements.feature_level):
+    if member.build is not None and member.build.protocol_version != get_build().protocol_version:
         yield "outdated"
     if not has_started and not is_expired:
         yield "never_started"
@@ -79,7 +76,7 @@ def _select_without_plan(unrecorded: frozenset[str], requirements: Requirements)
 
 
 def _format_version(build: Build) -> str:
-    return build.release or f"protocol {build.max_level}"
+    return build.release or f"protocol {build.protocol_version}"
 
 
 class MemberHealth:
@@ -160,7 +157,6 @@ class MemberHealth:
                 expiries.get(name),
                 next(iterate_conditions(member, requirements, now, name in requirements.relays), None),
                 None if build is None else _format_version(build),
-                None if build is None else build.max_level,
                 now if name in online else last_seen_at,
                 member.expires_at,
                 member.unbound_count,
@@ -181,18 +177,10 @@ class MemberHealth:
         versions: Counter[str] = Counter()
         for build, count in builds.items():
             versions[_format_version(build)] += count
-        max_levels = {build.max_level for build in builds if build.supports_level(requirements.feature_level)}
-        replaced = filter(
-            None, {member.replaced_build for _, member in self._members.items() if not member.build}
-        )
-        max_levels.update(max(build.max_level, requirements.feature_level) for build in replaced)
-        if unrecorded := self._membership.list_unrecorded_members():
-            max_levels.add(requirements.feature_level)
-            if names := _select_without_plan(unrecorded, requirements):
-                conditions.setdefault("old_band_plan", []).extend(names)
+        if names := _select_without_plan(self._membership.list_unrecorded_members(), requirements):
+            conditions.setdefault("old_band_plan", []).extend(names)
         return HealthSummary(
             {condition: tuple(sorted(names)) for condition, names in conditions.items()},
             dict(versions.most_common()),
-            frozenset(max_levels),
             {name: row.unbound_count for name, row in self._members.items() if row.unbound_count},
         )

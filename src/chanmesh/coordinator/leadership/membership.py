@@ -3,7 +3,7 @@
 A certificate from the authority is accepted unless the registry contradicts it, so members reconnect to an
 old or empty registry without enrolling again. A revocation is the lowest generation that is still accepted
 for a name. It only grows, so copies of the revocations merge by taking the maximum. It is odd if the member
-was removed and even if its key was replaced, except in 0.2.0, so a `RemovalRecord` takes precedence.
+was removed and even if its key was replaced, but a `RemovalRecord` takes precedence.
 
 Only `revoke` and `depart` have an epoch announce a removal. A copy may be outdated by a readmission that the
 registry has lost too, so the core applies it in a way that a newer one can undo (`core.leader.removals`).
@@ -30,12 +30,13 @@ from chanmesh.coordinator.leadership.tables import (
     Table,
 )
 from chanmesh.coordinator.uplink import Attach
+from chanmesh.core.leader import Removal
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.model.diagnostics import suggest_name
 from chanmesh.model.parsing import validate_operator_name
 from chanmesh.net.pki import CERTIFICATE_LIFETIME_S, DAY_S
 from chanmesh.net.revocations import NO_REMOVAL, RemovalRecord
-from chanmesh.versions import Build, get_build
+from chanmesh.versions import Build
 
 MICROSECONDS_PER_S = 1_000_000
 _RETRY_WINDOW_S = 7 * DAY_S
@@ -48,7 +49,7 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     address: str = ""
     host_id: bytes = b""
     build: Build | None = None
-    """Of the agent that last connected."""
+    """The build of the agent that last connected, or was refused."""
     expires_at: float | None = None
     issuer_number: int = 1
     enrolled_at: float | None = None
@@ -59,12 +60,6 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     is_outside_band_plan: bool = False
     unbound_count: int = 0
     """These three are as its agent last reported them."""
-    replaced_build: Build | None = None
-    """After a new key, until an agent connects with it: the build that may still run."""
-
-    @property
-    def last_build(self) -> Build | None:
-        return self.build or self.replaced_build
 
 
 class Invitation(Struct, frozen=True, array_like=True):
@@ -102,7 +97,7 @@ class Membership:
         self.removals = Table(REMOVAL_TABLE, RemovalRecord, stored, writes)
         self.member_names = set(self.members)
         """Also has the names that only a replica's copy knows."""
-        self.get_epoch: Callable[[], int] = lambda: 0
+        self.get_next_epoch: Callable[[], int] = lambda: 1
         self.has_core_record: Callable[[str], bool] = lambda _: False
         self.list_offline_members: Callable[[], Iterable[str]] = tuple
         """The leader connects these three to its core."""
@@ -119,20 +114,6 @@ class Membership:
             self.members.change_count + self.removals.change_count + self._invitations.change_count
         )
         return row_change_count + len(self.member_names)
-
-    def complete_removals(self, is_absent: Callable[[str], bool]) -> None:
-        """Give a removal record to each revocation that an earlier release has written, and the reverse.
-
-        `is_absent` returns whether the core knows that a name has no state in force.
-        """
-        for operator, removal in list(self.removals.items()):
-            if removal.generation > self.revocations.get(operator, 0):  # Written by `restore_backup`.
-                self._merge_removal(operator, removal)
-        for operator, generation in self.revocations.items():
-            if (known := self.removals.get(operator, NO_REMOVAL)).generation < generation:
-                epoch = self.get_epoch() + 1 if is_absent(operator) else known.epoch
-                has_valid_key = operator in self.members or not (generation % 2 or is_absent(operator))
-                self._record_removal(operator, has_valid_key, epoch)
 
     def admit(self, claim: Attach) -> bool:
         """Record the address in `claim`, or return False if its certificate is no longer accepted."""
@@ -223,15 +204,11 @@ class Membership:
         generation = max(
             invitation.generation, self._get_next_generation(operator, 0 if invitation.generation else now)
         )
-        replaced_build = member.last_build if member else None
-        if member is None and self._is_taken(operator) and not self._is_removed(operator):
-            level = get_build().min_level  # Its row was lost with a registry.
-            replaced_build = Build("", level, level)
         # The certificate that is replaced may be unknown to a restored registry.
         if invitation.is_replacement or operator in self.revocations:
             # A known epoch stays, because a lost readmission may have followed that removal.
             is_epoch_unknown = self._is_removed(operator) and not self.removals[operator].epoch
-            epoch = self.get_epoch() + 1 if is_epoch_unknown else 0
+            epoch = self.get_next_epoch() if is_epoch_unknown else 0
             self._retire_key(operator, generation, removal_epoch=epoch)
         self.add_member_names([operator])
         self.members[operator] = Member(
@@ -240,7 +217,6 @@ class Membership:
             expires_at=now + CERTIFICATE_LIFETIME_S,
             issuer_number=issuer_number,
             enrolled_at=now,
-            replaced_build=replaced_build,
         )
         self._invitations[operator] = replace(
             invitation,
@@ -298,6 +274,10 @@ class Membership:
             self._record_removal(operator, True, removal.epoch)
         else:
             self._retire_key(operator, removal.generation, removal.has_valid_key, removal.epoch)
+
+    def get_removal(self, operator: str) -> Removal:
+        removal = self.removals[operator]
+        return Removal(removal.epoch, not removal.has_valid_key)
 
     def add_member_names(self, names: Iterable[str]) -> None:
         added = [name for name in names if name not in self.member_names]
@@ -393,7 +373,7 @@ class Membership:
         if (invitation := self._invitations.get(operator)) is not None:
             generation = max(generation, invitation.generation + 1)
             self._delete_invitation(operator)
-        self._retire_key(operator, generation | 1, has_valid_key=False, removal_epoch=self.get_epoch() + 1)
+        self._retire_key(operator, generation | 1, has_valid_key=False, removal_epoch=self.get_next_epoch())
         self._unused_names.pop(operator, None)
         self.changes.removed.append(operator)
 

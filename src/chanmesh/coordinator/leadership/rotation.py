@@ -77,19 +77,15 @@ class RotationRecord:
         self._table = Table("rotation", Rotation, stored, writes)
         self._authority = authority
         self._announced_at = now
-        row, current, successor = self._table.get("latest"), authority.current, authority.successor
+        row = self._table.get("latest")
         if row is not None and pki.parse_cooperative_id(row.certificate_pem) != authority.cooperative_id:
             raise IncompatibleReplicaError(
                 "the registry belongs to another cooperative than the data directory; "
                 "use that cooperative's directory, or an empty registry"
             )
         # An old or empty registry is behind the replica's own files.
-        if row is None or row.number <= current.number:
-            self._table["latest"] = (
-                Rotation("finished", current.number, current.certificate_pem)
-                if successor is None
-                else _create_announcement(current, successor)
-            )
+        if row is None or row.number <= authority.current.number:
+            self._table["latest"] = read_rotation(authority)
         self.unrecorded_retirements = range(
             row.min_trusted_number if row else 1, self.latest.min_trusted_number
         )
@@ -98,6 +94,11 @@ class RotationRecord:
     @property
     def latest(self) -> Rotation:
         return self._table["latest"]
+
+    def merge_announcement(self, copy: Rotation, now: float) -> None:
+        """Take up the rotation that another replica's files show, if the registry has lost its start."""
+        if self.latest.phase == "finished" and copy.previous_pem == self.latest.certificate_pem:
+            self._table["latest"], self._announced_at = copy, now
 
     def start_rotation(self, now: float) -> None:
         """Do nothing if a rotation is in progress, so that the request can be repeated."""
@@ -119,6 +120,13 @@ class RotationRecord:
                 f"members renew {ANNOUNCEMENT_DURATION_S:g} s after a rotation starts; wait for them"
             )
         self._table["latest"] = Rotation("finished", self.latest.number, self.latest.certificate_pem)
+
+
+def read_rotation(authority: pki.Authority) -> Rotation:
+    """Return the rotation that the files of `authority` show."""
+    if authority.successor is None:
+        return Rotation("finished", authority.current.number, authority.current.certificate_pem)
+    return _create_announcement(authority.current, authority.successor)
 
 
 def apply_rotation(rotation: Rotation, authority: pki.Authority, directory: Path) -> bool:

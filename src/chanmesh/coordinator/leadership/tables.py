@@ -5,10 +5,10 @@ from typing import TypeVar
 
 import msgspec
 
+from chanmesh.core.leader.rows import CORE_PREFIX
+
 Row = TypeVar("Row")
 
-CORE_PREFIX = "core/"
-"""The rows of `core.Leader`, which are opaque here."""
 INVITATION_TABLE = "invitation"
 MEMBER_TABLE = "member"
 REMOVAL_TABLE = "removal"
@@ -17,6 +17,10 @@ REVOCATION_TABLE = "revocation"
 
 def select_core_rows(stored: Mapping[str, bytes]) -> dict[str, bytes]:
     return {key[len(CORE_PREFIX) :]: row for key, row in stored.items() if key.startswith(CORE_PREFIX)}
+
+
+def apply_writes(stored: Mapping[str, bytes], writes: Mapping[str, bytes | None]) -> Mapping[str, bytes]:
+    return {key: row for key, row in {**stored, **writes}.items() if row is not None} if writes else stored
 
 
 class Table(MutableMapping[str, Row]):

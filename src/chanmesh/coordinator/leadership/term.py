@@ -15,7 +15,6 @@ from operator import attrgetter
 import msgspec
 
 from chanmesh.control_protocol.policy import Policy
-from chanmesh.control_protocol.policy_copies import PolicyCopy
 from chanmesh.control_protocol.refusals import reject_duplicate, reject_revoked
 from chanmesh.control_protocol.wire import DirectoryEntry, Rejected
 from chanmesh.coordinator import admin, uplink
@@ -23,13 +22,14 @@ from chanmesh.coordinator.leadership.administration import Administration
 from chanmesh.coordinator.leadership.balancing import count_surplus
 from chanmesh.coordinator.leadership.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
 from chanmesh.coordinator.leadership.membership import MembershipChanges
-from chanmesh.coordinator.leadership.tables import CORE_PREFIX, select_core_rows
+from chanmesh.coordinator.leadership.rotation import Rotation
+from chanmesh.coordinator.leadership.tables import apply_writes, select_core_rows
 from chanmesh.coordinator.leadership.trends import TrendTable
 from chanmesh.coordinator.registry.interface import Lease
-from chanmesh.coordinator.replica.epoch_marker import EpochMarker
-from chanmesh.coordinator.replica.replica_revisions import ReplicaRevisions
+from chanmesh.coordinator.replica_state import LATEST, ReplicaList, ReplicaState
 from chanmesh.core.io import LeaderOutput
-from chanmesh.core.leader import Leader
+from chanmesh.core.leader import DatedRevision, Leader, StartKind, TermStart
+from chanmesh.core.leader.rows import CORE_PREFIX
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.migration.registry import convert_registry, read_stored_epoch
 from chanmesh.net.pki import Authority
@@ -44,7 +44,6 @@ REATTACH_TIMEOUT_S = 4.0
 _MAX_STEP_MESSAGE_COUNT = 10_000
 """Bounds how long one step blocks the event loop."""
 _MAINTENANCE_INTERVAL_S = 1.0
-_RELAY_FLAG_LEVEL = 6
 
 
 @dataclass(eq=False, slots=True)
@@ -68,65 +67,47 @@ class Leadership:
         create_leader: Callable[..., Leader],
         is_nightly_enabled: bool,
         counters: Counter[str],
-        epoch_marker: EpochMarker,
+        state: ReplicaState,
         authority: Authority,
-        revisions: ReplicaRevisions,
+        start_kind: StartKind,
     ) -> None:
         self._lease = lease
-        self._revisions = revisions
-        self._epoch_marker = epoch_marker
+        self._state = state
         self._address = address
         self._is_nightly_enabled = is_nightly_enabled
         self._counters = counters
-        self._writes: dict[str, bytes | None] = {}
-        core_rows = select_core_rows(stored)
-        converted, removed = convert_registry(core_rows)
-        core_rows = {key: row for key, row in {**core_rows, **converted}.items() if row is not None}
-        self._converted_rows = converted
-        """They are committed with the core's first writes."""
-        age_s = time.time() - authority.created_at
-        epoch_marker.mark_if_behind(core_rows, age_s)
-        self._has_seen_history = epoch_marker.has_seen_epoch(read_stored_epoch(core_rows))
-        self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
-        self._minimum_epoch = self._epoch_floor.advance_past(read_stored_epoch(core_rows), time.time())
-        self._started_at = time.monotonic()
-        self._core = create_leader(
-            core_rows,
-            self._started_at,
-            minimum_epoch=self._minimum_epoch,
-            wall_clock=time.time,
-            get_recovery_floor=self._get_recovery_floor,
-        )
-        if self._core.counters["new_history_count"]:
-            self._core.add_lost_revisions(revisions.rows, read_stored_epoch(core_rows))
-        if not epoch_marker.may_start_at_first_epoch(age_s):
-            self._core.skip_to_minimum_epoch()
-        if not epoch_marker.has_committed:
-            self._core.delay_updates()
-        for operator in removed:
-            self._core.remove_member(operator)
-        is_new = epoch_marker.has_level_marker or (not stored and epoch_marker.is_first_start(age_s))
-        self._administration = administration = Administration(stored, self._writes, authority, is_new)
+        self._writes = convert_registry(stored)
+        stored = apply_writes(stored, self._writes)
+        self._administration = administration = Administration(stored, self._writes, authority)
         self._membership, self._schedule = administration.membership, administration.schedule
-        self._membership.get_epoch = lambda: self._core.epoch
-        self._membership.has_core_record = self._core.has_record
-        self._membership.list_offline_members = lambda: self._core.get_status(time.monotonic()).offline
-        self._core.set_member_names(self._membership.member_names)
-        self._membership.complete_removals(lambda name: self._core.get_presence(name) is Presence.ABSENT)
-        self._apply_removals()
-        plan_versions = {name: each.band_plan_version for name, each in self._membership.members.items()}
-        self._core.complete_plan_versions(plan_versions if administration.band_plan.version else None)
-        for name, removal in self._membership.removals.items():
-            self._core.set_removal(name, removal.epoch, not removal.has_valid_key, is_new=False)
-        self._recovery_count = 0
-        if self._core.counters["new_history_count"]:
-            self._membership.delete_inherited_invitations()
+        membership, core_rows = self._membership, select_core_rows(stored)
+        membership.add_member_names(state.member_names)
+        membership.merge_revocations(state.generations, state.removals)
+        membership.changes.unapplied_removals.clear()
+        self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
+        highest_epoch = max(read_stored_epoch(core_rows), state.epoch)
+        self._minimum_epoch = self._epoch_floor.advance_past(highest_epoch, time.time())
+        self._started_at = time.monotonic()
+        start = TermStart(
+            kind=start_kind,
+            minimum_epoch=self._minimum_epoch,
+            seen_epoch=state.epoch,
+            removals={name: membership.get_removal(name) for name in membership.removals},
+            saved_revisions=state.revisions,
+            list_member_names=lambda: membership.member_names.difference(self._schedule.settings.relays),
+        )
+        self._core = create_leader(core_rows, self._started_at, start, wall_clock=time.time)
+        membership.get_next_epoch = lambda: self._core.next_epoch
+        membership.has_core_record = self._core.has_record
+        membership.list_offline_members = lambda: self._core.get_status(time.monotonic()).offline
+        self._links: list[ReplicaLink] = []
+        self._cold_start_count = self._loss_count = 0
+        self._handle_cold_start()
         self._policy = administration.build_policy()
         self._detached = set(self._membership.members)
         """Includes every member without a session."""
         self._events: deque[tuple[ReplicaLink, uplink.Event | None]] = deque()
         self._is_step_due = asyncio.Event()
-        self._links: list[ReplicaLink] = []
         self._routes: dict[str, ReplicaLink] = {}
         self._reattach_deadlines: dict[str, float] = {}
         self._directory: dict[str, DirectoryEntry] = {}
@@ -141,16 +122,16 @@ class Leadership:
         self._events.append((link, event))
         self._is_step_due.set()
 
+    def report_refused_replica(self, host: str, build: Build) -> None:
+        self._administration.replicas.record_refusal(host, build)
+
     async def run(self) -> None:
         """Step until the registry fails. The object is then unusable, as the commit may have been lost."""
         loop = asyncio.get_running_loop()
         while True:
             self._is_step_due.clear()
             wake_at = await self._run_step()
-            if (
-                self._core.epoch
-                >= self._minimum_epoch + (time.monotonic() - self._started_at) * MAX_EPOCHS_PER_S
-            ):
+            if self._core.epoch >= self._get_highest_allowed_epoch():
                 await asyncio.sleep(2 / MAX_EPOCHS_PER_S)
             if self._events or wake_at <= time.monotonic():
                 await asyncio.sleep(0)
@@ -169,7 +150,6 @@ class Leadership:
         offline = tuple(
             sorted({*status.offline, *unrecorded, *(name for name in self._detached if name in members)})
         )
-        max_levels = [*health.max_levels, *(link.build.max_level for link in self._links)]
         changes = tuple(sorted(status.changes, key=attrgetter("age_s"), reverse=True))
         attempts = tuple(sorted(status.attempts, key=attrgetter("age_s"), reverse=True))
         relays = self._routes.keys() & self._schedule.settings.relays  # A dedicated one sends no `Sync`.
@@ -181,12 +161,11 @@ class Leadership:
             **msgspec.structs.asdict(status),
             leader=self._address,
             replicas=tuple(
-                admin.ReplicaStatus(
-                    link.address, len(link.attachments), link.build.release, link.build.max_level
-                )
+                admin.ReplicaStatus(link.address, len(link.attachments), link.build.release)
                 for link in self._links
             ),
-            down_replicas=administration.list_down_replicas({link.address for link in self._links}),
+            down_replicas=administration.replicas.list_down(self._list_connected_replicas()),
+            outdated_replicas=administration.replicas.list_refused(),
             trends=self._trends.list_trends(attempts),
             unbound=health.unbound,
             member_count=len(members) + len(unrecorded),
@@ -196,8 +175,6 @@ class Leadership:
             decided_at=self._schedule.get_decision_times(),
             conditions=health.conditions,
             versions=health.versions,
-            feature_level=administration.feature_level,
-            max_feature_level=min(max_levels, default=administration.feature_level),
             authority=administration.get_authority_status(),
             band_plan=administration.band_plan.plan,
         )
@@ -218,11 +195,9 @@ class Leadership:
         published = self._administration.band_plan
         self._core.set_band_plan(published.plan, published.version)
         output = self._core.step(now)
-        if self._recovery_count != self._core.counters["new_history_count"]:
-            self._handle_recovery()
+        self._handle_cold_start()
         self._prepare_publications(output)
-        core_writes, self._converted_rows = self._converted_rows | output.writes, {}
-        writes = {CORE_PREFIX + key: value for key, value in core_writes.items()} | self._writes
+        writes = self._writes | {CORE_PREFIX + key: value for key, value in output.writes.items()}
         if self._writes:
             self._writes.clear()
             self._policy = self._administration.build_policy()
@@ -236,7 +211,7 @@ class Leadership:
         stepped_at = time.monotonic()
         if writes:
             await self._lease.commit(writes)
-            self._epoch_marker.record_commit(self._core.epoch)
+            self._state.record_epoch(self._core.epoch)
             self._counters["registry_commits"] += 1
         elif needs_fence:
             await self._lease.confirm()
@@ -253,22 +228,30 @@ class Leadership:
                 publication.policy = self._policy
             link.policy = self._policy
             if publication != empty:
+                publication.is_fenced = bool(writes) or needs_fence
                 link.publication = uplink.Publication()
                 link.downlink.publish(publication)
         return min(self._maintenance_at, self._maintenance_at if output.wake_at is None else output.wake_at)
 
-    def _get_recovery_floor(self, lost_epoch: int) -> int:
-        """Return 0 if this replica has seen the lost history, and that stayed below this term's floor."""
-        if self._has_seen_history and lost_epoch < self._minimum_epoch:
-            return 0
-        return self._epoch_floor.get_recovery_floor(time.time())
+    def _handle_cold_start(self) -> None:
+        """Follow the cold starts and the losses that the core has found since the last call."""
+        counters = self._core.counters
+        if self._loss_count != (loss_count := counters["new_history_count"]):
+            self._loss_count = loss_count
+            self._membership.delete_inherited_invitations()
+            logger.warning("the registry has lost epochs; asking the members for their states")
+        if self._cold_start_count != (cold_start_count := counters["cold_start_count"]):
+            self._cold_start_count = cold_start_count
+            known = self._state.replicas.get(LATEST)
+            self._administration.replicas.on_cold_start(known.addresses if known else ())
+            self._administration.replicas.record_connected(self._list_connected_replicas())
+        if self._core.epoch > self._get_highest_allowed_epoch() + 1:
+            # A lost history was ahead of the clock, and the core has continued above it.
+            self._minimum_epoch = self._epoch_floor.continue_from(self._core.epoch, time.time())
+            self._started_at = time.monotonic()
 
-    def _handle_recovery(self) -> None:
-        """This step's epoch announces that the registry is behind."""
-        self._recovery_count = self._core.counters["new_history_count"]
-        self._membership.delete_inherited_invitations()
-        self._minimum_epoch = self._epoch_floor.continue_from(self._core.epoch, time.time())
-        self._started_at = time.monotonic()
+    def _get_highest_allowed_epoch(self) -> float:
+        return self._minimum_epoch + (time.monotonic() - self._started_at) * MAX_EPOCHS_PER_S
 
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = now + _MAINTENANCE_INTERVAL_S
@@ -288,8 +271,11 @@ class Leadership:
                 len(link.attachments), len(self._routes), len(self._links)
             )
 
+    def _list_connected_replicas(self) -> set[str]:
+        return {link.address for link in self._links}
+
     def _record_replicas(self) -> None:
-        self._administration.record_replicas({link.address for link in self._links})
+        self._administration.replicas.record_connected(self._list_connected_replicas())
 
     def _record_decisions(self) -> None:
         self._has_unrecorded_writes = False
@@ -321,26 +307,30 @@ class Leadership:
                         self._end_session(operator)
                 case uplink.Call():
                     self._handle_call(link, event)
-                case uplink.Refusal(operator, _, build):
+                case uplink.Refusal(operator, build):
                     self._administration.health.record_refusal(operator, build, time.time())
-                case uplink.Hello(address, revocations, build, band_plan, removals, member_names, level):
+                case uplink.Hello(address, build, copies, rotation):
                     link.address, link.build, link.publication.is_snapshot = address, build, True
                     self._links.append(link)
                     self._record_replicas()
-                    self._administration.merge_policy(PolicyCopy(level, band_plan))
-                    self._membership.add_member_names(member_names)
-                    self._membership.merge_revocations(revocations, removals)
-                    self._end_revoked_sessions()
-                case uplink.Revocations(generations, removals, policy):
-                    if policy is not None:
-                        self._administration.merge_policy(policy)
-                    self._membership.merge_revocations(generations, removals)
-                    self._end_revoked_sessions()
+                    announcement = msgspec.msgpack.decode(rotation, type=Rotation)
+                    self._administration.rotation.merge_announcement(announcement, time.monotonic())
+                    self._merge_copies(copies)
+                case uplink.Copies():
+                    self._merge_copies(event)
                 case uplink.ConnectionRequest(_, receiver):
                     if receiver in self._routes:
                         self._routes[receiver].publication.connection_requests.append(event)
                 case None:
                     self._remove_link(link)
+
+    def _merge_copies(self, copies: uplink.Copies) -> None:
+        self._core.on_replica_epoch(copies.epoch)
+        if copies.band_plan is not None:
+            self._administration.merge_band_plan(copies.band_plan)
+        self._membership.add_member_names(copies.member_names)
+        self._membership.merge_revocations(copies.generations, copies.removals)
+        self._end_revoked_sessions()
 
     def _attach_operator(self, link: ReplicaLink, claim: uplink.Attach) -> None:
         operator = claim.operator
@@ -351,11 +341,6 @@ class Leadership:
         self._remove_route(operator, reject_duplicate(operator))
         self._routes[operator], link.attachments[operator] = link, claim.attachment_id
         self._detached.discard(operator)
-        # A relay of 0.5.0 does not say what it is.
-        is_old_relay = (
-            claim.build.max_level < _RELAY_FLAG_LEVEL and operator in self._schedule.settings.relays
-        )
-        self._core.set_relay(operator, claim.is_relay or is_old_relay)
         link.publication.accepted.append((operator, claim.attachment_id))
 
     def _remove_route(self, operator: str, rejection: Rejected | None) -> None:
@@ -369,7 +354,6 @@ class Leadership:
     def _end_session(self, operator: str, rejection: Rejected | None = None) -> None:
         self._remove_route(operator, rejection)
         self._detached.add(operator)
-        self._core.set_relay(operator, False)
         self._administration.health.record_disconnection(operator, time.time())
         self._core.on_disconnected(operator)
 
@@ -387,8 +371,8 @@ class Leadership:
     def _apply_removals(self) -> None:
         unapplied = self._membership.changes.unapplied_removals
         while unapplied:
-            removal = self._membership.removals[operator := unapplied.popitem()[0]]
-            self._core.set_removal(operator, removal.epoch, not removal.has_valid_key)
+            operator, _ = unapplied.popitem()
+            self._core.set_removal(operator, self._membership.get_removal(operator))
 
     def _remove_link(self, link: ReplicaLink) -> None:
         if link in self._links:
@@ -410,14 +394,16 @@ class Leadership:
                     self._core.request_solve(is_cold=request.kind == "cold")
                 case admin.Audit():
                     result = admin.AuditReceipt(self._core.epoch, self._core.request_audit())
+                case admin.ConfirmRegistry():
+                    self._core.confirm_registry()
+                    logger.info("registry confirmed")
                 case admin.CancelAttempt():
                     self._core.cancel_attempt(request.id)
                 case admin.GetStatus() | admin.ListMembers() | admin.ReadRows():
                     self._queries.append((link, call))
                     return
                 case _:
-                    builds = {other.address: other.build for other in self._links}
-                    result = self._administration.handle_request(request, builds)
+                    result = self._administration.handle_request(request, self._list_connected_replicas())
                     if isinstance(result, admin.Enrolment) and result.operator not in self._routes:
                         self._detached.add(result.operator)
             reply = uplink.Reply(call.call_id, msgspec.msgpack.encode(result))
@@ -445,6 +431,21 @@ class Leadership:
                 contents[call.request] = msgspec.msgpack.encode(result)
             link.publication.replies.append(uplink.Reply(call.call_id, contents[call.request]))
 
+    def _select_new_revisions(self, output: LeaderOutput) -> dict[str, DatedRevision]:
+        """Return the last saved revisions in the step's updates that the replicas' states lack."""
+        known, revisions = self._state.revisions, {}
+        for operator, update in output.messages:
+            if update.saved.number and (operator not in known or known[operator].revision != update.saved):
+                revisions[operator] = DatedRevision(update.saved, update.saved_epoch)
+        return revisions
+
+    def _select_replica_list(self) -> dict[str, ReplicaList]:
+        """Return the row for the replicas' states, if the known replicas differ from it."""
+        addresses = self._administration.replicas.list_addresses()
+        known = self._state.replicas.get(LATEST, ReplicaList(0.0, ()))
+        changed_at = max(time.time(), known.changed_at + 1)
+        return {} if addresses == known.addresses else {LATEST: ReplicaList(changed_at, addresses)}
+
     def _prepare_publications(self, output: LeaderOutput) -> None:
         membership = self._membership
         changes, membership.changes = membership.changes, MembershipChanges()
@@ -463,10 +464,13 @@ class Leadership:
             )
             if self._directory.get(operator) != entry:
                 self._directory[operator] = directory[operator] = entry
-        revisions = self._revisions.record_updates(output.messages)
+        revisions, replicas = self._select_new_revisions(output), self._select_replica_list()
         for link in self._links:
             publication = link.publication
-            publication.revisions = dict(self._revisions.rows) if publication.is_snapshot else revisions
+            publication.revisions, publication.replicas = revisions, replicas
+            if publication.is_snapshot:
+                publication.revisions = {**self._state.revisions, **revisions}
+                publication.replicas = {**self._state.replicas, **replicas}
             publication.directory = dict(self._directory) if publication.is_snapshot else directory
             publication.revocations = (
                 dict(membership.revocations) if publication.is_snapshot else changes.revocations

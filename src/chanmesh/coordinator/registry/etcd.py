@@ -186,7 +186,8 @@ class EtcdLease:
     async def confirm(self) -> None:
         # etcd serves a read-only transaction as a read. Deleting a missing key puts it in the Raft log.
         deletion = {"request_delete_range": {"key": self._log_key}}
-        reply = await self._call("kv/txn", {"compare": self._fence_comparisons, "success": [deletion]})
+        comparisons = [*self._fence_comparisons, *([self._compare_head()] if self._is_loaded else [])]
+        reply = await self._call("kv/txn", {"compare": comparisons, "success": [deletion]})
         if not reply.get("succeeded"):
             raise RegistryError("the leader lease was lost")
 
@@ -278,18 +279,18 @@ class EtcdLease:
         self._head, self._head_value = head, head_value
         return revision
 
+    def _compare_head(self) -> dict[str, Any]:
+        """A comparison of values fails for a missing key, whose creation revision compares as 0."""
+        if self._head_value is None:
+            return {"key": self._head_key, "target": "CREATE", "create_revision": 0}
+        return {"key": self._head_key, "target": "VALUE", "value": self._head_value}
+
     async def _write(
         self, operations: Sequence[Mapping[str, Any]], new_head_value: bytes | None = None
     ) -> int:
         """Run a fenced transaction, and return a revision at which it had been applied."""
-        # A comparison of values fails for a missing key, whose creation revision compares as 0.
-        head_comparison: dict[str, Any] = (
-            {"key": self._head_key, "target": "CREATE", "create_revision": 0}
-            if self._head_value is None
-            else {"key": self._head_key, "target": "VALUE", "value": self._head_value}
-        )
         transaction = {
-            "compare": [*self._fence_comparisons, head_comparison],
+            "compare": [*self._fence_comparisons, self._compare_head()],
             "success": operations,
             "failure": [{"request_range": {"key": self._head_key}}],
         }

@@ -8,7 +8,7 @@ from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.interface import Registry
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.coordinator.registry.threaded import ThreadedRegistry
-from chanmesh.errors import ChanmeshError, InputError
+from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
 
 
@@ -24,10 +24,6 @@ def open_registry(
                 f"{directory.path} belongs to a replica on etcd, but --etcd is missing; to change to the "
                 f"embedded registry, stop all replicas and delete {directory.etcd_marker_path}"
             )
-        try:
-            directory.mark_if_moved()
-        except OSError as error:
-            raise ChanmeshError(f"cannot write {directory.change_time_path}: {error}") from error
         return SqliteRegistry(directory.registry_path)
     if etcd_tls_directory is None:
         raise InputError("--etcd needs --etcd-tls-dir")

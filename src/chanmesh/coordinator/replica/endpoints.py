@@ -53,13 +53,14 @@ class Endpoints:
             self._accept_connection,
             _ANONYMOUS_OPTIONS,
             limits.MAX_CONTROL_CONNECTION_COUNT,
-            on_version_mismatch=self.hosts.report_version_mismatch,
+            on_version_mismatch=self._report_version_mismatch,
         )
         self._replica_listener = Listener(
             self.tls_context,
             self._accept_replica,
             replace(_ANONYMOUS_OPTIONS, is_handshake_urgent=True),
             _MAX_REPLICA_CONNECTION_COUNT,
+            on_version_mismatch=self._report_version_mismatch,
         )
         self._get_leadership = get_leadership
         self._followers: set[Connection] = set()
@@ -96,6 +97,14 @@ class Endpoints:
         self.hosts.close()
         self._replica_listener.close()
         self.listener.close()
+
+    def _report_version_mismatch(self, connection: Connection) -> None:
+        if not connection.peer_certificate:
+            return
+        if pki.parse_identity(connection.peer_certificate).role is not pki.Role.COORDINATOR:
+            self.hosts.report_version_mismatch(connection)
+        elif (leadership := self._get_leadership()) is not None:
+            leadership.report_refused_replica(connection.peer_host, connection.peer_build)
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_service == relay_frames.SERVICE:

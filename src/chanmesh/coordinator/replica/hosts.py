@@ -18,8 +18,8 @@ from chanmesh.coordinator.replica.router import CALL_TIMEOUT_S, Host, Router
 from chanmesh.errors import ChanmeshError, InputError, PeerProtocolError, UndecidedError
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, ConnectionOptions
+from chanmesh.net.lineage import is_issued_by_ancestor
 from chanmesh.net.rate_limit import RateLimit
-from chanmesh.versions import get_build
 
 logger = logging.getLogger(__name__)
 
@@ -67,11 +67,10 @@ class HostServer:
         connection.start(session.handle_frame, handle_close)
 
     def report_version_mismatch(self, connection: Connection) -> None:
-        """Tell the leader which member failed the handshake for its protocol versions."""
-        if connection.peer_certificate:
-            identity = pki.parse_identity(connection.peer_certificate)
-            if identity.role is pki.Role.OPERATOR and not self.router.revocations.is_revoked(identity):
-                self.router.report_refused_build(identity.name, connection.peer_build, get_build())
+        """Tell the leader which member failed the handshake for its protocol version."""
+        identity = pki.parse_identity(connection.peer_certificate)
+        if identity.role is pki.Role.OPERATOR and not self.router.revocations.is_revoked(identity):
+            self.router.report_refused_build(identity.name, connection.peer_build)
 
     def accept_anonymous(self, connection: Connection) -> None:
         """Answer one request of a client without a certificate."""
@@ -109,10 +108,12 @@ class HostServer:
         connection.start(lambda _: connection.close("more than one request"), lambda: None)
         if isinstance(frame, wire.FetchAuthority):
             return self.authority.certificate_pem
-        if not isinstance(frame, wire.Enrol):
+        if not isinstance(frame, wire.Enrol | wire.FetchRefusals):
             raise PeerProtocolError("this request needs a member's certificate")
         if not self._enrolment_limit.try_acquire(time.monotonic()):
             raise UndecidedError(f"the limit is {limits.MAX_ENROLMENT_RATE} enrolments a second")
+        if isinstance(frame, wire.FetchRefusals):
+            return wire.encode_frame(self._list_refusals(frame.certificates))
         enrolment = await self.router.call_leader(
             admin.Redeem(frame.secret, frame.public_key), admin.Enrolment
         )
@@ -121,6 +122,16 @@ class HostServer:
             pki.Role.OPERATOR, enrolment.operator, frame.public_key, enrolment.generation
         )
         return wire.encode_frame((certificate, self.router.policy))
+
+    def _list_refusals(self, certificates: list[bytes]) -> list[wire.Rejected]:
+        """Only the holder of a retired authority's certificate learns whether that name is revoked."""
+        authority, router = self.authority.current.certificate, self.router
+        identities = {each: pki.parse_identity(each) for each in certificates}
+        return [
+            router.explain_revocation(identity.name)
+            for certificate, identity in identities.items()
+            if router.revocations.is_revoked(identity) and is_issued_by_ancestor(certificate, authority)
+        ]
 
     def _add_connection(self, public_key: bytes, connection: Connection, max_count: int) -> None:
         """Close the oldest connection above the limit, since that is the one most likely to be dead."""
@@ -207,9 +218,7 @@ class HostSession:
             if host.connection.is_closed:
                 return
             try:
-                self._router.add_claim(
-                    host, self._verify_claim(claim), registration.address, registration.is_relay
-                )
+                self._router.add_claim(host, self._verify_claim(claim), registration.address)
             except pki.CertificateError as error:
                 self._router.refuse_claim(host, wire.Rejected(claim.operator, "invalid", str(error)))
         self._limit.rate = limits.MAX_CONTROL_MESSAGE_RATE * max(len(host.claims), 1)

@@ -13,16 +13,17 @@ import msgspec
 from chanmesh.control_protocol import wire
 from chanmesh.control_protocol.outbox import DeliveryOutbox
 from chanmesh.control_protocol.policy import Policy
-from chanmesh.control_protocol.policy_copies import PolicyCopy, ReplicaPolicy
-from chanmesh.control_protocol.refusals import reject_build, reject_duplicate, reject_replaced, reject_revoked
+from chanmesh.control_protocol.policy_copy import PolicyCopy
+from chanmesh.control_protocol.refusals import reject_duplicate, reject_replaced, reject_revoked
 from chanmesh.coordinator import admin, uplink
 from chanmesh.coordinator.leadership import balancing
+from chanmesh.coordinator.leadership.rotation import read_rotation
 from chanmesh.coordinator.replica.relay_queue import RelayQueue
-from chanmesh.coordinator.replica.replica_revocations import ReplicaRevocations
-from chanmesh.core.leader.changes import DatedRevision
+from chanmesh.coordinator.replica.signed_revocations import SignedRevocations
+from chanmesh.coordinator.replica_state import ReplicaState
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.net.connection import Connection
-from chanmesh.net.pki import Identity
+from chanmesh.net.pki import Authority, Identity
 from chanmesh.net.revocations import RemovalRecord, Revocation
 from chanmesh.versions import Build, get_build
 from chanmesh.wire.control import AgentMessage, LeaderMessage
@@ -62,20 +63,17 @@ class Host:
 
 
 class Router:
-    def __init__(
-        self, revocations: ReplicaRevocations, policy_copy: ReplicaPolicy, counters: Counter[str]
-    ) -> None:
+    def __init__(self, state: ReplicaState, authority: Authority, counters: Counter[str]) -> None:
         self.hosts: set[Host] = set()
         self.routes: dict[str, Host] = {}
         self.policy = Policy()
-        self.revocations = revocations
+        self.revocations = SignedRevocations(state, authority)
         self.has_leader = asyncio.Event()
         self.on_revocation: Callable[[], None] = lambda: None
         self.on_rotation: Callable[[bytes], None] = lambda _: None
         """Gets `Publication.rotation`, before hosts get that publication's policy."""
-        self.on_epoch: Callable[[int], None] = lambda _: None
-        self.on_revisions: Callable[[dict[str, DatedRevision]], None] = lambda _: None
-        self._policy_copy = policy_copy
+        self.on_fenced_step: Callable[[], None] = lambda: None
+        self._state, self._authority = state, authority
         self._counters = counters
         self._send_event: Callable[[uplink.Event], None] | None = None
         self._relay_queue = RelayQueue(self._relay_event)
@@ -93,18 +91,9 @@ class Router:
 
     def open_uplink(self, address: str, send_event: Callable[[uplink.Event], None]) -> None:
         self._send_event = send_event
-        copy, policy = self.revocations, self._policy_copy.latest
-        generations, removals, names = copy.get_generations(), copy.get_removals(), list(copy.member_names)
-        send_event(
-            uplink.Hello(
-                address, generations, get_build(), policy.band_plan, removals, names, policy.feature_level
-            )
-        )
-
-    def save_copies(self) -> None:
-        """Write the copies that outlive the registry, if they have changed or their last write has failed."""
-        self.revocations.save_changes()
-        self._policy_copy.save_changes()
+        state, rotation = self._state, msgspec.msgpack.encode(read_rotation(self._authority))
+        tables = dict(state.generations), dict(state.removals), state.band_plan, list(state.member_names)
+        send_event(uplink.Hello(address, get_build(), uplink.Copies(*tables, state.epoch), rotation))
 
     def close_uplink(self) -> None:
         """End all sessions. The directory stays, so a change of leader marks nobody offline."""
@@ -124,24 +113,18 @@ class Router:
         if self._send_event is None:
             return
         self._relay_queue.acknowledge_relays(publication.relay_count)
-        if publication.epoch:
-            self.on_epoch(publication.epoch)
+        self._update_state(publication)
         directory = publication.directory
         if publication.is_snapshot:
             directory = dict.fromkeys(self._directory, _UNKNOWN_ENTRY) | directory
         changed_entries = self._update_directory(directory)
-        self.revocations.add_member_names(publication.member_names)
-        self.on_revisions(publication.revisions)
         if publication.revocations or publication.removals:
             self._merge_revocations(publication.revocations, publication.removals)
         if publication.rotation:
             self.on_rotation(publication.rotation)
             self._broadcast_revocations(self.revocations.update_signatures())
-        if (
-            publication.policy
-            and (policy := self._policy_copy.sign_policy(publication.policy)) != self.policy
-        ):
-            self._apply_policy(policy)
+        if publication.policy is not None:
+            self._apply_policy(publication.policy)
         if publication.is_snapshot:
             self.has_leader.set()
             for host in self.hosts:
@@ -162,6 +145,16 @@ class Router:
             future = self._calls.get(reply.call_id)
             if future is not None and not future.done():
                 future.set_result(reply)
+
+    def _update_state(self, publication: uplink.Publication) -> None:
+        state = self._state
+        if publication.is_fenced:
+            self.on_fenced_step()
+        if publication.epoch or publication.is_snapshot:
+            state.record_epoch(publication.epoch)
+        state.member_names.merge_rows(dict.fromkeys(publication.member_names, True))
+        state.revisions.merge_rows(publication.revisions)
+        state.replicas.merge_rows(publication.replicas)
 
     async def call_leader(self, request: admin.AnyRequest, result_type: type[Result]) -> Result:
         """Raise UndecidedError if no leader answers. The request may then have taken effect."""
@@ -188,7 +181,7 @@ class Router:
 
     # The hosts' side
 
-    def add_claim(self, host: Host, identity: Identity, address: str, is_relay: bool) -> None:
+    def add_claim(self, host: Host, identity: Identity, address: str) -> None:
         """Route the operator of a verified certificate to `host`, and ask the leader for its session."""
         operator = identity.name
         if self.revocations.is_revoked(host.identity):
@@ -207,14 +200,13 @@ class Router:
                 address,
                 host.identity.public_key,
                 host.connection.peer_build,
-                is_relay,
             )
             if self.has_leader.is_set():
                 self._forward_claim(host, claim)
 
-    def report_refused_build(self, operator: str, build: Build, required: Build) -> None:
+    def report_refused_build(self, operator: str, build: Build) -> None:
         self._counters["refused_claims"] += 1
-        self._relay_event(uplink.Refusal(operator, reject_build(operator, build, required).kind, build))
+        self._relay_event(uplink.Refusal(operator, build))
 
     def merge_member_revocations(self, host: Host, entries: Mapping[str, Revocation]) -> None:
         """Adopt those of `entries` that this replica lacks. `host` gets the whole list with its session."""
@@ -224,14 +216,15 @@ class Router:
         if generations or removals:
             self._merge_revocations(generations, removals)
             if self._send_event is not None:
-                self._send_event(uplink.Revocations(generations, removals))
+                self._send_event(uplink.Copies(generations, removals))
 
     def merge_member_policy(self, copy: PolicyCopy) -> None:
-        """Adopt the parts of a member's `copy` that this replica lacks."""
-        if copy.is_ahead_of(self._policy_copy.latest) and self._policy_copy.is_signed(copy):
-            self._policy_copy.merge_copy(copy)
+        """Adopt the band plan in a member's `copy`, if it is newer than this replica's."""
+        is_newer = copy.band_plan.version > self._state.band_plan.version
+        if is_newer and self._authority.is_signature_valid(copy.encode_statement(), copy.signature):
+            self._state.record_band_plan(copy.band_plan)
             if self._send_event is not None:
-                self._send_event(uplink.Revocations({}, {}, copy))
+                self._send_event(uplink.Copies(band_plan=copy.band_plan))
 
     def request_connection(self, host: Host, peer: str) -> None:
         if host.sessions:
@@ -242,10 +235,13 @@ class Router:
 
     def refuse_claim(self, host: Host, rejection: wire.Rejected) -> None:
         self._counters["refused_claims"] += 1
-        if rejection.kind == "revoked" and self.revocations.has_valid_key(rejection.operator):
-            removal_epoch = self.revocations.get_removal(rejection.operator).epoch
-            rejection = reject_replaced(rejection.operator, removal_epoch)
-        host.send(rejection)
+        host.send(self.explain_revocation(rejection.operator) if rejection.kind == "revoked" else rejection)
+
+    def explain_revocation(self, operator: str) -> wire.Rejected:
+        """Return the refusal of a revoked certificate of `operator`."""
+        if self.revocations.has_valid_key(operator):
+            return reject_replaced(operator, self.revocations.get_removal(operator).epoch)
+        return reject_revoked(operator)
 
     def relay_messages(self, host: Host, messages: list[tuple[str, AgentMessage]]) -> None:
         sessions = host.sessions
@@ -304,13 +300,8 @@ class Router:
                 host.send(wire.Move())
 
     def _forward_claim(self, host: Host, claim: uplink.Attach) -> None:
-        """A host whose build does not support the feature level stays connected, and gets no session."""
-        level = self.policy.feature_level
         self._send_policy(host)
-        if claim.build.supports_level(level):
-            self._relay_event(claim)
-        else:
-            self.report_refused_build(claim.operator, claim.build, Build("", level, level))
+        self._relay_event(claim)
 
     def _send_policy(self, host: Host) -> None:
         if host.policy is not self.policy:
@@ -318,16 +309,14 @@ class Router:
             host.send(wire.PolicyChanged(self.policy))
 
     def _apply_policy(self, policy: Policy) -> None:
+        signature = self._authority.sign(PolicyCopy.extract_from(policy).encode_statement())
+        if (policy := msgspec.structs.replace(policy, copy_signature=signature)) == self.policy:
+            return
         self.policy = policy
-        self._policy_copy.merge_copy(PolicyCopy.extract_from(policy))
+        self._state.record_band_plan(policy.band_plan)
         for host in self.hosts:
             if host.policy is not None:
-                supports_level = host.connection.peer_build.supports_level
-                was_supported = supports_level(host.policy.feature_level)
                 self._send_policy(host)
-                if was_supported != supports_level(policy.feature_level):
-                    host.is_asked_to_move = False
-                    host.connection.close(f"the feature level is now {policy.feature_level}")
 
     def _deliver_connection_request(self, request: uplink.ConnectionRequest) -> bool:
         """Return whether the receiver has a session at this replica."""

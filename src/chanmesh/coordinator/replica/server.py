@@ -11,19 +11,17 @@ from functools import partial
 import msgspec
 
 from chanmesh.control_client.enrolment import fetch_authority
-from chanmesh.control_protocol.policy_copies import ReplicaPolicy
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.leadership.rotation import Rotation, apply_rotation, is_retired_authority
 from chanmesh.coordinator.leadership.term import Leadership, ReplicaLink
 from chanmesh.coordinator.registry.interface import DetachedRegistryError, Lease, Registry, RegistryError
 from chanmesh.coordinator.replica import isolation
+from chanmesh.coordinator.replica.continuity import Continuity
 from chanmesh.coordinator.replica.endpoints import Endpoints
-from chanmesh.coordinator.replica.epoch_marker import EpochMarker
 from chanmesh.coordinator.replica.replica_links import LeaderAddress, follow_leader
-from chanmesh.coordinator.replica.replica_revisions import ReplicaRevisions
-from chanmesh.coordinator.replica.replica_revocations import ReplicaRevocations
 from chanmesh.coordinator.replica.router import Router
-from chanmesh.core.leader import Leader
+from chanmesh.coordinator.replica_state import ReplicaState
+from chanmesh.core.leader import Leader, StartKind
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.errors import ChanmeshError, IncompatibleReplicaError
 from chanmesh.net import pki
@@ -57,19 +55,17 @@ class Replica:
         self.directory = directory
         self.authority = directory.load_authority()
         self.counters: Counter[str] = Counter()
-        revocations = ReplicaRevocations(directory.revocations_path, self.authority)
-        self.router = Router(revocations, ReplicaPolicy(directory, self.authority), self.counters)
+        self.state = ReplicaState(directory)
+        self.router = Router(self.state, self.authority, self.counters)
         self.leadership: Leadership | None = None
         self.address = ""
         self._registry = registry
-        self._epoch_marker = EpochMarker(directory)
-        self._revisions = ReplicaRevisions(directory.revisions_path)
+        self._continuity = Continuity()
         self._options = options
         self.endpoints = Endpoints(self.authority, self.router, self.counters, lambda: self.leadership)
         self.listener = self.endpoints.listener
         self.router.on_rotation = self._apply_rotation
-        self.router.on_epoch = self._save_epoch
-        self.router.on_revisions = self._revisions.merge_rows
+        self.router.on_fenced_step = self._continuity.on_fenced_step
         self._uplink_context = TlsContext(self.authority.certificate_pem)
         self._failure: ChanmeshError | None = None
         self._lease_value = ""
@@ -92,7 +88,8 @@ class Replica:
         coroutines = (
             self._run_elections(),
             self.endpoints.hosts.verify_registrations(),
-            self._maintain_files(),
+            self._maintain_certificates(),
+            self.state.save_regularly(),
             isolation.report_unreachable_leader(self._registry, self.address, self.router),
         )
         self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
@@ -109,8 +106,7 @@ class Replica:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._stop_following()
         self.endpoints.close()
-        self.router.save_copies()
-        self._revisions.save_changes()
+        await self.state.save_changes()
 
     def _issue_certificates(self) -> None:
         authority, directory, issued_at = self.authority, self.directory, time.time()
@@ -125,10 +121,6 @@ class Replica:
             context.load_authorities(authority.certificate_pem)
         self._reissue_at = issued_at + _CERTIFICATE_REISSUE_INTERVAL_S
 
-    def _save_epoch(self, epoch: int) -> None:
-        self._epoch_marker.record_commit(epoch)
-        self._epoch_marker.save()
-
     def _apply_rotation(self, content: bytes) -> None:
         try:
             if apply_rotation(
@@ -139,11 +131,9 @@ class Replica:
             self._failure = IncompatibleReplicaError(f"cannot adopt the certificate authority: {error}")
             raise self._failure from error
 
-    async def _maintain_files(self) -> None:
+    async def _maintain_certificates(self) -> None:
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
-            self.router.save_copies()
-            self._revisions.save_changes()
             self.router.disconnect_expired_hosts(time.time())
             if time.time() >= self._reissue_at:
                 try:
@@ -161,6 +151,7 @@ class Replica:
                 self.counters["registry_errors"] += 1
                 self._log_warning("the registry is unreachable", error)
             else:
+                self._continuity.on_registry_reached()
                 if not isinstance(outcome, str):
                     await self._lead_term(outcome)
                 elif self._following is None or self._following[0] != outcome or self._following[1].done():
@@ -174,9 +165,15 @@ class Replica:
             await asyncio.sleep(_ELECTION_INTERVAL_S)
         raise self._failure
 
+    def _get_start_kind(self) -> StartKind:
+        if self._continuity.is_intact:
+            return StartKind.CONTINUED
+        return StartKind.FIRST if self.state.is_first_start else StartKind.COLD
+
     async def _lead_term(self, lease: Lease) -> None:
         self.counters["elections"] += 1
-        election_delay_s = 2 * _ELECTION_INTERVAL_S
+        election_delay_s, has_registry_failed = 2 * _ELECTION_INTERVAL_S, False
+        start_kind = self._get_start_kind()
         try:
             await self._stop_following()
             async with asyncio.TaskGroup() as tasks:
@@ -190,11 +187,12 @@ class Replica:
                     partial(options.leader_type, options=options.leader),
                     options.is_nightly_enabled,
                     self.counters,
-                    self._epoch_marker,
+                    self.state,
                     self.authority,
-                    self._revisions,
+                    start_kind,
                 )
-                logger.info("leading", extra={"replica": self.address, "row_count": len(stored)})
+                fields = {"replica": self.address, "row_count": len(stored), "start": start_kind.name.lower()}
+                logger.info("leading", extra=fields)
                 del stored
                 link = ReplicaLink(self.router)
                 self.router.open_uplink(self.address, lambda event: leadership.submit(link, event))
@@ -202,7 +200,7 @@ class Replica:
                 await leadership.run()
         except ExceptionGroup as group:
             error = group.exceptions[0]
-            if isinstance(error, RegistryError):
+            if has_registry_failed := isinstance(error, RegistryError):
                 self.counters["registry_errors"] += 1
                 logger.warning("stepping down", extra={"error": str(error)})
             elif isinstance(error, isolation.IsolatedLeaderError):
@@ -215,7 +213,7 @@ class Replica:
                 logger.error("stepping down after an internal error", exc_info=error)
         finally:
             self.leadership = None
-            self._epoch_marker.save()
+            self._continuity.on_term_ended(has_registry_failed)
             self.router.close_uplink()
             self.endpoints.disconnect_followers()
             await lease.release()

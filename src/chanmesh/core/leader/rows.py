@@ -9,6 +9,8 @@ from chanmesh.wire.control import NO_REVISION, Revision
 from chanmesh.wire.peer import AttemptId
 
 FORMAT_VERSION = 4
+CORE_PREFIX = "core/"
+"""The coordinator stores these rows under this prefix, beside its own."""
 HEADER_KEY = "header"
 RESTORED_KEY = "restored"
 """Written into a registry that is restored from a backup, so that its first leader knows of the loss."""

@@ -42,14 +42,8 @@ export function renderMembers(status) {
   ]);
 }
 
-export function renderReplicas({
-  replicas,
-  down_replicas: down,
-  leader,
-  authority,
-  feature_level: level,
-  max_feature_level: maxLevel,
-}) {
+export function renderReplicas(status) {
+  const { replicas, down_replicas: down, outdated_replicas: outdated, leader, authority } = status;
   const buildRow = ({ address, version, operator_count: operatorCount = 0, downAt }) => {
     const role = downAt
       ? createElement("small", "failure", `down since ${formatTime(downAt)}`)
@@ -59,7 +53,9 @@ export function renderReplicas({
   const rows = [...Object.entries(down).map(([address, downAt]) => ({ address, downAt })), ...replicas];
   renderSection("replicas", "Replicas", [
     createTable(rows, { header: ["Address", "Operators"], getKey: ({ address }) => [address], buildRow }),
-    createNote(`Feature level ${level}${maxLevel > level ? `, which can be raised to ${maxLevel}` : ""}.`),
+    ...Object.entries(outdated).map(([host, build]) =>
+      createNote(`The replica on ${host} runs ${build}, and must be upgraded.`, "failure"),
+    ),
     authority.phase === "finished"
       ? createNote(`The certificate authority expires on ${formatTime(authority.expires_at)}.`)
       : createNote(

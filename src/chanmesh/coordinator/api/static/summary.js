@@ -3,6 +3,12 @@
 import { createFigures, createNote, renderContent } from "./common/dom.js";
 import { describeBandPlan, formatCount, formatNames, formatNumber, formatTime } from "./common/format.js";
 
+const REGISTRY_ADVICE = {
+  unconfirmed: "If the registry was not rolled back, run `chanmesh cooperative confirm-registry`.",
+  behind: "The registry has lost epochs, so start their agents or revoke them.",
+  confirmed: "Start their agents, have them replace their documents, or revoke them.",
+};
+
 const countUnbound = ({ unbound }) => Object.values(unbound).reduce((sum, count) => sum + count, 0);
 
 function listWarnings(status) {
@@ -11,6 +17,9 @@ function listWarnings(status) {
   return [
     owners.length &&
       `The verdict does not cover ${formatCount(countUnbound(status), "unbound constraint")} of ${formatNames(owners)}.`,
+    status.unreported.length &&
+      `Not reported since the coordinator's last cold start: ${formatNames(status.unreported)}. ` +
+        `Their neighbours' results are incomplete. ${REGISTRY_ADVICE[status.registry]}`,
     refuted.length &&
       `This epoch is no solution of everything that is saved. It leaves out the unsatisfiable changes of ` +
         `${formatCount(refuted.length, "operator")}: ${formatNames(refuted)}.`,
