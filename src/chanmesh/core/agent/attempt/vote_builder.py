@@ -21,7 +21,15 @@ from chanmesh.core.agent.link.state import (
     map_values,
 )
 from chanmesh.core.agent.storage.rows import Candidate, LinkChange
-from chanmesh.wire.control import UNSEALED_UPDATE, LinkVote, Revision, SkipReason, StateSummary, Vote
+from chanmesh.wire.control import (
+    UNSEALED_UPDATE,
+    LinkVote,
+    Revision,
+    SealedRecord,
+    SkipReason,
+    StateSummary,
+    Vote,
+)
 from chanmesh.wire.peer import DIGEST_MODULUS, AttemptKind
 
 
@@ -185,7 +193,7 @@ class VoteBuilder:
         vote = Vote(0, 0, self._attempt, number, b"", revision, links, digest, None, waiting_for)
         if not vote.can_commit:  # It is not stored, so its id is no stamp.
             vote_id = context.random_bytes(16)
-            summary = StateSummary(revision, vote_id, None, None) if is_locking else None
+            summary = StateSummary(revision, vote_id, SealedRecord(b""), None) if is_locking else None
             return replace(vote, vote_id=vote_id, summary=summary)
         stamp, index = context.stamps.issue(), self._overlay.index
         summary = context.committed.summarize_vote(stamp, revision, index, values) if is_locking else None
