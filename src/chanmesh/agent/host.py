@@ -162,6 +162,9 @@ class Host:
         if (task := self._readmissions.pop(operator, None)) is not None:
             task.cancel()
 
+    def on_key_replaced(self, operator: str) -> None:
+        self.runners[operator].on_key_replaced()
+
     def on_leader_message(self, operator: str, message: LeaderMessage) -> None:
         self.runners[operator].receive_control(message)
 

@@ -162,6 +162,9 @@ class AgentRunner:
         self._is_control_connected = False
         self._notify_core(lambda core: core.session.set_connected(False), is_urgent=True)
 
+    def on_key_replaced(self) -> None:
+        self._notify_core(lambda core: core.on_key_replaced(), is_urgent=True)
+
     def set_presence(self, peer: str, presence: Presence) -> None:
         self._notify_core(lambda core: core.set_presence(peer, presence))
 

@@ -168,6 +168,7 @@ class AgentService:
             band_plan_violations=tuple(islice(violations, protections.MAX_LISTED_COUNT)),
             pending_protections=tuple(islice(pending, protections.MAX_LISTED_COUNT)),
             pending_withdrawals=tuple(withdrawals),
+            is_frozen=core.is_frozen,
             needs_replacement=core.needs_replacement,
             second_copy=(mirror and mirror.copy) or OperatorDirectory(self._directory).read_last_backup(),
             has_mirror=mirror is not None,

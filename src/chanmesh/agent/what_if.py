@@ -71,7 +71,7 @@ def _describe_disclosures(saved: DeclarationIndex, document: Document) -> Iterat
         for noun, before, after in (
             ("your constraint", old.constraints, new.constraints),
             ("that you would accept its constraint", old.accepted, new.accepted),
-            ("that you would decline its constraint", old.refusals, new.refusals),
+            ("that you would decline its constraint", old.declined, new.declined),
         ):
             known = dict(before)
             yield from (f"{peer} {noun} {name!r}" for name, entry in after if known.get(name) != entry)

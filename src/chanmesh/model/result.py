@@ -179,6 +179,8 @@ class AgentStatus(Struct, frozen=True):
     """A vote that moves a locked cell may still commit."""
     has_unknown_channels: bool = False
     """The store was restored or has lost its state, so other channels than it has may be in force."""
+    is_frozen: bool = False
+    """The store may lack the last revision, and no replacement is in force. Its cells cannot move."""
     needs_replacement: bool = False
     """The agent is frozen, and takes no write but a whole document. False once that is saved."""
     replay_bounds: ReplayBounds = ReplayBounds()

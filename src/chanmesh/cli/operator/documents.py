@@ -125,7 +125,7 @@ async def apply_command(
         raise InputError("--unshare needs the whole document; pass --replace, or run `chanmesh unshare`")
     if defers_offline and not is_replacing:
         raise InputError("--defer-offline needs the whole document; pass --replace")
-    is_frozen = is_replacing and (await read_settled_status(client)).state == "frozen"
+    is_frozen = is_replacing and (await read_settled_status(client)).is_frozen
     numbers = NumberFormat(await client.get_band_plan(), comma=files.comma, allows_withdrawn=is_frozen)
 
     def build_replacement(saved: Document) -> Document:

@@ -68,7 +68,7 @@ def _describe_status(
         yield "Lost", "revisions {} to {}".format(*status.lost_revisions)
     if status.needs_replacement:
         yield "Remedy", f"{FROZEN_REMEDY}; `chanmesh get draft` prints what is known of it"
-    elif status.state == "frozen" and status.waiting_for:
+    elif status.is_frozen and status.waiting_for:
         yield "Remedy", "wait, or repeat `chanmesh apply` with --defer-offline and risk a conflict with them"
     if status.mirror_error:
         yield "Mirror", f"saves are refused, because {status.mirror_error}"
