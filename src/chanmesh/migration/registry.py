@@ -87,6 +87,11 @@ class _Entry3(Struct, array_like=True):
     refuted_count: int = 0
 
 
+class _Change3(Struct, array_like=True):
+    revision: Revision
+    saved_at: float
+
+
 class _Proof3(Struct, array_like=True):
     attempt: Any
     depth: int
@@ -251,19 +256,16 @@ def _convert_record_3(old: _Record3, base_epoch: int) -> MemberRecord:
 
 
 def _convert_saved_revisions(core: Rows, records: Mapping[str, _Record3], next_epoch: int) -> None:
-    pending = {}
-    for name, row in _select_rows(core, "change/").items():
-        revision, saved_at, epoch = (*decode(row), None)[:3]
-        pending[name] = change = PendingChange(
-            decode(encode(revision), type=Revision), saved_at, epoch or next_epoch
-        )
-        core[f"change/{name}"] = encode(change)
+    """Each is dated after the epoch of every store, so that a store which lacks it counts as old."""
+    pending = {name: decode(row, type=_Change3) for name, row in _select_rows(core, "change/").items()}
+    for name, change in pending.items():
+        core[f"change/{name}"] = encode(PendingChange(change.revision, change.saved_at, next_epoch))
     for name, row in _select_rows(core, "dropped/").items():
         del core[f"dropped/{name}"]
-        state_epoch, dropped, epoch = decode(row, type=tuple[int, Revision, int | None])
+        state_epoch, dropped, _ = decode(row, type=tuple[int, Revision, int | None])
         is_last = name not in pending or dropped.number > pending[name].revision.number
         if is_last and state_epoch == records.get(name, _Record3()).state_epoch:
-            core[f"last_saved/{name}"] = encode((dropped, epoch or next_epoch))
+            core[f"last_saved/{name}"] = encode((dropped, next_epoch))
 
 
 def _convert_entry_3(old: _Entry3) -> LogEntry:

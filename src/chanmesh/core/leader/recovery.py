@@ -250,7 +250,7 @@ class RegistryRecovery:
         registry, record, summary = self._registry, self._registry.get_record(operator), sync.summary
         lacks_rows = record.state_epoch and not record.is_lost and operator not in registry.shared_records
         if lacks_rows and summary is not None and _is_whole(summary) and summary.in_force == record.in_force:
-            registry.set_in_force(operator, record.state_epoch, summary, record.stamp_epoch)
+            self._store_summary(operator, record.state_epoch, summary)
             self._list_neighbours(operator, summary.neighbours or ())
             self._sessions.add_recipients((operator,))
         self.links.set_unverified(operator, sync)
@@ -271,7 +271,7 @@ class RegistryRecovery:
         elif (
             summary is not None and report.kind is ReportKind.HELD and self._has_same_state(operator, report)
         ):
-            self._store_summary(operator, report, summary)
+            self._store_summary(operator, report.state_epoch, summary, report.stamp_epoch)
         elif report.kind is ReportKind.CONTRADICTED or not (has_state or registry.has_neighbours(operator)):
             registry.update_record(operator, certain_epoch=CONTRADICTED_EPOCH)
             self._start_listings(operator)
@@ -297,16 +297,18 @@ class RegistryRecovery:
         if summary is None:
             self._registry.clear_state(operator)
         else:
-            self._store_summary(operator, report, summary)
+            self._store_summary(operator, report.state_epoch, summary, report.stamp_epoch)
         saved_epoch = (
             known.epoch if known.revision.identifier == sync.saved.identifier else report.saved_epoch
         )
         self._changes.replace_change(operator, sync.saved, saved_epoch)
 
-    def _store_summary(self, operator: str, report: Report, summary: StateSummary) -> None:
+    def _store_summary(
+        self, operator: str, state_epoch: int, summary: StateSummary, stamp_epoch: int = 0
+    ) -> None:
         registry, record = self._registry, self._registry.get_record(operator)
-        stamp_epoch = record.stamp_epoch if summary.stamp == record.stamp else report.stamp_epoch
-        registry.set_in_force(operator, report.state_epoch, summary, stamp_epoch or registry.next_epoch)
+        stamp_epoch = record.stamp_epoch if summary.stamp == record.stamp else stamp_epoch
+        registry.set_in_force(operator, state_epoch, summary, stamp_epoch or registry.next_epoch)
 
     def _record_links(self, operator: str, digests: Mapping[str, bytes], held_epoch: int) -> None:
         """Tell the registry, and each peer whose state is lost, that `operator` holds a link to that peer."""
