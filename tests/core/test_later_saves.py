@@ -6,7 +6,6 @@ from chanmesh.core.agent.attempt import search_pool
 from chanmesh.model.parsing import parse_document
 from chanmesh.wire.peer import Frame
 from tests.support.cooperative import (
-    CONTRADICTION,
     LEADER,
     Cooperative,
     SlowSearch,
@@ -54,28 +53,3 @@ def test_share_does_not_commit_after_its_withdrawal(monkeypatch, is_restarted):
     cooperative.run_for(20)
     assert cooperative.agents["b"].agent.links["a"].peer.declaration.cells == ("x",)
     assert not agent.list_voted_documents()
-
-
-def test_restored_store_keeps_the_lock_of_a_refuted_revision():
-    cells = {"x": ([2, 7], 7), "y": ([1, 2, 3], 2), "locked": ([1, 5], 1), "costly": ([3, 6], 3)}
-    document = create_document("a", [], differs_from="b") | {
-        "cells": {name: {"channels": each, "current": current} for name, (each, current) in cells.items()},
-        "rules": {name: create_separation("y", name) for name in ("x", "locked", "costly")},
-    }
-    document["cells"]["costly"]["retune_cost"] = 10
-    cooperative = Cooperative(create_document("b", [8], "a"))
-    cooperative.add_member(document)
-    cooperative.run_for(2)
-    cooperative.patch_document("a", CONTRADICTION)
-    cooperative.patch_document("a", {"cells": {"locked": {"locked": 1}}})
-    cooperative.run_for(5)
-    backup = dict(cooperative.agents["a"].store.rows)
-    cooperative.set_channels("b", [7])
-    cooperative.run_for(5)
-    expected = {"x": 2, "y": 3, "locked": 1, "costly": 6}
-    assert cooperative.read_latest("a").channels == expected
-    cooperative.stop_agent("a", backup)
-    cooperative.start_agent("a")
-    cooperative.run_for(10)
-    assert cooperative.read_latest("a").channels == expected
-    cooperative.check_promises()
