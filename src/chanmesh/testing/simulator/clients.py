@@ -45,8 +45,6 @@ class Clients:
         self._recorder = recorder
         self.files: dict[str, list[JsonObject]] = {}
         """Each operator's own copies of its document, the newest last."""
-        self._confirmed_disks: dict[str, object] = {}
-        """For each operator, the store that has acknowledged a confirmation."""
 
     def save_document(self, data: JsonObject) -> None:
         """Save `data`, and retry until it is acknowledged or the operator has a newer file."""
@@ -80,12 +78,11 @@ class Clients:
             self.submit_document(data, True, defers_offline, is_patch)
 
     def needs_document(self, operator: str) -> bool:
-        """Return whether the agent's status asks for a document. One confirmation on a disk must suffice."""
+        """Return whether the agent's status asks for a document."""
         driver = self._get_responsive_driver(operator)
         if driver is None or driver.agent.is_marked or operator not in self.files:
             return False
-        is_asking = driver.agent.needs_replacement or not driver.agent.saved_revision
-        return is_asking and self._confirmed_disks.get(operator) is not driver.store
+        return driver.agent.needs_replacement or not driver.agent.saved_revision
 
     def supply_lost_document(
         self, operator: str, data: JsonObject | None = None, defers_offline: bool = False
@@ -220,8 +217,6 @@ class Clients:
     def _record_acknowledgement(self, driver: AgentDriver, save: Save) -> None:
         scheduler = self._cluster.scheduler
         save.acknowledged_at = scheduler.now
-        if save.request and save.request.is_confirmation:
-            self._confirmed_disks[driver.operator] = driver.store
 
         def confirm_save() -> None:
             save.confirmed_at = scheduler.now

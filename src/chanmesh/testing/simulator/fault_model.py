@@ -13,7 +13,7 @@ from chanmesh.testing.simulator.history import DiskFault, History, Save
 
 
 def _was_read(history: History, operator: str, since: float, until: float) -> bool:
-    """A result with channels shows that the store and the registry have compared their states after `since`."""
+    """A result with channels shows that the store and the registry have agreed after `since`."""
     read = history.find_last_read(operator, until, has_channels=True)
     return read is not None and read.started_at >= since
 

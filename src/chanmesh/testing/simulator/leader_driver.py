@@ -76,7 +76,7 @@ class LeaderDriver(Process):
     def remove_member(self, operator: str) -> None:
         self.sessions.pop(operator, None)
         self.leader.remove_member(operator)
-        removal = self._removals[operator] = Removal(self.leader.epoch + 1, is_current=True)
+        removal = self._removals[operator] = Removal(self.leader.next_epoch, is_current=True)
         self.leader.set_removal(operator, removal)
         self.request_step()
 

@@ -22,7 +22,7 @@ class LivelockError(Exception):
 
 def _is_frozen(history: History, operator: str, result: Result | None) -> bool:
     """Return whether `operator` has asked for a document, and has given no channels since."""
-    times = history.freezes.get(operator, ())
+    times = history.freezes.get(operator, [])
     read = history.find_last_read(operator, inf, has_channels=True)
     return bool(times) and not (result and result.channels) and (read is None or read.ended_at <= times[-1])
 
@@ -31,6 +31,11 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     history, leader = recorder.history, cluster.leader
     running = {name: driver for name, driver in cluster.agents.items() if driver.is_running}
     audit = leader.leader.get_status(leader.read_clock()).audit
+    # The band plan can refuse every file of an operator, which then has no document.
+    results = {name: each for name, each in results.items() if each.saved_revision or each.revision}
+    running = {
+        name: each for name, each in running.items() if each.agent.saved_revision or each.agent.is_frozen
+    }
     saved = {name: recorder.get_saved_revision(driver) for name, driver in running.items()}
     statuses = {name: driver.agent.get_status() for name, driver in running.items()}
     frozen = frozenset(name for name in running if _is_frozen(history, name, results.get(name)))

@@ -14,7 +14,7 @@ from chanmesh.testing.simulator.history import DiskFault, History
 def check_freezes(history: History) -> Iterator[str]:
     for operator, times in history.freezes.items():
         for time in times:
-            faults = history.list_disk_faults(operator, _find_last_recovery(history, operator, time), time)
+            faults = _list_open_faults(history, operator, time)
             if has_undetectable_fault(history, operator, 0.0, time):
                 continue  # A neighbour's copy can reveal such a store at any later time.
             if not faults:
@@ -23,15 +23,26 @@ def check_freezes(history: History) -> Iterator[str]:
                 yield f"{operator} was frozen at {time} s, with its last saved revision and a certain record"
 
 
-def _find_last_recovery(history: History, operator: str, time: float) -> float:
-    """Return when `operator` last gave a result, or saved a document while it was frozen."""
+def _list_open_faults(history: History, operator: str, time: float) -> list[DiskFault]:
+    """Return the faults since the last channels of `operator` that no confirmed document has answered.
+
+    A silently old store can take a document before a leader shows it its age.
+    """
     read = history.find_last_read(operator, time, has_channels=True)
-    confirmations = (
+    confirmed_times = [
         save.time
         for save in history.saves.get(operator, ())
         if save.request and save.request.is_confirmation and save.acknowledged_at <= time
-    )
-    return max([read.started_at if read else 0.0, *confirmations])
+    ]
+    return [
+        fault
+        for fault in history.list_disk_faults(operator, read.started_at if read else 0.0, time)
+        if max(confirmed_times, default=0.0) <= fault.time
+        or (
+            fault.kind == "rolled_back"
+            and sum(fault.time <= each < time for each in history.freezes[operator]) < 2
+        )
+    ]
 
 
 def _may_need_document(history: History, operator: str, fault: DiskFault, time: float) -> bool:

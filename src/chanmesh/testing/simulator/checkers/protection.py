@@ -50,7 +50,7 @@ def _list_told_states(history: History, operator: str, epoch: Epoch) -> list[Ope
 
 
 def _check_told_channels(history: History) -> Iterator[str]:
-    """A member that was told channels gives no result without any, unless its disk is lost or it is revoked."""
+    """Only a lost disk or a revocation takes the channels out of a member's results."""
     told: dict[str, Read] = {}
     for read in history.reads:
         operator = read.result.operator
