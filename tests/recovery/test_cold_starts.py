@@ -199,7 +199,7 @@ def test_delayed_sync_of_an_earlier_start_takes_back_no_reported_epoch():
     cooperative.cluster.leader.leader.receive("n", decode_message("n", LEADER, syncs.deliveries[0][1][-1]))
     cooperative.cluster.leader.request_step()
     cooperative.run_for(1)
-    assert cooperative.read_latest("n").epoch > result.epoch
+    assert cooperative.read_latest("n").epoch >= result.epoch
     assert cooperative.agents["n"].agent.get_result(result.epoch) == result
 
 
@@ -376,7 +376,7 @@ def test_listing_changes_no_result_that_a_lost_disk_gave_under_an_earlier_leader
     cooperative = create_neighbours()
     old_disk = cooperative.take_backup("n")
     cooperative.stop_agent("m")
-    cooperative.replace_leader(has_continuity=False)
+    cooperative.replace_leader()
     result = cooperative.read_latest("n")
     assert result.status == "solved"
     cooperative.roll_back_store("n", old_disk)

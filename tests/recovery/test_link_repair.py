@@ -117,6 +117,9 @@ def test_unreadable_link_update_invalidates_only_its_link(monkeypatch):
     hub = create_document("h", [8, 9], "abc") | {"constraints": {"c": create_separation("x", "c/x")}}
     cooperative = Cooperative(hub, *leaves)
     cooperative.stop_agent("c")
+    # The checkers allow an unverified link only after a fault of a disk.
+    cooperative.roll_back_store("a", cooperative.take_backup("a"))
+    cooperative.start_agent("a")
     agent = cooperative.agents["h"].agent
     links = {peer: agent.links[peer] for peer in "bc"}
     with monkeypatch.context() as patch:

@@ -126,4 +126,5 @@ def test_link_from_before_a_revocation_that_the_registry_has_lost_blocks_no_chan
     cooperative.set_channels("a", [2])
     assert cooperative.wait_for_commit("a", 30)
     result = cooperative.read_latest("a")
-    assert (result.assignment, result.unverified) == ({"x": 2}, ("b",))
+    assert (result.assignment, result.unbound) == ({"x": 2}, ("b",))
+    cooperative.check_promises()
