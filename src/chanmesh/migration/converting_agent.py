@@ -22,7 +22,7 @@ class Conversion(Struct, frozen=True):
     """The row of a converted store until its first update."""
 
     has_implied_consent: bool
-    """The store had format 1, so its unapplied link updates may have constraints that bound by implication."""
+    """The store had format 1, so its log may have constraints that bound by implication."""
 
 
 class _OldEndUpdate(Struct, frozen=True, array_like=True):

@@ -1,4 +1,4 @@
-"""Converts a store of format 1 (releases 0.1.0 and 0.2.0), 2 (0.3.0) or 3 (0.4.0 to 0.6.0) to the present one.
+"""Converts a store of format 1 (releases 0.1.0 and 0.2.0), 2 (0.3.0) or 3 (0.4.0 to 0.6.0) to format 4.
 
 Each step converts to the next format, and reads the writes of the previous steps.
 """
