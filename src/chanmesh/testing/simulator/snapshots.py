@@ -43,7 +43,8 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         name: state
         for name in cluster.agents
         for epoch in history.epochs[-1:]
-        if (state := next(history.iterate_states(name, epoch), None))
+        if (name in epoch.in_force or name in frozen)
+        and (state := next(history.iterate_states(name, epoch), None))
     }
     audit_state = audit.state if audit else None
     return Snapshot(results, saved, audit_state, statuses, states, frozen, history.band_plans[-1][1])

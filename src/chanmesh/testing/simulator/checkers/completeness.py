@@ -206,7 +206,8 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
             yield f"{operator} stays refuted, although its revision fits those in force"
         if withdrawn := snapshot.withdrawn.intersection((result.assignment or {}).values()):
             yield f"{operator} is {result.status} on the withdrawn channels {sorted(withdrawn)}"
-        yield from _check_listing(snapshot, operator)
+        if operator not in snapshot.frozen:
+            yield from _check_listing(snapshot, operator)
 
 
 def _check_listing(snapshot: Snapshot, operator: str) -> Iterator[str]:

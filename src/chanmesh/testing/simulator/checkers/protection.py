@@ -72,6 +72,8 @@ def _check_results(history: History, epoch: Epoch) -> Iterator[str]:
         states = _list_told_states(history, operator, epoch)
         if not states or (states[0].epoch.history_id == epoch.history_id and operator in epoch.in_force):
             continue
+        if has_undetectable_fault(history, operator, states[-1].epoch.time, epoch.time):
+            continue
         for neighbour, revision in epoch.in_force.items():
             for result in history.results.get((neighbour, epoch.number), ())[:1]:
                 if neighbour == operator or not result.channels or operator in result.unverified:
