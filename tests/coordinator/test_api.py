@@ -29,7 +29,7 @@ PROTECTED_ROUTES = [
     ("GET", "/v1/band-plan"),
     ("PUT", "/v1/band-plan"),
     ("DELETE", "/v1/band-plan"),
-    ("PUT", "/v1/feature-level"),
+    ("POST", "/v1/registry/confirmation"),
     ("POST", "/v1/authority/rotation"),
 ]
 
@@ -61,9 +61,6 @@ async def test_bad_requests_name_the_cause_and_change_nothing(tmp_path):
         ("PATCH", "/v1/settings", '{"nightly_time": "2 am"}', 400, "2 am"),
         ("PATCH", "/v1/settings", '{"relays": ["relay1"]}', 400, "relay1"),
         ("PUT", "/v1/band-plan", '{"unit_hz": 1000}', 400, "bands"),
-        ("PUT", "/v1/feature-level", '{"level": 99}', 409, "upgrade it first"),
-        ("PUT", "/v1/feature-level", '{"level": 2}', 409, "cannot be lowered"),
-        ("PUT", "/v1/feature-level", '{"level": 1e30}', 400, "level"),
         ("POST", "/v1/authority/rotation", '{"action": "undo"}', 400, "undo"),
         ("DELETE", "/v1/attempts/12ab", None, 409, "no attempt '12ab'"),
         ("GET", "/v1/epochs?after=last", None, 400, "last"),

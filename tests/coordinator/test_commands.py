@@ -24,7 +24,7 @@ def test_backup_replaces_only_a_backup_that_it_supersedes(shell, tmp_path):
     shell.run("cooperative", "backup", "registry.backup")
 
     stop_process(coordinator)
-    for name in ("registry.sqlite", "revocations.json"):
+    for name in ("registry.sqlite", "replica-state.sqlite"):
         (tmp_path / "cooperative" / name).unlink()
     coordinator = shell.start_coordinator()
     check_refusal("registry.backup", "has lost (1, such as 'alder')")
@@ -71,8 +71,6 @@ def test_policy_commands_show_what_they_published(shell):
     shell.run(*shell.run("cooperative", "invite", "relay1").stdout.split()[-2:], "--data-dir", "relay1")
     assert "relay1" in shell.run("cooperative", "members", "--condition", "never_started").stdout
     assert shell.read_json("cooperative", "relays", "relay1") == ["relay1"]
-    level = shell.read_json("cooperative", "feature-level")["max_feature_level"]
-    assert "upgrade" in shell.run("cooperative", "feature-level", str(level + 1), exit_codes=(1,)).stderr
     assert "rotating to number 2" in shell.run("cooperative", "rotate-ca", "start").stdout
     shell.run("cooperative", "rotate-ca", "finish", exit_codes=(1,))
 
@@ -85,3 +83,23 @@ def test_nightly_run_names_the_members_that_did_not_answer(shell):
     stop_process(birch)
     assert "No answer from: birch." in shell.run("cooperative", "solve", "--wait").stdout
     assert "no answer from birch" in shell.run("cooperative", "status").stdout
+
+
+def test_confirm_registry_ends_the_listings_of_a_restart_but_not_those_of_a_restore(shell):
+    coordinator = shell.start_coordinator()
+    shell.enrol_operator("alder", "birch")
+    birch = shell.enrol_operator("birch", "alder")
+    shell.set_channels("birch", [1])
+    shell.run("cooperative", "backup", "registry.backup")
+    for process in (birch, coordinator):
+        stop_process(process)
+    coordinator = shell.start_coordinator()
+    assert "confirm-registry" in shell.run("cooperative", "status").stdout
+    assert shell.read_json("cooperative", "confirm-registry") == {"registry": "confirmed", "unreported": []}
+    assert "Unreported" not in shell.run("cooperative", "status").stdout
+
+    stop_process(coordinator)
+    shell.run("cooperative", "restore", "registry.backup")
+    shell.start_coordinator()
+    assert "it was restored" in shell.run("cooperative", "confirm-registry", exit_codes=(1,)).stderr
+    assert "birch" in shell.read_json("cooperative", "status")["unreported"]

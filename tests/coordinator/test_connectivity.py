@@ -2,16 +2,12 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.control_protocol import wire
-from chanmesh.coordinator import uplink
 from chanmesh.coordinator.replica.replica_links import LeaderAddress
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
 from chanmesh.net.revocations import Revocation, encode_statement
-from chanmesh.versions import get_build
 from tests.support.control_plane import (
     Cooperative,
     create_document,
@@ -49,19 +45,6 @@ async def test_agent_knows_why_it_has_no_session(tmp_path):
         assert "new token" in await wait_for_state(hosts["birch"], "birch", "revoked")
         await cooperative.stop_replica()
         assert cooperative.addresses[0] in await wait_for_state(hosts["cedar"], "cedar", "unreachable")
-
-
-@run_async
-async def test_agent_below_the_feature_level_loses_its_session_and_is_told_why(tmp_path):
-    async with Cooperative(tmp_path) as cooperative:
-        host = await start_agent_host(cooperative, cooperative.provision("alder"))
-        await wait_for_state(host, "alder", "connected")
-        replica = cooperative.replicas[0]
-        level = get_build().max_level + 1
-        replica.router.publish(uplink.Publication(policy=replace(replica.router.policy, feature_level=level)))
-        assert f"requires level {level}; upgrade" in await wait_for_state(host, "alder", "outdated")
-        await wait_until(lambda: replica.counters["refused_claims"])
-        assert (await cooperative.client.get_status()).online_count == 0
 
 
 @run_async

@@ -6,8 +6,8 @@ from chanmesh.coordinator import backup
 from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.coordinator.registry.etcd_gateway import EtcdRefusalError
 from chanmesh.coordinator.replica import replica_links
-from tests.coordinator.test_registry import create_rows, open_etcd
 from tests.support.control_plane import Cooperative, wait_until
+from tests.support.registry import create_rows, open_etcd
 from tests.support.slow_link import SlowLink
 from tests.support.transport import run_async
 

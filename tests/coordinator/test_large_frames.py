@@ -3,11 +3,12 @@
 from collections import Counter
 from unittest.mock import Mock
 
-from chanmesh.control_protocol import wire
 from chanmesh.control_protocol.policy_copies import ReplicaPolicy
+from chanmesh.coordinator.replica.replica_revocations import ReplicaRevocations
+
+from chanmesh.control_protocol import wire
 from chanmesh.coordinator import uplink
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
-from chanmesh.coordinator.replica.replica_revocations import ReplicaRevocations
 from chanmesh.coordinator.replica.router import Host, Router
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
 from chanmesh.net import pki

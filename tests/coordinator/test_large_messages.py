@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from chanmesh import limits, versions
+from chanmesh import limits
 from chanmesh.control_protocol import wire
 from chanmesh.coordinator import uplink
 from chanmesh.coordinator.registry import etcd as etcd_module
@@ -15,8 +15,8 @@ from chanmesh.coordinator.replica.replica_links import serve_follower
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.control import LinkVote, LogEntry, Revision, Update, Vote
 from chanmesh.wire.peer import AttemptId, AttemptKind
-from tests.coordinator.test_registry import acquire_lease
 from tests.support.control_plane import Cooperative, create_sync, wait_until
+from tests.support.registry import acquire_lease
 from tests.support.slow_link import SlowLink
 from tests.support.transport import run_async
 
@@ -50,8 +50,8 @@ async def test_message_above_the_frame_limit_reaches_the_leader(tmp_path, messag
 
 
 @run_async
-async def test_message_that_an_old_replica_cannot_take_spares_co_hosted_operators(tmp_path, monkeypatch):
-    monkeypatch.setattr(versions, "_BUILD", versions.Build("0.5.0", 5, 5))
+async def test_message_above_the_limit_spares_co_hosted_operators(tmp_path, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_CONTROL_MESSAGE_BYTES", 16 << 20)
     async with Cooperative(tmp_path) as cooperative:
         host = await cooperative.connect_host(*map(cooperative.provision, ("hub", "cedar")))
         connection, received = host.client._connection, record_leader_messages(cooperative)

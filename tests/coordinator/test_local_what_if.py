@@ -5,8 +5,8 @@ import pytest
 from chanmesh.agent.api.backend import Edit
 from chanmesh.control_client.client import ControlClient
 from chanmesh.wire.control import Sync
-from tests.coordinator.test_lost_membership import RestorableCooperative
 from tests.support.control_plane import create_document, wait_until
+from tests.support.coordinator import RestorableCooperative
 from tests.support.transport import run_async
 
 

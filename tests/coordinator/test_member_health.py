@@ -1,21 +1,18 @@
-"""Members' versions, last contact, certificates and conditions, and the feature level."""
+"""Members' versions, last contact, certificates and conditions."""
 
-import asyncio
 import time
 
-import pytest
-
 from chanmesh import versions
+from chanmesh.control_client.client import ControlClient, ControlListener
 from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.coordinator.api.metrics import render_metrics
 from chanmesh.coordinator.leadership import administration
-from chanmesh.errors import ConflictError, IncompatibleReplicaError
+from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.net import pki
 from tests.support.control_plane import Cooperative, create_token, wait_until
 from tests.support.transport import run_async
 
 BUILD = versions.get_build()
-NEXT_BUILD = versions.Build("next", BUILD.min_level, BUILD.max_level + 1)
 
 
 async def wait_for_member(cooperative, operator, state):
@@ -76,39 +73,18 @@ async def test_certificate_of_an_offline_member_is_reported_before_it_expires(tm
             assert (await cooperative.client.get_status()).conditions == expected
 
 
-@run_async
-async def test_feature_level_names_the_member_that_it_leaves_behind(tmp_path, monkeypatch):
-    async with Cooperative(tmp_path) as cooperative:
-        alder = cooperative.provision("alder")
-        await (await cooperative.connect_host(alder)).client.close()
-        await cooperative.stop_replica()
-        monkeypatch.setattr(versions, "_BUILD", NEXT_BUILD)
-        await cooperative.start_replica()
-        await cooperative.connect_host(cooperative.provision("birch"))
-        status = await cooperative.client.get_status()
-        assert (status.feature_level, status.max_feature_level) == (BUILD.max_level, BUILD.max_level)
-        with pytest.raises(ConflictError, match=": alder; with --force"):
-            await cooperative.client.raise_feature_level(NEXT_BUILD.max_level)
-        await cooperative.client.raise_feature_level(NEXT_BUILD.max_level, is_forced=True)
-        assert (await cooperative.client.get_status()).conditions == {"outdated": ("alder",)}
-        assert (await cooperative.connect_host(alder)).client.policy.feature_level == NEXT_BUILD.max_level
-        assert (await cooperative.client.get_status()).conditions == {}
-
-        await cooperative.stop_replica()
-        monkeypatch.undo()
-        await cooperative.start_replica()
-        with pytest.raises(IncompatibleReplicaError, match=f"feature level is {NEXT_BUILD.max_level}"):
-            await asyncio.wait_for(cooperative.replicas[0].wait_for_failure(), 60)
+class SilentListener(ControlListener):
+    """Like a relay, it sends no `Sync`."""
 
 
 @run_async
-async def test_only_a_new_cooperative_starts_at_the_highest_feature_level(tmp_path):
+async def test_relay_is_online_and_needs_no_band_plan(tmp_path):
     async with Cooperative(tmp_path) as cooperative:
-        assert (await cooperative.client.get_status()).feature_level == BUILD.max_level
-        await cooperative.stop_replica()
-        (cooperative.directories[0].path / "policy.json").unlink()  # It would return the level.
-        for path in cooperative.path.glob("replica0/registry.sqlite*"):
-            path.unlink()
-        await cooperative.start_replica()
-        await cooperative.connect_host(cooperative.provision("alder"))
-        assert (await cooperative.client.get_status()).feature_level == BUILD.min_level
+        relay = ControlClient([cooperative.provision("relay")], SilentListener())
+        cooperative.push_async_callback(relay.close)
+        relay.start("127.0.0.1:1")
+        await wait_until(lambda: relay.get_state("relay")[0] == "connected")
+        await cooperative.client.change_settings({"relays": ["relay"]})
+        await cooperative.client.publish_band_plan(BandPlan(12_500, (Band(1, 8),)), is_confirmed=True)
+        (member,), status = await cooperative.client.list_members(), await cooperative.client.get_status()
+        assert (member.condition, status.conditions, status.online_count) == (None, {}, 1)

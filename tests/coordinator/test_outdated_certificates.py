@@ -10,9 +10,8 @@ from chanmesh.control_client.member_files import MemberFiles
 from chanmesh.coordinator.leadership import rotation
 from chanmesh.errors import IncompatibleReplicaError
 from chanmesh.net import pki
-from tests.coordinator.test_lost_membership import RestorableCooperative, shift_clock
-from tests.coordinator.test_rotation import rotate_authority
 from tests.support.control_plane import Cooperative, wait_until
+from tests.support.coordinator import RestorableCooperative, rotate_authority, shift_clock
 from tests.support.transport import run_async
 
 

@@ -5,11 +5,8 @@ import shutil
 
 import pytest
 
-from chanmesh.coordinator.leadership import rotation
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.errors import ChanmeshError, IncompatibleReplicaError
-from chanmesh.net import pki
-from tests.core.test_documented_limits import parametrize_trigger
 from tests.support.control_plane import Cooperative, wait_until
 from tests.support.transport import run_async
 
@@ -70,17 +67,3 @@ async def test_new_cooperative_leaves_the_registry_of_another_unchanged(tmp_path
         (tmp_path / "old").rename(directory)
         await old.start_replica()
         assert await wait_until(old.get_member_states) == {"alder": "invited"}
-
-
-@parametrize_trigger("has_missed_start", "nothing that the leader can read names the first successor")
-def test_rotation_after_a_missed_start_keeps_the_first_successor(tmp_path, has_missed_start):
-    issuer = pki.Issuer.create(pki.AUTHORITY_NAME)
-    first, second = pki.Authority(issuer), pki.Authority(issuer)
-    lost = rotation.RotationRecord({}, {}, first, 0)
-    lost.start_rotation(0)
-    for authority in (first,) if has_missed_start else (first, second):
-        rotation.apply_rotation(lost.latest, authority, tmp_path)
-    record = rotation.RotationRecord({}, {}, second, 0)
-    record.start_rotation(0)
-    rotation.apply_rotation(record.latest, first, tmp_path)
-    assert lost.latest.certificate_pem in first.certificate_pem

@@ -9,21 +9,12 @@ import pytest
 from chanmesh import limits
 from chanmesh.control_client import client
 from chanmesh.control_protocol import wire
-from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.leadership import term as leadership
-from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
-from chanmesh.errors import ConflictError, InputError
 from chanmesh.net import pki
 from chanmesh.wire.control import Presence
-from tests.support.control_plane import (
-    Cooperative,
-    create_sync,
-    receive_frame,
-    wait_for_solution,
-    wait_until,
-)
+from tests.support.control_plane import Cooperative, create_sync, receive_frame, wait_for_solution, wait_until
 from tests.support.transport import run_async
 
 
@@ -221,81 +212,6 @@ async def test_operator_moves_between_replicas(tmp_path, etcd):
         await asyncio.gather(*(client.get_status() for client in cooperative.clients.values()))
         second.client.send("alder", create_sync(2))
         await wait_until(lambda: second.messages[-1][1].sequence == 2)
-
-
-@run_async
-async def test_restore_of_an_old_backup_keeps_later_changes_and_revocations(tmp_path, etcd):
-    async with Cooperative(tmp_path, 1, etcd) as cooperative:
-        services = [await cooperative.start_agent(*pair) for pair in (("alder", "birch"), ("birch", "alder"))]
-        epoch, _ = await wait_for_solution(services)
-        await cooperative.client.invite_operators(["cedar"])
-        path = tmp_path / "backup"
-        path.write_bytes(await cooperative.client.download_backup())
-        backup = read_backup(path, cooperative.authority)
-        with pytest.raises(InputError, match="another cooperative"):
-            read_backup(path, pki.Authority.create())
-        path.write_bytes(path.read_bytes()[:-1])
-        with pytest.raises(InputError, match="not a complete"):
-            read_backup(path, cooperative.authority)
-
-        await services[0].patch_document({"cells": {"north": {"channels": [9]}}}, None, None)
-        epoch, channels = await wait_for_solution(services, after=epoch)
-        await cooperative.client.revoke_member("dogwood", is_forced=True)
-        registry = cooperative.open_registry()
-        cooperative.push_async_callback(registry.close)
-        with pytest.raises(ConflictError, match="stop every replica"):
-            await restore_backup(backup, registry)
-        await cooperative.stop_replica()
-        await restore_backup(backup, registry)
-        await cooperative.start_replica()
-        assert (await wait_for_solution(services, after=epoch))[1] == channels
-        states = await cooperative.get_member_states()
-        assert states == {"alder": "online", "birch": "online", "dogwood": "revoked"}
-
-
-@pytest.mark.parametrize("fault", ["none", "older_copy", "lost_file"])
-@run_async
-async def test_registry_rollback_is_detected_before_any_member_connects(tmp_path, fault):
-    async with Cooperative(tmp_path) as cooperative:
-        path = cooperative.directories[0].registry_path
-        pairs = (("alder", "birch"), ("birch", "alder"))
-        services = [await cooperative.start_agent(*pair) for pair in pairs]
-        epoch, _ = await wait_for_solution(services)
-        await cooperative.stop_replica()
-        older_content = path.read_bytes()
-        await cooperative.start_replica()
-        await services[0].patch_document({"cells": {"north": {"channels": [9]}}}, None, None)
-        await wait_for_solution(services, after=epoch)
-        epoch = (await cooperative.client.get_status()).epoch
-        await cooperative.stop_replica()
-        for operator, _ in pairs:
-            await cooperative.stop_agent(operator)
-        if fault == "older_copy":
-            path.write_bytes(older_content)
-        elif fault == "lost_file":
-            path.unlink()
-        for _ in range(2):
-            await cooperative.start_replica()
-            status = await cooperative.client.get_status()
-            assert status.epoch > epoch and status.verdict == ("solved" if fault == "none" else None)
-            await cooperative.stop_replica()
-
-
-@run_async
-async def test_replica_that_never_led_notices_an_empty_registry(tmp_path, etcd, monkeypatch):
-    async with Cooperative(tmp_path, 2, etcd) as cooperative:
-        leader = await cooperative.find_leader()
-        services = [await cooperative.start_agent(*pair) for pair in (("alder", "birch"), ("birch", "alder"))]
-        epoch, _ = await wait_for_solution(services)
-        await wait_until(cooperative.directories[1 - leader].epoch_marker_path.exists)
-        for operator in ("alder", "birch"):
-            await cooperative.stop_agent(operator)
-        for index in (1 - leader, leader):
-            await cooperative.stop_replica(index)
-        empty = EtcdRegistry(etcd.urls, etcd.tls_directory, f"{tmp_path}-empty/")
-        monkeypatch.setattr(cooperative, "open_registry", lambda index: empty)
-        await cooperative.start_replica(1 - leader)
-        assert (await wait_until(cooperative.client.get_status)).epoch > epoch
 
 
 @run_async

@@ -8,13 +8,7 @@ import pytest
 
 from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.net import pki
-from chanmesh.net.connection import (
-    ConnectionOptions,
-    Listener,
-    connect,
-    format_address,
-    parse_address,
-)
+from chanmesh.net.connection import ConnectionOptions, Listener, connect, format_address, parse_address
 from chanmesh.net.framing import FrameDecoder
 from chanmesh.net.monitor import ConnectionMonitor
 from chanmesh.net.preface import encode_preface
@@ -170,7 +164,7 @@ async def test_version_2_peer_is_refused_and_learns_this_version(server, client)
         assert await reader.read() == encode_frames([encode_preface()])
         writer.close()
         await wait_until(lambda: refused)
-    assert refused[0].peer_build.max_level == 2
+    assert refused[0].peer_build.protocol_version == 2
 
 
 @run_async

@@ -2,9 +2,6 @@
 
 import asyncio
 
-import pytest
-
-from chanmesh import versions
 from chanmesh.net import pki
 from chanmesh.net.connection import ConnectionOptions, Listener, connect
 from chanmesh.net.monitor import ConnectionMonitor
@@ -33,10 +30,8 @@ async def wait_for_ticks(connection, tick_count):
     await wait_until(lambda: len(ticks) >= tick_count or connection.is_closed)
 
 
-@pytest.mark.parametrize("protocol_version", [5, 6])
 @run_async
-async def test_frame_that_outlasts_the_heartbeat_timeout_arrives(tmp_path, monkeypatch, protocol_version):
-    monkeypatch.setattr(versions, "_BUILD", versions.Build("test", 5, protocol_version))
+async def test_frame_that_outlasts_the_heartbeat_timeout_arrives(tmp_path):
     async with SlowLink("", 100_000) as link:
         client, server = await connect_through(link, tmp_path)
         client.send(bytes(700_000))

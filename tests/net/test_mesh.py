@@ -7,7 +7,6 @@ import pytest
 from chanmesh.net.connection import connect
 from chanmesh.net.mesh_options import MeshOptions
 from chanmesh.testing.launcher.etcd import reserve_loopback_port
-from chanmesh.versions import get_build
 from chanmesh.wire.control import Presence
 from tests.support.mesh_network import Network
 from tests.support.transport import create_identity, run_async, wait_until
@@ -182,18 +181,3 @@ async def test_malformed_envelopes_do_not_affect_later_messages(network):
         await wait_until(lambda: ("b", "a", b"payload") in receiver.messages)
         assert receiver.get_metric("malformed_message_count") > 2900
         assert not connection.is_closed
-
-
-@run_async
-async def test_host_below_the_feature_level_is_cut_off_in_both_directions(network):
-    with network:
-        member, outdated = await network.add_node("a"), await network.add_node("b")
-        outdated.mesh.send("b", "a", b"before")
-        await wait_until(lambda: member.messages)
-        member.mesh.set_feature_level(get_build().max_level + 1)
-        await wait_until(lambda: member.get_metric("peer_connections") == 0)
-        member.mesh.send("a", "b", b"after")
-        outdated.mesh.send("b", "a", b"after")
-        for metric in ("peer_dial_failure_count", "peer_refused_connection_count"):
-            await wait_until(lambda metric=metric: member.get_metric(metric) >= 2)
-        assert (member.messages, outdated.messages) == ([("b", "a", b"before")], [])

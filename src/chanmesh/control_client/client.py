@@ -26,10 +26,7 @@ from chanmesh.net import pki
 from chanmesh.net.connection import Connection, describe_error
 from chanmesh.net.preface import VersionMismatchError
 from chanmesh.net.relay.client import Relay
-from chanmesh.net.removal_marker import (
-    is_certificate_removed,
-    save_removal_marker,
-)
+from chanmesh.net.removal_marker import is_certificate_removed, save_removal_marker
 from chanmesh.versions import Build, get_build
 from chanmesh.wire.control import AgentMessage, LeaderMessage
 

@@ -5,11 +5,7 @@ from pathlib import Path
 
 import click
 
-from chanmesh.cli.cooperative.connection import (
-    add_directory_option,
-    add_etcd_options,
-    pass_client,
-)
+from chanmesh.cli.cooperative.connection import add_directory_option, add_etcd_options, pass_client
 from chanmesh.cli.operator.output import format_names, format_time, print_json, print_line
 from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE, FILE, add_json_option
 from chanmesh.cli.settings import ADDRESS

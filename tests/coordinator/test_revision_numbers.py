@@ -1,16 +1,13 @@
-"""Revision numbers outlast a registry, in the one that `restore` replaces or in a replica's copy."""
+"""A replica's state keeps the last saved revisions through a lost or restored registry."""
 
 import shutil
 
 import pytest
 
 from chanmesh.agent.api.backend import Edit
-from chanmesh.coordinator.leadership.tables import CORE_PREFIX
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
-from chanmesh.wire.control import Standing
-from tests.coordinator.test_lost_membership import RestorableCooperative, request_channel
-from tests.coordinator.test_rollback import solve_channels
 from tests.support.control_plane import create_document, wait_for_solution, wait_until
+from tests.support.coordinator import RestorableCooperative, request_channel, solve_channels
 from tests.support.transport import run_async
 
 
@@ -67,20 +64,6 @@ async def test_intact_store_lacks_no_revision_after_a_restore(tmp_path, is_in_ba
         await wait_until(lambda: alder.read_assignment(revision=number))
         assert (await solve_channels(alder, "north", [1])).revision == number + 1
         assert (await wait_for_solution([alder, birch]))[1] == [1, 2]
-
-
-@run_async
-async def test_restore_replaces_a_registry_whose_core_is_damaged(tmp_path):
-    async with RestorableCooperative(tmp_path) as cooperative:
-        services = await cooperative.start_pair()
-        await cooperative.save_backup()
-        await cooperative.stop_replica()
-        registry = cooperative.open_registry()
-        await registry.commit({f"{CORE_PREFIX}member/alder": b"damaged"})
-        await registry.close()
-        await cooperative.restore_registry()
-        await cooperative.start_replica()
-        assert (await wait_for_solution(services))[1] == [1, 2]
 
 
 @pytest.mark.parametrize("is_lost_again", [False, True])
@@ -156,7 +139,7 @@ async def test_former_follower_has_the_revision_numbers_after_etcd_is_lost(tmp_p
         await cooperative.stop_agent("alder")
         leader = await cooperative.find_leader()
         await cooperative.clients[1 - leader].get_status()  # The reply follows the earlier publications.
-        await wait_until(cooperative.directories[1 - leader].epoch_marker_path.exists)
+        await wait_until(lambda: cooperative.replicas[1 - leader].state.epoch)
         for index in (1 - leader, leader):
             await cooperative.stop_replica(index)
         empty = EtcdRegistry(etcd.urls, etcd.tls_directory, f"{tmp_path}-empty/")
@@ -181,18 +164,3 @@ async def test_copy_of_a_replica_reveals_only_an_old_store(tmp_path, is_store_ol
         alder = await cooperative.restart_agent("alder")
         await wait_for_report(alder)
         assert alder.get_status().lost_revisions == ((number, number) if is_store_old else None)
-
-
-@pytest.mark.parametrize("content", [b"", b"\xff{", b'{"alder": 1}', None], ids=str)
-@run_async
-async def test_damaged_or_outdated_copy_does_not_stop_a_recovery(tmp_path, content):
-    async with RestorableCooperative(tmp_path) as cooperative:
-        services = await cooperative.start_pair()
-        await cooperative.copy_disk()
-        await solve_channels(services[0], "north", [3])
-        await cooperative.stop_replica()
-        path = cooperative.directories[0].revisions_path
-        path.write_bytes((tmp_path / "disk-copy" / path.name).read_bytes() if content is None else content)
-        cooperative.directories[0].registry_path.unlink()
-        await cooperative.start_replica()
-        assert (await wait_for_solution(services))[1] == [3, 2]

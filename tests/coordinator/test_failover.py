@@ -1,9 +1,16 @@
-"""What shortens the recovery from a failed or restarted replica."""
+"""A failed or restarted replica delays little, and a failover makes no record uncertain."""
+
+import time
+
+import pytest
 
 from chanmesh.coordinator.leadership import balancing
 from chanmesh.coordinator.registry.etcd import EtcdLease, EtcdRegistry
+from chanmesh.coordinator.registry.interface import RegistryError
+from chanmesh.coordinator.replica import continuity
 from chanmesh.wire.control import Presence
 from tests.support.control_plane import Cooperative, wait_until
+from tests.support.coordinator import RestorableCooperative, solve_channels, wait_for_result
 from tests.support.transport import run_async
 
 
@@ -63,3 +70,52 @@ async def test_hosts_move_to_a_restarted_replica_without_going_offline(tmp_path,
         assert (await cooperative.client.get_status()).online_count == 17
         assert observer.changes == []
         assert observer.client.replica_address == cooperative.addresses[0]
+
+
+@run_async
+async def test_failover_lists_no_offline_neighbour_and_pins_no_link(tmp_path, etcd, monkeypatch):
+    monkeypatch.setattr(continuity, "MAX_GAP_S", 60)  # All replicas share this test's event loop.
+    async with RestorableCooperative(tmp_path, 2, etcd) as cooperative:
+        alder, _ = await cooperative.start_pair()
+        await cooperative.stop_agent("birch")
+        for _ in range(2):
+            leader = await cooperative.find_leader()
+            await wait_until(cooperative.replicas[1 - leader].router.has_leader.is_set)
+            await cooperative.stop_replica(leader)
+            assert (await solve_channels(alder, "north", [3 + leader])).status == "solved"
+            assert (await cooperative.client.get_status()).registry == "confirmed"
+            await cooperative.start_replica(leader)
+
+
+@run_async
+async def test_failover_after_an_outage_of_the_registry_is_a_cold_start(tmp_path, etcd, monkeypatch):
+    failed_at = []
+
+    async def fail_election(registry, address):
+        failed_at.append(time.monotonic())
+        raise RegistryError("no route")
+
+    async with RestorableCooperative(tmp_path, 2, etcd) as cooperative:
+        alder, _ = await cooperative.start_pair()
+        await cooperative.stop_agent("birch")
+        leader = await cooperative.find_leader()
+        await wait_until(cooperative.replicas[1 - leader].router.has_leader.is_set)
+        with monkeypatch.context() as patch:
+            patch.setattr(EtcdRegistry, "elect_leader", fail_election)
+            await cooperative.stop_replica(leader)
+            failed_at.clear()
+            await wait_until(lambda: failed_at and failed_at[-1] - failed_at[0] > continuity.MAX_GAP_S)
+        await wait_for_result(alder, "incomplete", ("birch",))
+        assert (await cooperative.client.get_status()).registry == "unconfirmed"
+
+
+@pytest.mark.parametrize("clock", ["monotonic", "time"])
+def test_pause_of_the_process_or_its_machine_ends_continuity(monkeypatch, clock):
+    tracker, read_clock = continuity.Continuity(), getattr(time, clock)
+    tracker.on_fenced_step()
+    tracker.on_registry_reached()
+    assert tracker.is_intact
+    monkeypatch.setattr(time, clock, lambda: read_clock() + continuity.MAX_GAP_S + 1)
+    for _ in range(2):
+        tracker.on_registry_reached()
+        assert not tracker.is_intact

@@ -1,4 +1,4 @@
-"""A replica tells a revocation from a replaced key without a current directory."""
+"""An agent learns why the coordinator refuses it, and a replaced key confirms no lock."""
 
 import asyncio
 
@@ -8,12 +8,17 @@ from chanmesh.agent.host import Host, HostSettings
 from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.control_client.replica_dialler import ReplicaDialler
 from chanmesh.coordinator.replica.router import Router
-from chanmesh.model.connectivity import REPLACED_KEY_REASON
+from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
-from tests.coordinator.test_lost_membership import RestorableCooperative
 from tests.support.control_plane import create_token, wait_for_solution, wait_until
+from tests.support.coordinator import RestorableCooperative
 from tests.support.transport import run_async
+
+
+async def wait_for_refusal(client):
+    await wait_until(lambda: "alder" in client.rejections)
+    return client.get_state("alder")[0]
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
@@ -34,8 +39,7 @@ async def test_reason_does_not_depend_on_the_directory(tmp_path, monkeypatch, is
             monkeypatch.setattr(Router, "_update_directory", lambda *_: {})
             await cooperative.client.revoke_member("alder", is_forced=True)
         client = cooperative.start_host(credentials).client
-        await wait_until(lambda: client.get_state("alder")[0] == "revoked")
-        assert (client.get_state("alder")[1] == REPLACED_KEY_REASON) is is_replaced
+        assert await wait_for_refusal(client) == ("replaced" if is_replaced else "revoked")
 
 
 @pytest.mark.parametrize("has_channels", [False, True])
@@ -54,8 +58,7 @@ async def test_key_from_before_a_readmission_is_told_of_its_revocation(tmp_path,
             await host.services["alder"].replace_document(document)
             await wait_for_solution(host.services.values())
         client = cooperative.start_host(credentials).client
-        await wait_until(lambda: client.get_state("alder")[0] == "revoked")
-        assert client.get_state("alder")[1] != REPLACED_KEY_REASON
+        assert await wait_for_refusal(client) == "revoked"
 
 
 def get_epoch_without_core(host, operator, get_applied_epoch=Host.get_applied_epoch):
@@ -85,14 +88,14 @@ async def test_key_from_after_a_readmission_is_told_of_its_replacement(tmp_path,
         await join_cooperative(
             await create_token(cooperative, "alder", is_replacement=True), tmp_path / "new"
         )
-        await wait_until(lambda: alder.get_status().connectivity.coordinator == "revoked")
-        assert alder.get_status().connectivity.reason == REPLACED_KEY_REASON
+        await wait_until(lambda: alder.get_status().state == "revoked")
+        assert alder.get_status().connectivity.coordinator == "replaced"
 
 
 async def replace_key(cooperative, client):
     token = await create_token(cooperative, "alder", is_replacement=True)
     await join_cooperative(token, cooperative.path / "new")
-    await wait_until(lambda: client.get_state("alder") == ("revoked", REPLACED_KEY_REASON))
+    await wait_until(lambda: client.get_state("alder")[0] == "replaced")
 
 
 @run_async
@@ -106,8 +109,7 @@ async def test_readmitted_key_without_a_store_is_told_of_its_replacement(tmp_pat
         await join_cooperative(
             await create_token(cooperative, "alder", is_replacement=True), tmp_path / "new"
         )
-        await wait_until(lambda: host.client.get_state("alder")[0] == "revoked")
-        assert host.client.get_state("alder")[1] == REPLACED_KEY_REASON
+        assert await wait_for_refusal(host.client) == "replaced"
 
 
 @pytest.mark.parametrize("operators", [["alder"], ["birch", "alder"]])
@@ -119,7 +121,7 @@ async def test_replaced_key_is_told_of_a_later_revocation(tmp_path, operators):
         host = await cooperative.connect_host(*(pki.Credentials.load(tmp_path / name) for name in operators))
         await replace_key(cooperative, host.client)
         await cooperative.client.revoke_member("alder", is_forced=True)
-        await wait_until(lambda: host.client.get_state("alder")[1] != REPLACED_KEY_REASON, timeout_s=30)
+        await wait_until(lambda: host.client.get_state("alder")[0] != "replaced", timeout_s=30)
         assert host.client.get_state("alder")[0] == "revoked"
 
 
@@ -134,7 +136,7 @@ async def test_replaced_key_uses_no_session_of_a_registry_that_has_lost_the_repl
         await wait_until(cooperative.client.list_members)
         await wait_until(lambda: host.client.rejections or host.sessions)
         assert not host.sessions and len(host.messages) == message_count
-        assert host.client.get_state("alder") == ("revoked", REPLACED_KEY_REASON)
+        assert host.client.get_state("alder")[0] == "replaced"
 
 
 @run_async
@@ -159,3 +161,40 @@ async def test_new_key_does_not_inherit_the_refusal_of_a_dial_in_progress(tmp_pa
         await wait_until(lambda: host.client.files.credentials["alder"] is not old)
         is_released.set()
         await wait_until(lambda: host.sessions, timeout_s=20)
+
+
+@run_async
+async def test_agent_with_a_replaced_key_confirms_no_lock(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await cooperative.join_operator("alder")
+        alder = await cooperative.restart_agent("alder")
+        document = parse_document({"operator": "alder", "cells": {"north": {"channels": [1, 2]}}})
+        await alder.replace_document(document)
+        _, (channel,) = await wait_for_solution([alder])
+        token = await create_token(cooperative, "alder", is_replacement=True)
+        await join_cooperative(token, tmp_path / "new")
+        await wait_until(lambda: alder.get_status().connectivity.coordinator == "replaced")
+        assert await alder.patch_document({"cells": {"south": {"channels": [3]}}}) == 2
+        assert not alder.get_status().has_unconfirmed_lock
+        with pytest.raises(UndecidedError, match="revision 3 is saved"):
+            await alder.patch_document({"cells": {"north": {"locked": channel}}})
+        assert alder.get_status().has_unconfirmed_lock
+
+
+@run_async
+async def test_restarted_agent_with_a_replaced_key_confirms_no_lock(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await cooperative.join_operator("alder")
+        alder = await cooperative.restart_agent("alder")
+        document = parse_document({"operator": "alder", "cells": {"north": {"channels": [1, 2]}}})
+        await alder.replace_document(document)
+        _, (channel,) = await wait_for_solution([alder])
+        token = await create_token(cooperative, "alder", is_replacement=True)
+        await join_cooperative(token, tmp_path / "new")
+        await wait_until(lambda: alder.get_status().connectivity.coordinator == "replaced")
+        await cooperative.stop_replica()
+        await cooperative.stop_agent("alder")
+        alder = await cooperative.restart_agent("alder")
+        await alder._runner.wait_for_core()
+        with pytest.raises(UndecidedError, match="revision 2 is saved"):
+            await alder.patch_document({"cells": {"north": {"locked": channel}}})
