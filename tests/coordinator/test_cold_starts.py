@@ -15,6 +15,7 @@ from tests.support.control_plane import Cooperative, create_token, wait_for_solu
 from tests.support.coordinator import (
     PAIRS,
     RestorableCooperative,
+    request_channel,
     shift_clock,
     solve_channels,
     wait_for_result,

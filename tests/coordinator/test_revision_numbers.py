@@ -25,9 +25,8 @@ async def start_with_later_revision(cooperative, is_in_backup, is_refuted):
 
 
 async def wait_for_report(service):
-    """Wait until the leader has answered the report of an old store after a restore."""
-    header = service._runner.get_core()._committed.header
-    await wait_until(lambda: header.recovery_epoch and header.standing is not Standing.UNREPORTED)
+    """Wait until the leader has answered the report that follows a cold start."""
+    await wait_until(lambda: service.get_status().state not in ("connecting", "recovering"))
 
 
 @pytest.mark.parametrize("is_in_backup", [False, True])
