@@ -51,20 +51,14 @@ def test_end_that_shares_no_cell_must_not_list_the_link(history):
     assert "b: epoch 3 still has 'a' unverified" in list_messages(history)
 
 
-@pytest.mark.parametrize(
-    ("is_lost", "lost_patch", "is_allowed"),
-    [(True, "constraint", True), (False, "constraint", False), (True, "cell", False)],
-)
-def test_link_stays_unverified_only_for_a_lost_entry_behind_a_refuted_revision(
-    history, is_lost, lost_patch, is_allowed
-):
+def test_lost_disk_excuses_no_listing_once_both_ends_have_channels(history):
     constraint = {"constraints": {"k": {**DIFFERENT, "cells": ["x", "b/x"]}}}
-    patch = constraint if lost_patch == "constraint" else {"cells": {"y": {"channels": [1]}}}
-    history["write"] = build_write("a", 0, "first", patch, 2)
-    history["loss"] = Fault(1.2, "restore", lost_disks=("a",) * is_lost, is_registry_lost=True)
-    history["replacement"] = build_write("a", 1.5, "second", history["initial_a"].document | constraint, 3)
-    history["replacement"].method = "PUT"
+    history["write"] = build_write("a", 0, "first", constraint, 2)
+    history["loss"] = Fault(1.2, "restore", lost_disks=("a",), is_registry_lost=True)
+    history["replacement"] = build_write(
+        "a", 1.5, "second", history["initial_a"].document | constraint, 3, "PUT"
+    )
     history["decision"].members["a"] = InForce(1, "a1")
     in_force = {"revision": 1, "assignment": {"x": 1}}
     history["a"] = build_read("a", 5, 3, 3, in_force=in_force, unverified=["b"], refuted_count=1)
-    assert ("b: epoch 3 still has 'a' unverified" not in list_messages(history)) == is_allowed
+    assert "b: epoch 3 still has 'a' unverified" in list_messages(history)

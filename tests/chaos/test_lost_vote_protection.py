@@ -1,7 +1,5 @@
 """The history checker and an epoch that commits a vote which its voter loses before applying it."""
 
-import pytest
-
 from chanmesh.testing.history.check import check_history
 from chanmesh.testing.history.format import Decision, Fault, Healed, InForce, Initial, StoredVote
 from tests.chaos.test_history import DOCUMENT_A, DOCUMENT_B, ONLY_ONE, build_read, build_write
@@ -38,12 +36,8 @@ def list_violations(voted_channel):
     return check_history(events).violations
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the checker ignores the committed vote")
 def test_checker_accepts_a_committed_vote_that_two_losses_undo():
-    violations = list_violations(voted_channel=2)
-    assert all("does not protect the channels that b was told" in each.message for each in violations)
-    if violations:
-        pytest.fail(f"epoch 2 moved b/x to channel 2, but the checker reports {violations}")
+    assert list_violations(voted_channel=2) == []
 
 
 def test_checker_reports_a_committed_vote_that_keeps_the_conflicting_channel():

@@ -16,7 +16,7 @@ def lose_registry(run):
     cluster = run.cluster
     cluster.leader.crash()
     cluster.registry = {}
-    cluster.elect_leader()
+    cluster.elect_leader(has_continuity=False)
 
 
 def get_assignments(run):

@@ -1,4 +1,4 @@
-"""The checkers report a name in `unverified` that neither a failover nor a deferred link explains."""
+"""The checkers report a name in `unverified` that neither a cold start nor a deferred link explains."""
 
 import pytest
 from msgspec.structs import replace
@@ -9,20 +9,26 @@ from chanmesh.testing.simulator.snapshots import build_snapshot
 from tests.support.cooperative import Cooperative, create_document
 
 
-@pytest.mark.parametrize("is_restart_recorded", [False, True])
-def test_only_a_restart_excuses_a_listed_non_member_after_a_failover(is_restart_recorded):
+@pytest.mark.parametrize("is_cold_start_recorded", [False, True])
+def test_only_a_cold_start_excuses_a_listed_non_member(is_cold_start_recorded):
     cooperative = Cooperative(create_document("a", [1], ["future"]))
-    history = cooperative.history
     assert cooperative.read_latest("a").status == "solved"
-    cooperative.stop_agent("a")
-    cooperative.replace_leader()
-    cooperative.start_agent("a")
+    cooperative.replace_leader(has_continuity=False)
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").unverified == ("future",)
+    if not is_cold_start_recorded:
+        cooperative.history.cold_starts.clear()
+    violations = list(check_validity(cooperative.history))
+    assert any("a has an unverified link to future" in each for each in violations) != is_cold_start_recorded
+
+
+def test_no_listing_of_a_non_member_outlasts_the_healing():
+    cooperative = Cooperative(create_document("a", [1], ["future"]))
+    cooperative.replace_leader(has_continuity=False)
     cooperative.run_for(10)
     results = {"a": cooperative.read_latest("a")}
-    history.settled.append(build_snapshot(cooperative.cluster, cooperative.recorder, results))
-    if not is_restart_recorded:
-        history.restarts.clear()
-    assert any("a still waits for" in each for each in check_completeness(history)) != is_restart_recorded
+    cooperative.history.settled.append(build_snapshot(cooperative.cluster, cooperative.recorder, results))
+    assert any("a still waits for" in each for each in check_completeness(cooperative.history))
 
 
 def test_deferral_by_a_stranger_excuses_no_listing():

@@ -148,7 +148,7 @@ def exercise_protocol(documents, agent_options=DEFAULT_AGENT_OPTIONS):
     cooperative.start_agent(offline)
     cooperative.cluster.leader.request_solve(is_cold=False)
     cooperative.run_for(5)
-    cooperative.stop_agent(online, rows={})
+    cooperative.lose_disk(online)
     cooperative.start_agent(online)
     cooperative.clients.supply_lost_document(online)
     cooperative.run_for(10)

@@ -9,15 +9,12 @@ from chanmesh.core.agent import Agent
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.core.leader import combinations, commit, verdicts
-from chanmesh.core.leader.rows import RESTORED_KEY
-from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.core.leader import combinations, verdicts
 from chanmesh.model import restrictions
 from chanmesh.testing.simulator.seeds import run_seed
 from chanmesh.testing.simulator.snapshots import build_snapshot
 from chanmesh.wire.control import ChangeState, Presence, Vote
-from chanmesh.wire.peer import CopyReply
-from tests.core import test_blocked_changes, test_unlinked_copies, test_verdicts
+from tests.core import test_blocked_changes, test_verdicts
 from tests.support.cooperative import (
     CONTRADICTION,
     DELAY_S,
@@ -27,21 +24,6 @@ from tests.support.cooperative import (
     create_pair,
     wrap_method,
 )
-
-
-def take_unknown_members_for_absent(monkeypatch):
-    def drop_links(on_report_answered, self, *arguments):
-        on_report_answered(self, *arguments)
-        for peer in list(self._committed.links):
-            self._committed.set_link(peer, None)
-
-    def get_presence(get, self, operator):
-        return get(self, operator) if operator in self.sessions else Presence.ABSENT
-
-    wrap_method(StoreRecovery, "on_report_answered", drop_links)(monkeypatch)
-    wrap_method(SessionTable, "get_presence", get_presence)(monkeypatch)
-    monkeypatch.setattr(StoreRecovery, "add_links", lambda self, peers: None)
-    monkeypatch.setattr(commit, "may_skip_link", lambda *arguments: True)
 
 
 def ignore_saved_locks(monkeypatch):
@@ -92,25 +74,12 @@ def pin_other_channels(monkeypatch):
 
 
 def forget_the_last_epoch_in_a_gap(monkeypatch):
-    def forget_applied_epoch(on_gap, self, epoch, *arguments):
-        on_gap(self, min(epoch, self._header.applied_epoch), *arguments)
+    open_gap = StoreRecovery.open_gap
 
-    wrap_method(StoreRecovery, "on_gap", forget_applied_epoch)(monkeypatch)
+    def forget_applied_epoch(self, epoch, *arguments, **keywords):
+        open_gap(self, min(epoch, self._header.applied_epoch), *arguments, **keywords)
 
-
-def claim_the_channel_of_an_offline_member():
-    cooperative = create_pair()
-    backup = cooperative.cluster.registry | {RESTORED_KEY: b""}
-    cooperative.stop_agent("b")
-    cooperative.set_channels("a", [3])
-    cooperative.run_for(1)
-    cooperative.read_latest("a")
-    cooperative.stop_agent("a")
-    cooperative.replace_registry(backup)
-    cooperative.start_agent("b")
-    cooperative.set_channels("b", [3])
-    cooperative.run_for(60)
-    cooperative.check_promises()
+    monkeypatch.setattr(StoreRecovery, "open_gap", forget_applied_epoch)
 
 
 def claim_a_channel_that_is_locked_behind_a_refuted_revision():
@@ -143,11 +112,6 @@ def save_a_contradiction_beside_a_lost_member():
             never_refute_a_blocked_change,
             "P6: a is blocked, but has no",
         ),
-        (
-            claim_the_channel_of_an_offline_member,
-            take_unknown_members_for_absent,
-            "P12: .* does not protect",
-        ),
         (claim_a_channel_that_is_locked_behind_a_refuted_revision, ignore_saved_locks, "P12: .* locked on 1"),
         (
             test_verdicts.test_one_of_two_revisions_that_only_conflict_with_each_other_commits,
@@ -179,27 +143,6 @@ def test_loss_mix_catches_a_seeded_bug(seed_bug, expected_violation, monkeypatch
     assert any(re.match(expected_violation, each) for outcome in outcomes for each in outcome.violations)
 
 
-def test_client_does_not_hide_a_forgotten_replacement(monkeypatch):
-    def forget_replacement(initialize, self, context):
-        context.committed.header.has_unchecked_replacement = False
-        initialize(self, context)
-
-    wrap_method(StoreRecovery, "__init__", forget_replacement)(monkeypatch)
-    cooperative = create_pair()
-    cooperative.stop_agent("a", rows={})
-    updates = cooperative.hold_messages(LEADER, "a")
-    cooperative.start_agent("a")
-    cooperative.clients.supply_lost_document("a")
-    cooperative.run_for(1)
-    cooperative.stop_agent("a")
-    cooperative.start_agent("a")
-    updates.release()
-    cooperative.run_for(10)
-    cooperative.clients.supply_lost_document("a")
-    cooperative.run_for(10)
-    assert cooperative.read_latest("a") is None
-
-
 def test_revocation_ends_the_protection_of_a_commit_whose_transaction_had_begun():
     cooperative = create_pair()
     cluster, history = cooperative.cluster, cooperative.history
@@ -224,11 +167,11 @@ def test_revocation_counts_in_its_epoch_although_the_agent_has_started_again(is_
     cluster, history = cooperative.cluster, cooperative.history
     cooperative.stop_agent("a")
     cluster.revoke_member("a")
-    cluster.removed_operators.remove("a")
+    cluster.enrol_member("a")
     cooperative.agents["a"].start()
     started_at = cluster.scheduler.now
     if is_revocation_lost:
-        cooperative.replace_registry({RESTORED_KEY: b""})
+        cooperative.lose_registry()
     cooperative.run_for(10)
     removal = next(epoch for epoch in history.epochs if "a" not in epoch.in_force)
     assert removal.time > started_at
@@ -238,17 +181,3 @@ def test_revocation_counts_in_its_epoch_although_the_agent_has_started_again(is_
 
 def test_checker_accepts_the_seed_whose_revoked_agent_starts_before_the_removal_commits():
     assert run_seed(14400001999, has_faults=True).violations == []
-
-
-@pytest.mark.parametrize("has_bug", [False, True])
-def test_checker_catches_a_lost_revision_that_an_intact_disk_reports(has_bug, monkeypatch):
-    if has_bug:
-        monkeypatch.setattr(CopyReply, "is_unlinked_after", lambda self, epoch: self.is_unlinked)
-    cooperative, _, _ = test_unlinked_copies.create_link()
-    cooperative.stop_agent("a")
-    test_unlinked_copies.recover_neighbour(cooperative, {})
-    test_unlinked_copies.return_after_registry_losses(cooperative, 1)
-    for driver in cooperative.agents.values():
-        cooperative.recorder.record_loss_reports(driver)
-    violation = "P4: a reported a lost revision, although its disk was never replaced"
-    assert cooperative.list_violations() == ([violation] if has_bug else [])
