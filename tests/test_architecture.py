@@ -21,7 +21,7 @@ ALLOWED_IMPORTS = {
     "testing.history": {"errors", "checkers"},
     "search": FOUNDATION | {"wire.fields", "wire.search"},
     "wire": FOUNDATION,
-    "core.timeline": set(),
+    "core.timeline": {"core.transaction"},
     "core.io": {"wire"},
     "core.transaction": {"core.io"},
     "core.options": {"search.options"},

@@ -33,6 +33,7 @@ def test_verdicts_before_the_history_are_deleted():
 @pytest.mark.parametrize("standing_count", [0, 1])
 def test_retuning_of_an_offline_agent_outlasts_the_timeline_of_the_leader(monkeypatch, standing_count):
     monkeypatch.setattr("chanmesh.core.timeline.MAX_CHANGE_COUNT", 4)
+    monkeypatch.setattr("chanmesh.core.timeline.MAX_SEGMENT_COUNT", 1)
     cooperative = Cooperative(*({"operator": name, "cells": {"x": {"channels": [1]}}} for name in "abc"))
     if standing_count:
         cooperative.patch_document("c", CONTRADICTION)
@@ -43,7 +44,7 @@ def test_retuning_of_an_offline_agent_outlasts_the_timeline_of_the_leader(monkey
     epoch = cooperative.history.epochs[-1].number
     cooperative.stop_agent("a")
     hold.discard()
-    for patch in [CONTRADICTION, {"rules": {"typo": None}}] * 3:
+    for patch in [CONTRADICTION, {"rules": {"typo": None}}] * 5:
         cooperative.patch_document("b", patch)
         cooperative.run_for(5)
     monkeypatch.undo()
@@ -62,18 +63,11 @@ def test_feed_has_a_change_that_begins_at_a_skipped_number():
     assert (result.epoch, result.status) == (10, "incomplete")
 
 
-IS_DROPPED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the leader has dropped the verdict"
-)
-
-
-@pytest.mark.parametrize("is_online", [True, pytest.param(False, marks=IS_DROPPED)])
+@pytest.mark.parametrize("is_online", [True, False])
 def test_idle_agent_has_epochs_from_before_many_refutations(monkeypatch, is_online):
     monkeypatch.setattr("chanmesh.core.timeline.MAX_CHANGE_COUNT", 4)
     cooperative = Cooperative(*({"operator": name, "cells": {"x": {"channels": [1]}}} for name in "ab"))
     cooperative.run_for(30)
-    monkeypatch.setattr("chanmesh.core.agent.storage.verdict_history.MAX_CHANGE_COUNT", 4)
-    monkeypatch.setattr("chanmesh.core.agent.storage.verdict_history.SEGMENT_LENGTH", 2)
     if not is_online:
         cooperative.stop_agent("a")
     first_epoch = cooperative.history.epochs[-1].number + 1

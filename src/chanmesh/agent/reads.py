@@ -74,8 +74,6 @@ async def read_result(
     """
     result = await _find_result(runner, epoch, after, revision, timeout_s)
     core = runner.get_core()
-    if result.status == "pending" and (stored := core.history.find_result(result.epoch)) is not None:
-        result = replace(result, unbound=stored.unbound, excluded=stored.excluded)
     await runner.wait_for_durable_epoch(result.epoch)
     if runner.core is core:
         return result
@@ -149,7 +147,7 @@ async def _poll_result(
 def _find_verdict(core: Agent, revision: int) -> Result | None:
     """Return the latest result if it covers `revision`."""
     result = core.get_result()
-    if result.status == "pending" and 0 < revision <= result.revision:
+    if result.status == "pending" and 0 < revision <= result.revision < core.saved_revision:
         result = core.get_result(result.epoch)
     return result if result.status != "pending" and result.revision >= revision else None
 

@@ -27,7 +27,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
-from chanmesh.model.restrictions import apply_band_plan, may_state_lock
+from chanmesh.model.restrictions import may_state_lock
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.net.removal_marker import delete_removal_markers, has_removal_marker
@@ -431,7 +431,7 @@ class AgentService:
                 if self.has_lost_revisions and not edit.is_replacement:
                     raise ConflictError(_describe_stale_links(core, is_refreshed))
                 document, changes = self._check_edit(core, edit, is_refreshed)
-                document = apply_band_plan(document, self.get_band_plan())
+                document = core.what_ifs.restrict_document(document, self.get_band_plan())
                 revision = core.saved_revision
                 links, values = dict(core.links), _get_committed_values(core)
                 state = links, values, core.applied_epoch, revision

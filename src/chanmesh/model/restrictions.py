@@ -3,9 +3,12 @@
 A restricted document has the same cells and declarations, so no neighbour can tell it from the original. The
 revision in force stays satisfied by its channels: it keeps a withdrawn channel that a cell holds, and gains
 only locks on channels in force. The saved document never changes, so a later plan can restore a channel.
+
+Every revision keeps the withdrawn channel of an *immovable* cell: a private cell in force that the revision's
+own lists and rules leave no channel of the plan. A refutation would report that channel to the coordinator.
 """
 
-from collections.abc import Callable, Container, Hashable, Mapping
+from collections.abc import Callable, Collection, Container, Hashable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -13,9 +16,12 @@ from chanmesh.errors import ChanmeshError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
+from chanmesh.model.feasibility import Contradiction, solve_document
 from chanmesh.model.rules import Forbidden, Rule
 
 BAND_PLAN_RULE_PREFIX = "band plan for "
+MAX_CACHED_DOCUMENT_COUNT = 8
+"""More than the revisions that an agent uses at one time."""
 _NO_VALUES: Mapping[str, int] = {}
 
 
@@ -57,16 +63,92 @@ def apply_band_plan(
     return replace(document, rules=derive_dict(document.rules, rules)) if rules else document
 
 
+def _find_shared_cells(document: Document) -> set[str]:
+    shared = {entry.cells[0] for each in (document.constraints, document.accepted) for entry in each.values()}
+    return shared.union(name for name, cell in document.cells.items() if cell.shared_with)
+
+
+def _find_outside_cells(document: Document, plan: BandPlan, values: Mapping[str, int]) -> dict[str, int]:
+    """Return the items of `values` that `document` allows and `plan` lacks."""
+    cells = document.cells
+    return {
+        name: channel
+        for name, channel in values.items()
+        if not plan.has_channel(channel) and name in cells and channel in cells[name].domain
+    }
+
+
+def _move_cells(
+    document: Document,
+    values: Mapping[str, int],
+    domains: Mapping[str, Sequence[int]],
+    moving: Collection[str],
+) -> tuple[dict[str, int], dict[str, int] | None]:
+    """Give the cells channels of `domains`, except for a minimal subset of `moving` that keeps its `values`.
+
+    Return that subset with its channels, and the assignment if one is found. The subset is all of `moving`
+    if `document` contradicts itself even then.
+    """
+
+    def solve_with(staying: Collection[str]) -> dict[str, int] | Contradiction | None:
+        extended = {name: (*domains[name], values[name]) for name in staying}
+        return solve_document(document, values, {**domains, **extended})
+
+    staying = {name: values[name] for name in moving if not domains[name]}
+    added: list[str] = []
+    while isinstance(outcome := solve_with(staying), Contradiction):
+        name = next((each for each in outcome.cells if each in moving and each not in staying), None)
+        if name is None:
+            return {each: values[each] for each in moving}, None
+        staying[name] = values[name]
+        added.append(name)
+    for name in added[:-1]:  # The last one has ended a contradiction, so it is needed.
+        if isinstance(smaller := solve_with(staying.keys() - {name}), dict):
+            outcome = smaller
+            del staying[name]
+    return staying, outcome
+
+
+def _restrict_domains(document: Document, plan: BandPlan) -> dict[str, Sequence[int]]:
+    return {name: list(filter(plan.has_channel, cell.domain)) for name, cell in document.cells.items()}
+
+
+def find_immovable_cells(document: Document, plan: BandPlan, values: Mapping[str, int]) -> dict[str, int]:
+    """Return the private cells that `document` leaves no channel of `plan`, with their channels in `values`.
+
+    The shared cells choose first, so that no private cell makes their moves unsatisfiable.
+    """
+    outside = _find_outside_cells(document, plan, values)
+    if not (outside and (private := sorted(outside.keys() - _find_shared_cells(document)))):
+        return {}
+    domains = _restrict_domains(document, plan)
+    widened = {**domains, **{name: (*domains[name], outside[name]) for name in private}}
+    staying, _ = _move_cells(document, values, widened, sorted(outside.keys() - private))
+    domains |= {name: (*domains[name], channel) for name, channel in staying.items()}
+    return _move_cells(document, values, domains, private)[0]
+
+
+def move_private_cells(document: Document, plan: BandPlan, values: Mapping[str, int]) -> Mapping[str, int]:
+    """Return the solution `values` with the moves into `plan` that change only private cells."""
+    outside, shared = _find_outside_cells(document, plan, values), _find_shared_cells(document)
+    if not (private := sorted(outside.keys() - shared)):
+        return values
+    domains = _restrict_domains(document, plan) | {name: (values[name],) for name in shared}
+    return _move_cells(document, values, domains, private)[1] or values
+
+
 class Restrictions:
     """Restricts an operator's revisions. A result is the same object for as long as it stays equal."""
 
-    __slots__ = ("_results", "plan", "plan_version")
+    __slots__ = ("_immovable", "_results", "plan", "plan_version")
 
     def __init__(self) -> None:
         self.plan: BandPlan | None = None
         self.plan_version = 0
         self._results: dict[Hashable, tuple[Document, object, Document]] = {}
         """By revision: the document, what restricts it, and the result."""
+        self._immovable: list[tuple[Document, object, dict[str, int]]] = []
+        """The latest results of `find_immovable`, each after its document and what else it depends on."""
 
     def find_withdrawn(self, values: Mapping[str, int]) -> dict[str, int]:
         """Return the items of `values` that are outside the plan."""
@@ -76,6 +158,18 @@ class Restrictions:
             if plan is None
             else {name: each for name, each in values.items() if not plan.has_channel(each)}
         )
+
+    def find_immovable(self, document: Document, values: Mapping[str, int]) -> dict[str, int]:
+        """Return the cached result of `find_immovable_cells` for the present plan."""
+        if self.plan is None or not (outside := self.find_withdrawn(values)):
+            return {}
+        key = (self.plan, outside)
+        for known_document, known_key, cells in self._immovable:
+            if known_document is document and known_key == key:
+                return cells
+        cells = find_immovable_cells(document, self.plan, values)
+        self._immovable = [(document, key, cells), *self._immovable][:MAX_CACHED_DOCUMENT_COUNT]
+        return cells
 
     def restrict_document(
         self,

@@ -72,6 +72,8 @@ class Result(Struct, frozen=True, omit_defaults=True):
     """How many operators' saved revisions the epoch leaves out as refuted."""
     latest_epoch: int | None = None
     """Set only if `?after=` replays an earlier change, so that `epoch` is not the latest."""
+    outside_band_plan: tuple[str, ...] = ()
+    """The cells that are still on a channel which the band plan has withdrawn."""
 
     @property
     def channels(self) -> dict[str, int] | None:

@@ -14,6 +14,13 @@ MAX_CODE_COUNT = 512
 
 OperatorName = Annotated[str, Meta(min_length=1, max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
 OperatorNames = Annotated[tuple[OperatorName, ...], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)]
+PIN_SUFFIX = "/"
+"""After an operator's name, it stands for that operator's pinned cells (`core.agent.attempt.pins`)."""
+AssumedNames = Annotated[
+    tuple[Annotated[str, Meta(min_length=1, max_length=limits.MAX_OPERATOR_NAME_LENGTH + 1)], ...],
+    Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT),
+]
+"""Each is the name of an operator whose channels are fixed, or such a name with `PIN_SUFFIX`."""
 CellName = Annotated[str, Meta(max_length=limits.MAX_NAME_LENGTH)]
 Channel = Annotated[int, Meta(ge=0, le=limits.MAX_CHANNEL)]
 Token = Annotated[bytes, Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]
@@ -90,7 +97,7 @@ class Nogood(Struct, frozen=True, array_like=True, gc=False):
     author: OperatorName
     """The operator that derived it, and whose log holds its derivation."""
     terms: Annotated[tuple[SealedTerm, ...], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)]
-    offline: OperatorNames = ()
+    offline: AssumedNames = ()
     """The claim holds only while these operators keep their values."""
     claim: BlockClaim | None = None
 

@@ -10,10 +10,12 @@ from math import inf
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.band_plan_moves import is_plan_check_due
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.withdrawal import has_withdrawn_grant
 from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
+from chanmesh.model.entries import iterate_changed_entries
 from chanmesh.wire.control import (
     MAX_WAITING_FOR_COUNT,
     ChangeState,
@@ -69,6 +71,8 @@ class ChangeScheduler:
         self._change = _Change(context.revisions.saved)
         self._cancelled = context.transaction.load(_CANCELLED_KEY, Revision)
         """The revision whose attempt the cooperative has cancelled since the last nightly run."""
+        self._pinning_revision = context.revisions.saved
+        """The saved revision whose withdrawals the pins of the open attempts follow."""
         self._verdict: ChangeState | None = None
         self._owned: list[ProofNotice] = []
         self._repair_number, self._repair_count, self._repair_at = -1, 0, -inf
@@ -208,12 +212,16 @@ class ChangeScheduler:
         """Start and withdraw the own attempts. Return when to call again."""
         self._has_session = has_session
         self._leave_withdrawn_grants()
+        if self._pinning_revision != self._context.revisions.saved:
+            self._pinning_revision = self._context.revisions.saved
+            for attempt in self._attempts.open.values():
+                attempt.update_pins(now)
         return min(self._schedule_repair(now), self._schedule_change(now))
 
     def _leave_withdrawn_grants(self) -> None:
         """Leave the attempts that would share a cell or give consent after a later save has withdrawn it.
 
-        Without a session, also leave those of a change that a later save has undone.
+        Without a session, also leave those that change an entry which a later save has changed again.
         """
         committed, saved = self._context.committed, self._context.revisions.saved
         for attempt in list(self._attempts.open.values()):
@@ -224,11 +232,19 @@ class ChangeScheduler:
                 peers = list(attempt.index.find_changed_peers(indexes[-1]))
                 if attempt.id.number == self._repair_number:  # Its vote skips a name without a state.
                     peers = [peer for peer in peers if not self._context.peers.is_absent(peer)]
-                is_undone = not self._has_session and indexes[1].document == indexes[2].document
+                is_undone = not self._has_session and self._is_superseded(attempt.revision)
                 if (is_undone and attempt.id.number != self._repair_number) or any(
                     has_withdrawn_grant(peer, committed.links.get(peer), *indexes) for peer in peers
                 ):
                     self._attempts.leave_attempt(attempt.id.number)
+
+    def _is_superseded(self, revision: Revision) -> bool:
+        revisions = self._context.revisions
+        in_force = revisions.find_document(self._context.committed.held_revision.whole)
+        document = revisions.find_document(revision.whole)
+        assert in_force is not None and document is not None
+        later_changes = set(iterate_changed_entries(document, revisions.saved_document))
+        return not later_changes.isdisjoint(iterate_changed_entries(in_force, document))
 
     def _schedule_change(self, now: float) -> float:
         change, options, attempts = self._change, self._context.options, self._withdraw_outdated(now)
@@ -343,7 +359,11 @@ class ChangeScheduler:
             if revision != in_force and self.state not in (_QUEUED, _SEARCHING):
                 return revision
             revisions = self._list_completions()
-        if any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified):
+        # A commit of the saved revision checks the band plan too, and retunes no cell twice.
+        checks_plan = is_plan_check_due(committed) and self.state not in (_QUEUED, _SEARCHING)
+        if checks_plan or any(
+            peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified
+        ):
             revisions.append(committed.select_repair_revision())
         # They take turns, because one may be blocked. A relaxed repair repeats the blocked one.
         return revisions[(self._repair_index - self._relaxes_repair) % len(revisions)] if revisions else None

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from chanmesh.core.agent.band_plan_moves import needs_repeated_save
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.fingerprint import derive_recovery_key
@@ -403,8 +404,7 @@ class StoreRecovery:
             return False
         if header.standing is _LOST:
             return has_proof and not saved.is_newer_than(header.in_force)
-        is_settled = self._committed.is_in_force and header.in_force.number == saved.number
-        return is_settled and bool(self._committed.restrictions.find_withdrawn(header.values))
+        return needs_repeated_save(self._committed, saved)
 
     def step(self, now: float) -> float:
         """Copy the own ends of a lost state. Return when to step again, or `inf` once attempts may run."""

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import build_explanation
+from chanmesh.core.agent.band_plan_moves import is_plan_check_due
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
@@ -305,14 +306,21 @@ class Agent:
         if not self._is_reported:
             raise UndecidedError("the store or the registry has missed epochs, and they are being compared")
         result = self.history.find_result(self.applied_epoch)
-        if result is not None and result.revision >= self.saved_revision:
+        committed = self._committed
+        is_moving = is_plan_check_due(committed) and committed.restrictions.find_withdrawn(
+            committed.header.values
+        )
+        if result is not None and result.revision >= self.saved_revision and not is_moving:
             return result
         return Result(
             self.operator,
             self.applied_epoch,
             self._committed.header.covered_number,
             "pending",
+            unbound=result.unbound if result else (),
             saved_revision=self.saved_revision,
+            excluded=result.excluded if result else (),
+            outside_band_plan=result.outside_band_plan if result else (),
             in_force=self.in_force,
             unverified=self._committed.list_unverified(),
             refuted_count=self.history.get_refuted_count(self.applied_epoch),

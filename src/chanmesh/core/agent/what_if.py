@@ -15,8 +15,10 @@ from chanmesh.core.agent.link.state import Link
 from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
+from chanmesh.model.restrictions import apply_band_plan, find_immovable_cells
 from chanmesh.model.what_if import WhatIfResult, describe_swap
 from chanmesh.wire.control import Closure, Outcome, count_yields
 from chanmesh.wire.peer import AttemptKind
@@ -77,6 +79,12 @@ class WhatIfTable:
         self._context.has_event = True
         if what_if.attempt is not None:
             self._attempts.leave_attempt(what_if.attempt.id.number)
+
+    def restrict_document(self, document: Document, plan: BandPlan | None) -> Document:
+        """Return `document` as `plan` would restrict it after a save."""
+        committed = self._context.committed
+        values = committed.header.values if committed.is_in_force else {}
+        return apply_band_plan(document, plan, find_immovable_cells(document, plan, values) if plan else {})
 
     def derive_index(self, document: Document) -> DeclarationIndex:
         """Return the index that a save of `document` would have, also if it undoes a removal."""

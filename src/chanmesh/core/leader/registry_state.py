@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.core.leader.status import EpochSummary, Verdict
 from chanmesh.core.options import LeaderOptions
-from chanmesh.core.timeline import UNKNOWN, VerdictTimeline
+from chanmesh.core.timeline import UNKNOWN, VerdictHistory
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing, StateSummary
 
@@ -60,7 +60,7 @@ class RegistryState:
         """The inverse of `_neighbours`, from its first use on."""
         self.exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
         self.summaries = Table(transaction, "epoch/", int, EpochSummary)
-        self.timeline = VerdictTimeline(transaction.load("verdicts", list[tuple[int, int]]) or ())
+        self.timeline = VerdictHistory(transaction, "verdicts")
         self._skipped = transaction.load("skipped", list[tuple[int, int]]) or []
         header = transaction.load(HEADER_KEY, RegistryHeader)
         self._is_new = header is None
@@ -333,8 +333,7 @@ class RegistryState:
         if self.refuted and summary.verdict == "solved":
             summary.verdict = "partial"
         summary.refuted_count = len(self.refuted)
-        if self.timeline.set_verdict(summary.epoch, summary.refuted_count):
-            self.transaction.put("verdicts", self.timeline.changes)
+        self.timeline.set_verdict(summary.epoch, summary.refuted_count)
         self.update_header(epoch=summary.epoch)
         self.summaries.put(summary.epoch, summary)
         is_solve = summary.kind in _SOLVE_KINDS

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh import limits
-from chanmesh.wire.fields import Alias, BlockClaim, Channel, ClaimedCell, Counter, NogoodId, OperatorNames
+from chanmesh.wire.fields import Alias, AssumedNames, BlockClaim, Channel, ClaimedCell, Counter, NogoodId
 
 
 class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):
@@ -34,7 +34,7 @@ class CountingReply(Struct, frozen=True, array_like=True, tag=41, gc=False):
     answers: tuple[CellAnswer, ...]
     nogood_id: NogoodId | None = None
     """If all cells are confined to the blocks: the logged claim of the blocks and the `answers`."""
-    offline_claim: tuple[NogoodId, OperatorNames] | None = None
+    offline_claim: tuple[NogoodId, AssumedNames] | None = None
     """Replaces `nogood_id` for a claim that assumes these offline operators' values. 0.5.0 ignores it."""
 
 

@@ -11,6 +11,7 @@ from contextlib import suppress
 from msgspec import Struct
 from msgspec.msgpack import encode
 
+from chanmesh.core.agent.attempt.pins import find_pins
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
@@ -61,6 +62,7 @@ class LinkOverlay:
         self.is_initiator = self._verifies_links = attempt.has_initiator(context.operator)
         self.changed: dict[str, None] = {}
         """The peers at which either end of the link may have changed. The attempt empties it."""
+        self.pins = find_pins(context, attempt, index)
 
     def open_changed_links(self) -> None:
         """Add the links that the initiator's document changes, and those that it has to verify."""
@@ -200,6 +202,7 @@ class LinkOverlay:
     def rebase_state(self, index: DeclarationIndex) -> None:
         """The own committed state has changed. `set_values` then supplies values for `index`."""
         previous, self.index, self.values = self.index, index, None
+        self.pins = find_pins(self.context, self.attempt, index)
         changed = [peer for peer in index.find_changed_peers(previous) if peer in self.links]
         self.update_links([*changed, *index.find_changed_peers(self._committed.index)])
 

@@ -15,7 +15,7 @@ below that of every search. So the lowest rank proceeds, and the oldest search k
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from itertools import takewhile
 
 from msgspec import Struct
@@ -39,6 +39,14 @@ _PLACEHOLDER_CELL = " (unknown)"
 """No valid cell name starts with a space."""
 
 _Rank = tuple[int, int]
+
+
+def _build_pins(peer: str, pins: Mapping[str, int]) -> list[BoundConstraint]:
+    reference = f"{peer}/{_PLACEHOLDER_CELL}"
+    return [
+        BoundConstraint(cell, _PLACEHOLDER_CELL, Allowed((cell, reference), ((channel, 0),)), cell, True)
+        for cell, channel in pins.items()
+    ]
 
 
 class SearchAdapter:
@@ -73,15 +81,16 @@ class SearchAdapter:
         if self._links.get(peer) == (own, link, None):
             return
         self._links[peer] = (own, link, None)
-        reference = f"{peer}/{_PLACEHOLDER_CELL}"
-        constraints = [
-            BoundConstraint(cell, _PLACEHOLDER_CELL, Allowed((cell, reference), ((channel, 0),)), cell, True)
-            for cell, channel in map_values(link.own).items()
-            if cell in own.cells
-        ]
-        constraints += bind_constraints(own, link.peer.declaration)
+        pins = {cell: channel for cell, channel in map_values(link.own).items() if cell in own.cells}
+        constraints = _build_pins(peer, pins) + bind_constraints(own, link.peer.declaration)
         self.search.set_link(peer, constraints, derive_literal_key(own, own))
         self.search.set_view(peer, {_PLACEHOLDER_CELL: 0} | map_values(link.peer))
+
+    def set_pins(self, name: str, pins: Mapping[str, int]) -> None:
+        """Keep each cell on its channel in `pins`, by a link to the fixed pseudo-peer `name`."""
+        self._links[name] = (pins, None, None)
+        self.search.set_link(name, _build_pins(name, pins), bytes(32))
+        self.search.set_view(name, {_PLACEHOLDER_CELL: 0})
 
 
 class SearchPool(Struct):

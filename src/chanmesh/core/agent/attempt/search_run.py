@@ -9,10 +9,12 @@ from msgspec.msgpack import encode
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
+from chanmesh.core.agent.band_plan_moves import find_private_moves, is_plan_check_due
 from chanmesh.core.agent.link.state import map_values
 from chanmesh.search.derivation import LOG_PREFIX
 from chanmesh.search.interface import AttemptContext, SearchOutput
 from chanmesh.wire.control import Revision
+from chanmesh.wire.fields import PIN_SUFFIX
 from chanmesh.wire.peer import AttemptKind
 from chanmesh.wire.search.abt import PriorityUpdate
 
@@ -42,6 +44,9 @@ class SearchRun:
         self._unwritten: dict[str, bytes | None] = {}
         self._write_at = self._first_write_at = inf
         self._has_unwritten_derivation = False
+        has_pins = self._overlay.pins and self._attempt.kind is not AttemptKind.RELAXED
+        self._pin_names = [self._context.operator + PIN_SUFFIX] if has_pins else []
+        """The pseudo-peer of the pins. A search cannot add a fixed peer after its start."""
 
     def start(self, now: float, may_resume: bool) -> None:
         """With `may_resume`, the stored rows are loaded, unless they may name a detached peer."""
@@ -53,13 +58,14 @@ class SearchRun:
         self.search.set_document(overlay.index.document)
         self._omitted = dict.fromkeys(sorted(fixed) if attempt.kind is AttemptKind.RELAXED else ())
         self.install_links(self._adapter.outdated | overlay.links | committed.link_digests | self._omitted)
+        self._install_pins()
         saved = context.rows.load_state(attempt.number) if may_resume and not detached else {}
         preferred, offset_s, load = self._get_preferred(), (context.wall_clock() or now) - now, context.load
         search_context = AttemptContext(
             attempt.tag,
             attempt.is_global,
             preferred,
-            fixed,
+            fixed.union(self._pin_names),
             saved,
             self._has_peer_moved,
             offset_s,
@@ -67,6 +73,10 @@ class SearchRun:
             self._collect_copied_cells(),
         )
         self.search.begin_attempt(search_context, now)
+
+    def _install_pins(self) -> None:
+        for name in self._pin_names:
+            self._adapter.set_pins(name, self._overlay.pins)
 
     def _is_fixed(self, peer: str) -> bool:
         """Return whether the committed end of `peer` holds for the whole run."""
@@ -86,6 +96,13 @@ class SearchRun:
         header, cells = self._context.committed.header, self._overlay.index.document.cells
         if self._attempt.is_global:
             return {}
+        committed = self._context.committed
+        if (
+            self._overlay.is_initiator
+            and is_plan_check_due(committed)
+            and self._overlay.index is committed.index
+        ):
+            return find_private_moves(committed)
         if not header.is_removed:
             return header.values
         outdated = {name for name, cell in cells.items() if cell.current is not None}
@@ -118,6 +135,7 @@ class SearchRun:
             moved = dict(self._committed_values.items() - previous.items())
             self._start_values = {cell: moved.get(cell, each) for cell, each in self._start_values.items()}
         self.search.rebase(self._overlay.index.document, self._get_preferred())
+        self._install_pins()
 
     def step(self, now: float) -> SearchOutput | None:
         """Return None if neither the output nor the new values may be sent."""
@@ -181,4 +199,5 @@ class SearchRun:
 
     def close(self) -> None:
         self.search.end_attempt()
-        self._context.searches.release_adapter(self._adapter, self._overlay.links | self._omitted)
+        changed_peers = (*self._overlay.links, *self._omitted, *self._pin_names)
+        self._context.searches.release_adapter(self._adapter, changed_peers)

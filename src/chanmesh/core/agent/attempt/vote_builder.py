@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
+from chanmesh.core.agent.band_plan_moves import build_plan_check, is_plan_check_due
 from chanmesh.core.agent.link.binding import renews_void_consent
 from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
@@ -200,6 +201,8 @@ class VoteBuilder:
         self.is_revised = False
         is_in_force = context.committed.is_in_force
         is_locking = not is_in_force or revision != header.in_force or values != header.values
+        is_own_attempt = context.operator in self._attempt.initiators or not is_in_force
+        is_locking |= is_own_attempt and is_plan_check_due(context.committed)
         key = context.committed.get_recovery_key(self._overlay.index)
         if not is_locking:  # The registry keeps its fingerprint, so the neighbours must keep that key.
             key = derive_recovery_key(header.secret, header.shared_generation)
@@ -226,6 +229,7 @@ class VoteBuilder:
             if is_locking and (recovery_keys := self._seal_recovery_keys(key, is_replaced)):
                 vote = replace(vote, recovery_keys=recovery_keys)
             new_values = dict(values) if is_locking else None
-            candidate = Candidate(revision, new_values, dict(self._changes), generation)
+            plan_check = build_plan_check(context.committed, values, is_own_attempt)
+            candidate = Candidate(revision, new_values, dict(self._changes), generation, plan_check)
             context.committed.add_candidate(vote_id, candidate)
         return vote

@@ -14,7 +14,6 @@ from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.transaction import Table
-from chanmesh.model.restrictions import BAND_PLAN_RULE_PREFIX
 from chanmesh.wire.control import AuditResult, ProofNotice, ProofReport, Revision
 from chanmesh.wire.peer import (
     FIRST_AUDIT_ROUND,
@@ -188,7 +187,7 @@ class Auditor:
                 tuple(each for each in revisions if self._is_contained(proof, each)),
                 proof.empty_nogood_id is not None,
                 proof.result,
-                any(name.startswith(BAND_PLAN_RULE_PREFIX) for name in proof.core.rules),
+                committed.restrictions.plan is not None,  # The rules of the core may be about a private cell.
             )
             for proof in self._list_reported()
         )

@@ -1,6 +1,6 @@
 """Finds what an older revision would newly share or consent to, although the saved one has withdrawn it."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Mapping
 
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
@@ -33,3 +33,22 @@ def has_withdrawn_grant(
     return bool(
         _collect_grants(declaration, link).difference(*(_collect_grants(each, link) for each in others))
     )
+
+
+def find_withdrawn_cells(
+    older: DeclarationIndex, saved: DeclarationIndex, links: Mapping[str, Link]
+) -> set[str]:
+    """Return the cells on which `older` gives standing, accepted or mirrored consent that `saved` lacks."""
+    cells: set[str] = set()
+    for peer in older.find_changed_peers(saved):
+        old, new = older.get_declaration(peer), saved.get_declaration(peer)
+        standing, accepted = set(new.cells).difference(new.restricted), dict(new.accepted)
+        lost = set(old.cells).difference(old.restricted)
+        lost.update(terms.cells[0] for name, terms in old.accepted if name not in accepted)
+        if (link := links.get(peer)) is not None:
+            other = link.peer.declaration
+            kept = {each.name for each in bind_constraints(new, other) if not each.is_own}
+            bound = (each for each in bind_constraints(old, other) if not each.is_own)
+            lost.update(each.own_cell for each in bound if each.name not in kept)
+        cells |= lost - standing
+    return cells

@@ -151,7 +151,9 @@ class CommittedState:
         # The last known channels of a lost state still show which locks were held.
         is_lost = self.header.standing is Standing.LOST or not self.header.state_epoch
         values = self.header.values if is_held or is_lost else {}
-        kept_values = self._find_values_in_force() if is_held else {}
+        kept_values = self._find_values_in_force()
+        if not is_held:
+            kept_values = self.restrictions.find_immovable(document, kept_values if self.is_in_force else {})
         saved = self._revisions.saved_document
         document = self.restrictions.restrict_document(revision, document, saved, values, kept_values)
         superseded = self.superseded.get_entries(revision.number)

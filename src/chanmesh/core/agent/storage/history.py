@@ -9,9 +9,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from chanmesh.core.agent.storage.bounds_tracker import BoundsTracker
-from chanmesh.core.agent.storage.verdict_history import VerdictHistory
 from chanmesh.core.io import format_number
-from chanmesh.core.timeline import UNKNOWN, UNSATISFIABLE
+from chanmesh.core.timeline import UNKNOWN, UNSATISFIABLE, VerdictHistory
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.result import InForce, Result, Retuning
 from chanmesh.model.retuning import Move
@@ -37,6 +36,7 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     """
     has_refuted_lists: bool = False
     """An `unsatisfiable` result has `unbound` and `excluded`. Releases before 0.6.0 reported neither."""
+    outside_band_plan: tuple[str, ...] = ()
 
     @property
     def in_force(self) -> InForce | None:
@@ -59,7 +59,7 @@ class History:
         self._transaction = transaction
         self._length = length
         self._entries = [entry.intern_names() for _, entry in transaction.load_all("history/", Entry)]
-        self._verdicts = VerdictHistory(transaction)
+        self._verdicts = VerdictHistory(transaction, "timeline")
         self._kept = Table(transaction, "kept_result/", int, Result)
         """Results that were given from memory. A lost registry cannot replay their epochs."""
         self._found: dict[int, Result] | None = None
@@ -95,7 +95,8 @@ class History:
         return [first, *self._entries[index:]]
 
     def add_verdicts(self, changes: Iterable[tuple[int, int]]) -> None:
-        self._verdicts.add_changes(changes, self._entries[0].epoch if self._entries else None)
+        for epoch, verdict in changes:
+            self._verdicts.set_verdict(epoch, verdict, self._entries[0].epoch if self._entries else epoch)
 
     @property
     def unbound_count(self) -> int:
@@ -143,6 +144,7 @@ class History:
             excluded=entry.excluded,
             unverified=entry.unverified,
             refuted_count=verdict,
+            outside_band_plan=entry.outside_band_plan,
         )
         if entry.refuted_revision:
             if not entry.has_refuted_lists:
@@ -150,7 +152,8 @@ class History:
             return replace(result, in_force=entry.in_force)
         if entry.values is None:
             return None
-        status = "incomplete" if entry.unbound or entry.excluded or entry.unverified else "solved"
+        is_incomplete = entry.unbound or entry.excluded or entry.unverified or entry.outside_band_plan
+        status = "incomplete" if is_incomplete else "solved"
         return replace(result, status=status, assignment=entry.values)
 
     def find_next_result(self, after_epoch: int) -> Result | None:

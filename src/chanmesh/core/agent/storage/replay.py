@@ -191,6 +191,7 @@ class LogReplayer:
             has_new_key = header.state_epoch and header.shared_generation != candidate.key_generation
             self._recovery.on_new_state(epoch)
             committed.set_state(candidate.revision, values)
+            header.plan_check = candidate.plan_check
             header.shared_generation = candidate.key_generation
             if has_new_key:
                 self._key_delivery.on_key_replaced()
@@ -234,6 +235,7 @@ class LogReplayer:
             entry = Entry(
                 epoch, header.in_force.number, header.values, *lists, header.refuted.number, moves, time
             )
+            entry = replace(entry, outside_band_plan=header.plan_check.outside_cells)
         else:
             entry = Entry(epoch, refuted_revision=header.refuted.number)
         self._history.append(replace(entry, refuted_count=refuted_count).add_refuted_lists())

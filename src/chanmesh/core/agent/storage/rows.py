@@ -26,6 +26,15 @@ class CopyCheck(IntEnum):
     CONFIRMED = 3
 
 
+class PlanCheck(Struct, frozen=True, array_like=True, gc=False):
+    """How a state relates to the band plan (`core.agent.band_plan_moves`)."""
+
+    version: int = 0
+    """The last version of the band plan that an own attempt has applied to the private cells."""
+    outside_cells: tuple[str, ...] = ()
+    """The cells whose channels the band plan lacked when the state was voted for."""
+
+
 class Header(Struct, gc=False, omit_defaults=True):
     """A map, so that a release which expects the array of format 1 refuses it."""
 
@@ -39,6 +48,7 @@ class Header(Struct, gc=False, omit_defaults=True):
     """As in the registry. Its document may be lost."""
     values: dict[str, int] = {}
     """Unless the store holds the state in force, they are only a preference."""
+    plan_check: PlanCheck = PlanCheck()
     refuted: Revision = NO_REVISION
     standing: Standing = Standing.CURRENT
     held_epoch: int = 0
@@ -125,3 +135,4 @@ class Candidate(Struct, frozen=True, array_like=True, gc=False):
     links: dict[str, LinkChange | None]
     """None drops the link. Only a vote that was converted from format 1 has that."""
     key_generation: int = 0
+    plan_check: PlanCheck = PlanCheck()

@@ -1,0 +1,49 @@
+"""Moves the cells off withdrawn channels, without telling the coordinator anything about a private cell.
+
+Every member in force answers each band plan with a *plan check*: one vote that locks its state, even if no
+cell moves. That vote moves the private cells that need no shared cell to move. A private cell that its own
+document leaves no channel stays, and only the operator's results name it (`model.restrictions`).
+Any other move changes a shared cell. For that, the agent saves its document again, as an ordinary change.
+"""
+
+from collections.abc import Mapping
+
+from chanmesh.core.agent.storage.committed import CommittedState
+from chanmesh.core.agent.storage.rows import PlanCheck
+from chanmesh.model.restrictions import move_private_cells
+from chanmesh.wire.control import Revision
+
+
+def is_plan_check_due(committed: CommittedState) -> bool:
+    return committed.is_in_force and committed.header.plan_check.version < committed.restrictions.plan_version
+
+
+def build_plan_check(committed: CommittedState, values: Mapping[str, int], is_own_attempt: bool) -> PlanCheck:
+    """Return the plan check of a vote for `values`. Only the operator's own attempt moves private cells."""
+    restrictions = committed.restrictions
+    version = restrictions.plan_version if is_own_attempt else committed.header.plan_check.version
+    return PlanCheck(version, tuple(sorted(restrictions.find_withdrawn(values))))
+
+
+def find_private_moves(committed: CommittedState) -> Mapping[str, int]:
+    """Return the channels in force, with those moves of private cells that need no shared cell to move."""
+    values, plan = committed.header.values, committed.restrictions.plan
+    return values if plan is None else move_private_cells(committed.index.document, plan, values)
+
+
+def has_shared_cell_outside_plan(committed: CommittedState) -> bool:
+    values = committed.header.values if committed.header.state_epoch else {}
+    return not committed.index.peers_by_cell.keys().isdisjoint(committed.restrictions.find_withdrawn(values))
+
+
+def needs_repeated_save(committed: CommittedState, saved: Revision) -> bool:
+    """Return whether `saved` is in force, and a shared cell has to move because of the band plan."""
+    header, restrictions = committed.header, committed.restrictions
+    if not committed.is_in_force or header.in_force.whole != saved:
+        return False
+    if not (outside := restrictions.find_withdrawn(header.values)):
+        return False
+    if has_shared_cell_outside_plan(committed):
+        return True
+    immovable = restrictions.find_immovable(committed.index.document, header.values)
+    return not is_plan_check_due(committed) and outside != immovable
