@@ -62,7 +62,6 @@ def test_change_from_before_the_session_timed_out_is_undone_too():
     cooperative.check_promises()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only an exact undo ends older attempts")
 def test_change_that_is_undone_beside_another_edit_retunes_nothing():
     cooperative = Cooperative(create_document("a", [1, 2], "b"), create_document("b", [1, 2], (), "a"))
     before = cooperative.read_latest("a").assignment

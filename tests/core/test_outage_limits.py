@@ -33,7 +33,6 @@ def test_acceptance_commits_beside_an_offline_declarer_with_one_retuning():
     assert [cooperative.read_latest(name).channels["x"] for name in "ab"] == [1, 5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withdrawal waits for its revision")
 def test_withdrawn_consent_does_not_move_a_cell_behind_a_refuted_revision():
     document = create_document("b", [2, 3], "a")
     document["cells"]["x"]["current"] = 2

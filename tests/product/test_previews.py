@@ -99,7 +99,6 @@ def test_preview_names_the_neighbour_whose_deferred_constraint_it_releases(live)
     assert answer.released_neighbours == ("a",)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a pending result has no exclusions")
 def test_preview_behind_a_blocked_revision_names_a_released_deferral(live):
     a = live.add_operator("a", cells={"x": {"channels": [1]}, "p": {"channels": [8]}, "q": {"channels": [8]}})
     c = live.add_operator("c", cells={"z": {"channels": [6, 7], "current": 6, "shared_with": ["b"]}})

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Collection, Iterable
 
-from chanmesh.checkers.problem import JsonObject, get_neighbour
+from chanmesh.checkers.problem import JsonObject, build_problem, get_neighbour
 
 _LINK_SECTIONS = ("constraints", "accepted", "declined")
 
@@ -60,3 +60,35 @@ def has_outdated_end(
     return entries != saved_entries and any(
         not withdrawn <= each <= entries for each in (_collect_link_entries(row, neighbour) for row in lost)
     )
+
+
+def find_withdrawn_cells(in_force: JsonObject, saved: JsonObject, others: Iterable[JsonObject]) -> set[str]:
+    """Return the cells on which `in_force` gives consent that `saved` lacks, beside `others`."""
+
+    def list_grants(document: JsonObject) -> set[tuple[str, str, str]]:
+        """Return (neighbour, cell, constraint name) of each consent. Standing consent has no name."""
+        cells = document["cells"].items()
+        grants = {(peer, name, "") for name, cell in cells for peer in cell.get("shared_with", ())}
+        for key, entry in document.get("accepted", {}).items():
+            grants.add((get_neighbour(entry), entry["cells"][0], key.split("/")[1]))
+        for operator, key, _, terms in build_problem([document, *others]).relations:
+            if key.startswith("constraints.") and get_neighbour(terms) == document["operator"]:
+                grants.add((operator, terms["cells"][1].split("/")[1], key.removeprefix("constraints.")))
+        return grants
+
+    others = list(others)
+    kept = list_grants(saved)
+    kept_names = {(peer, name) for peer, _, name in kept if name}
+    return {
+        cell
+        for peer, cell, name in list_grants(in_force)
+        if (peer, cell, "") not in kept and (peer, name) not in kept_names
+    }
+
+
+def list_private_cells(document: JsonObject) -> set[str]:
+    entries = (
+        entry for section in ("constraints", "accepted") for entry in document.get(section, {}).values()
+    )
+    private = {name for name, cell in document["cells"].items() if not cell.get("shared_with")}
+    return private - {entry["cells"][0] for entry in entries}

@@ -141,7 +141,7 @@ def _check_statuses(
             continue
         operator = result["operator"]
         unbound, names = sorted(problem.unbound.get(operator, ())), excluded.get(operator, set())
-        expected = "incomplete" if unbound or names else "solved"
+        expected = "incomplete" if unbound or names or result.get("outside_band_plan") else "solved"
         if unverified := result.get("unverified"):
             yield f"{operator}: the links to {sorted(unverified)} are unverified"
         elif result["status"] != expected:

@@ -120,6 +120,9 @@ def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
         )
     if result.unverified:
         sentences.append(f"Unverified neighbours: {describe_unverified(result.unverified)}.")
+    if result.outside_band_plan:
+        cells = format_names(result.outside_band_plan)
+        sentences.append(f"Still on a channel that the band plan has withdrawn: {cells}.")
     if result.refuted_count:
         owners = format_count(result.refuted_count, "operator")
         sentences.append(f"This epoch leaves out the unsatisfiable changes of {owners}.")

@@ -73,7 +73,9 @@ def check_solution(
         unbound = set(result.get("unbound", ()))
         excluded = _expand_wildcards(result.get("excluded", ()), exclusions.get(operator, ()), constraints)
         unverified = result.get("unverified", ())
-        if (result["status"] == "incomplete") != bool(unbound or excluded or unverified):
+        if (result["status"] == "incomplete") != bool(
+            unbound or excluded or unverified or result.get("outside_band_plan")
+        ):
             yield (
                 f"{operator}: status is {result['status']!r} with unbound {sorted(unbound)} "
                 f"and excluded {sorted(excluded)}"

@@ -7,7 +7,6 @@ from chanmesh.checkers.problem import JsonObject, merge_patch, remove_history
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import parse_document
-from chanmesh.model.restrictions import apply_band_plan
 from chanmesh.model.result import Result
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.testing.simulator.agent_driver import AgentDriver
@@ -95,7 +94,9 @@ class Clients:
             return results
         agent = driver.agent
         try:
-            what_if = agent.start_what_if(apply_band_plan(parse_document(data), driver.band_plan[0]))
+            what_if = agent.start_what_if(
+                agent.what_ifs.restrict_document(parse_document(data), driver.band_plan[0])
+            )
         except ConflictError:
             return results
         is_open = True

@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 from itertools import combinations
 
-from chanmesh.checkers.neighbours import has_outdated_end
+from chanmesh.checkers.neighbours import find_withdrawn_cells, has_outdated_end
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.result import Result
+from chanmesh.testing.simulator.checkers.band_plan import check_withdrawn_channels, restrict_saved
 from chanmesh.testing.simulator.history import History, Snapshot
 from chanmesh.testing.simulator.oracle import (
     fix_channels,
@@ -74,18 +75,24 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
 
 
 def _names_lost_member(snapshot: Snapshot, operator: str) -> bool:
-    """Return whether `operator` waits for a member whose rules are lost, or for a change that does."""
+    """Return whether `operator` waits for lost rules or a pinned cell, or for a change that does."""
     named = [operator]
     for name in named:
         if (status := snapshot.statuses.get(name)) and status.state == "blocked":
-            if snapshot.lost_documents.intersection(status.waiting_for) - {name}:
+            is_pinned = any(_find_pins(snapshot, other) for other in status.waiting_for)
+            if is_pinned or snapshot.lost_documents.intersection(status.waiting_for) - {name}:
                 return True
             named += [other for other in status.waiting_for if other not in named]
     return False
 
 
-def _restrict_saved(snapshot: Snapshot, operator: str) -> JsonObject:
-    return restrict_document(snapshot.saved[operator].document, snapshot.withdrawn)
+def _find_pins(snapshot: Snapshot, operator: str) -> dict[str, int]:
+    """Return the channels in force of the cells on which the saved revision withdraws consent."""
+    if (state := snapshot.states.get(operator)) is None or operator not in snapshot.saved:
+        return {}
+    others = (each.revision.document for name, each in snapshot.states.items() if name != operator)
+    cells = find_withdrawn_cells(state.revision.document, snapshot.saved[operator].document, others)
+    return {cell: state.channels[cell] for cell in sorted(cells)}
 
 
 def _list_documents_in_force(snapshot: Snapshot) -> dict[str, JsonObject]:
@@ -102,6 +109,8 @@ def _list_documents_in_force(snapshot: Snapshot) -> dict[str, JsonObject]:
 
 def _fix_lost_members(snapshot: Snapshot) -> dict[str, JsonObject]:
     documents = _list_documents_in_force(snapshot)
+    for name in documents:
+        documents[name] = fix_channels(documents[name], _find_pins(snapshot, name))
     for name in snapshot.lost_documents:
         documents[name] = fix_channels(documents[name], snapshot.states[name].channels)
     return documents
@@ -140,7 +149,7 @@ def _iterate_pending_sets(snapshot: Snapshot, operator: str) -> Iterator[dict[st
     ]
     for size in range(len(others) + 1):
         for subset in combinations(others, size):
-            yield {name: _restrict_saved(snapshot, name) for name in (operator, *subset)}
+            yield {name: restrict_saved(snapshot, name) for name in (operator, *subset)}
 
 
 def _solve_pending_sets(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
@@ -181,16 +190,15 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
         yield from violations
         return
     left_out = [name for name, result in snapshot.results.items() if result.assignment is None]
-    if is_satisfiable(_restrict_saved(snapshot, name) for name in snapshot.saved) == bool(left_out):
+    if is_satisfiable(restrict_saved(snapshot, name) for name in snapshot.saved) == bool(left_out):
         yield f"{left_out} are refuted or blocked, but a central solver disagrees about the saved revisions"
     in_force = _list_documents_in_force(snapshot)
     for operator, result in snapshot.results.items():
         if result.status == "unsatisfiable" and is_satisfiable(
-            (in_force | {operator: _restrict_saved(snapshot, operator)}).values()
+            (in_force | {operator: restrict_saved(snapshot, operator)}).values()
         ):
             yield f"{operator} stays refuted, although its revision fits those in force"
-        if withdrawn := snapshot.withdrawn.intersection((result.assignment or {}).values()):
-            yield f"{operator} is {result.status} on the withdrawn channels {sorted(withdrawn)}"
+        yield from check_withdrawn_channels(snapshot, operator)
         online = [
             name
             for name in result.unverified

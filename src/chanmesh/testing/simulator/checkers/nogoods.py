@@ -5,15 +5,17 @@ tentative one. A nogood can combine steps from before and after, so the problem 
 those versions. It is exact for an attempt during which nothing is relaxed.
 
 A nogood that names offline operators assumes the channels that the participants' links held for them.
+One that names an operator's pins assumes the channels in force of the cells whose consent it has withdrawn.
 """
 
 from bisect import bisect_right
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import combinations, product
+from itertools import combinations, islice, product
 
 from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Encoder
+from chanmesh.checkers.neighbours import find_withdrawn_cells
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain
 from chanmesh.search.derivation import open_literal
 from chanmesh.testing.simulator.checkers.counting_claims import (
@@ -22,7 +24,7 @@ from chanmesh.testing.simulator.checkers.counting_claims import (
     iterate_violations,
 )
 from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History
-from chanmesh.wire.fields import decode_coded_token
+from chanmesh.wire.fields import PIN_SUFFIX, decode_coded_token
 from chanmesh.wire.search import Nogood, SealedLiteral
 
 _CONTRADICTION = [1, -1]
@@ -88,6 +90,27 @@ def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch], history: Histo
     return problem
 
 
+def _find_pins(
+    operator: str, attempt: Attempt, epochs: Sequence[Epoch], history: History
+) -> dict[Cell, set[int]]:
+    """Return the channels in `epochs` of each cell on which a later save withdraws consent of `attempt`."""
+    in_force = [(name, each) for epoch in epochs for name, each in epoch.in_force.items()]
+    first_number = min((each.number for name, each in in_force if name == operator), default=0)
+    later = [each.document for _, each in history.saves[operator] if each.number >= first_number]
+    others = {name: each.document for name, each in in_force if name != operator}.values()
+    cells = {
+        cell
+        for document, saved in product(attempt.documents[operator], later)
+        for cell in find_withdrawn_cells(document, saved, others)
+    }
+    pins: dict[Cell, set[int]] = {}
+    for epoch in epochs:
+        for state in islice(history.iterate_states(operator, epoch), 1):
+            for cell in cells & state.channels.keys():
+                pins.setdefault((operator, cell), set()).add(state.channels[cell])
+    return pins
+
+
 def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], history: History) -> Iterator[str]:
     problem = _build_conjunction(attempt, epochs, history)
     if not all(problem.domains):
@@ -100,6 +123,8 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
     opened = {literal: _find_variables(literal, tag, attempt, variables, history) for literal in literals}
     has_claim = any(nogood.claim for nogood in attempt.nogoods)
     aliases = index_variables_by_alias(variables, history.link_keys, tag) if has_claim else {}
+    pin_names = {name for nogood in attempt.nogoods for name in nogood.offline if name.endswith(PIN_SUFFIX)}
+    pins = {name: _find_pins(name.removesuffix(PIN_SUFFIX), attempt, epochs, history) for name in pin_names}
     with Solver(name="minisat22", bootstrap_with=clauses) as solver:
         first_selector = 1 + max((abs(literal) for clause in clauses for literal in clause), default=0)
         for selector, nogood in enumerate(attempt.nogoods, first_selector):
@@ -115,7 +140,7 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
                     solver.solve(premise + each)
                     for each in (iterate_violations(claim, slots, aliases) if claim else [[selector]])
                 )
-                for premise in _iterate_premises(nogood, attempt, variables)
+                for premise in _iterate_premises(nogood, attempt, variables, pins)
             ):
                 yield f"{name} excludes a solution"
                 return
@@ -147,7 +172,10 @@ def _find_variables(
 
 
 def _iterate_premises(
-    nogood: Nogood, attempt: Attempt, variables: Mapping[Cell, Variables]
+    nogood: Nogood,
+    attempt: Attempt,
+    variables: Mapping[Cell, Variables],
+    pins: Mapping[str, Mapping[Cell, set[int]]],
 ) -> Iterator[list[int]]:
     """Yield the channels that `nogood` may assume for its offline operators, as variables that are true.
 
@@ -161,7 +189,7 @@ def _iterate_premises(
             if cell[0] in nogood.offline and cell in channels:
                 options.setdefault((cell, cell[0]), []).extend(sorted(channels[cell]))
     for operator in nogood.offline:
-        for cell, pinned in attempt.pinned_channels.get(operator, {}).items():
+        for cell, pinned in (pins.get(operator) or attempt.pinned_channels.get(operator, {})).items():
             if cell in variables:
                 source = cell[0] if cell[0] in nogood.offline else operator
                 options.setdefault((cell, source), []).extend(sorted(pinned))

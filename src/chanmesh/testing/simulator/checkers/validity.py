@@ -112,9 +112,8 @@ def _check_status(epoch: Epoch, result: Result, problem: Problem, whole: Problem
     )
     if reported != expected or not all(_may_leave_out(epoch, operator, peer) for peer in unnamed):
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
-    if result.status != (
-        "incomplete" if result.unbound or result.excluded or result.unverified else "solved"
-    ):
+    is_incomplete = result.unbound or result.excluded or result.unverified or result.outside_band_plan
+    if result.status != ("incomplete" if is_incomplete else "solved"):
         yield f"the status of {result} contradicts its lists"
 
 

@@ -42,7 +42,8 @@ def _check_what_if(what_if: WhatIf) -> Iterator[str]:
         [*documents, document], channels | {operator: result.assignment}
     ):
         yield "its assignment is invalid"
-    if before.withdrawn.intersection((result.assignment or {}).values()):
+    outside = {cell for cell, channel in (result.assignment or {}).items() if channel in before.withdrawn}
+    if outside != set(after_save.results[operator].outside_band_plan if result.assignment else ()):
         yield "its assignment has a withdrawn channel"
     retuned = [name for name in channels if after_save.results[name].channels != channels[name]]
     if bool(retuned) != (result.status == "retunes_neighbours"):

@@ -1,0 +1,46 @@
+"""Which cells of a settled cooperative may stay on a channel that the band plan has withdrawn."""
+
+from collections.abc import Iterator
+
+from chanmesh.checkers.neighbours import list_private_cells
+from chanmesh.checkers.problem import JsonObject, get_domain
+from chanmesh.testing.simulator.history import Snapshot
+from chanmesh.testing.simulator.oracle import is_satisfiable, restrict_document
+
+
+def _find_private_outside(snapshot: Snapshot, operator: str) -> dict[str, int]:
+    """Return the private cells of the saved document whose channels in force are withdrawn."""
+    result, private = snapshot.results.get(operator), list_private_cells(snapshot.saved[operator].document)
+    channels = (result.channels if result else None) or {}
+    return {cell: each for cell, each in channels.items() if each in snapshot.withdrawn and cell in private}
+
+
+def restrict_saved(snapshot: Snapshot, operator: str) -> JsonObject:
+    """Return the saved document without the withdrawn channels, except those that a private cell must keep.
+
+    If the document is in force, `check_withdrawn_channels` confirms that those cells have no other channel.
+    """
+    document, kept = snapshot.saved[operator].document, _find_private_outside(snapshot, operator)
+    if kept and snapshot.results[operator].assignment is None:
+        cells = document["cells"]
+        kept = {
+            cell: each
+            for cell, each in kept.items()
+            if snapshot.withdrawn.issuperset(get_domain(cells[cell]))
+        }
+    return restrict_document(document, snapshot.withdrawn, kept)
+
+
+def check_withdrawn_channels(snapshot: Snapshot, operator: str) -> Iterator[str]:
+    """Each cell on a withdrawn channel is listed. With an assignment, it is private and cannot move."""
+    result, document = snapshot.results[operator], snapshot.saved[operator].document
+    outside = {cell: each for cell, each in (result.channels or {}).items() if each in snapshot.withdrawn}
+    if result.status != "pending" and sorted(outside) != list(result.outside_band_plan):
+        yield f"{operator} lists {result.outside_band_plan} as outside the plan; expected {sorted(outside)}"
+    if result.assignment is None:
+        return
+    private = _find_private_outside(snapshot, operator)
+    for cell, channel in outside.items():
+        others = {name: each for name, each in outside.items() if name != cell}
+        if cell not in private or is_satisfiable([restrict_document(document, snapshot.withdrawn, others)]):
+            yield f"{operator} is {result.status} with {cell} on the withdrawn channel {channel}"

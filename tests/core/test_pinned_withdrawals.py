@@ -1,0 +1,86 @@
+"""A withdrawal of consent that is not in force pins its cell. A change that needs it to move is blocked."""
+
+import pytest
+
+from chanmesh.wire.control import Vote
+from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
+
+TERMS = create_separation("x", "a/x")
+CONSENT = {
+    "standing": ({"cells": {"x": {"shared_with": ["a"]}}}, {"cells": {"x": {"shared_with": []}}}),
+    "accepted": ({"accepted": {"a/b": TERMS}}, {"accepted": {"a/b": None}}),
+    "mirrored": ({"constraints": {"a": TERMS}}, {"constraints": {"a": None}}),
+}
+
+
+def create_consent(kind):
+    """b/x is on channel 2 and can move to 3. It differs from a/x, which is on channel 1."""
+    document, grant = create_document("b", [2, 3]), CONSENT[kind][0]
+    cell = document["cells"]["x"] | {"current": 2} | grant.get("cells", {}).get("x", {})
+    return Cooperative(create_document("a", [1], differs_from="b"), document | grant | {"cells": {"x": cell}})
+
+
+def withdraw_in_a_refuted_save(cooperative, kind):
+    withdrawal = CONSENT[kind][1]
+    cells = CONTRADICTION["cells"] | withdrawal.get("cells", {})
+    cooperative.patch_document("b", CONTRADICTION | withdrawal | {"cells": cells})
+
+
+@pytest.mark.parametrize("kind", CONSENT)
+def test_change_that_needs_the_cell_is_blocked_until_the_withdrawal_commits(kind):
+    cooperative = create_consent(kind)
+    withdraw_in_a_refuted_save(cooperative, kind)
+    cooperative.run_for(5)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(30)
+    assert [(each.operator, each.waiting_for) for each in cooperative.get_leader_status().changes] == [
+        ("b", ()),
+        ("a", ("b",)),
+    ]
+    cooperative.patch_document("b", {"rules": {"typo": None}})
+    assert cooperative.wait_for_commit("a", 70)
+    assert cooperative.read_latest("b").assignment["x"] == 2
+    cooperative.check_promises()
+
+
+def test_change_that_fits_the_pinned_cell_commits():
+    cooperative = create_consent("standing")
+    withdraw_in_a_refuted_save(cooperative, "standing")
+    cooperative.run_for(5)
+    cooperative.set_channels("a", [2, 4])
+    assert cooperative.wait_for_commit("a", 5)
+    assert [cooperative.read_latest(name).channels["x"] for name in "ab"] == [4, 2]
+
+
+def test_change_that_fails_wherever_the_pinned_cell_moves_is_refuted():
+    cooperative = create_consent("standing")
+    withdraw_in_a_refuted_save(cooperative, "standing")
+    cooperative.run_for(5)
+    patch = {"cells": {"x": {"channels": [2]}}, "constraints": {"b": create_separation("x", "b/x", 5)}}
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(30)
+    assert cooperative.list_refuted() == "ab"
+    cooperative.check_promises()
+
+
+def test_withdrawal_takes_back_a_vote_that_moves_its_cell():
+    cooperative = create_consent("standing")
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.5)
+    assert any(each.is_locking and each.revision.number == 1 for each in cooperative.list_messages(Vote)[-2:])
+    withdraw_in_a_refuted_save(cooperative, "standing")
+    cooperative.run_for(0.5)
+    votes.release()
+    cooperative.run_for(30)
+    assert cooperative.read_latest("b").channels["x"] == 2
+    cooperative.check_promises()
+
+
+def test_consent_that_is_given_again_releases_the_cell():
+    cooperative = create_consent("standing")
+    withdraw_in_a_refuted_save(cooperative, "standing")
+    cooperative.run_for(5)
+    cooperative.patch_document("b", CONSENT["standing"][0])
+    cooperative.set_channels("a", [2])
+    assert cooperative.wait_for_commit("a", 10)
