@@ -25,20 +25,30 @@ ALLOWED_IMPORTS = {
     "core.io": {"wire"},
     "core.transaction": {"core.io"},
     "core.options": {"search.options"},
+    "core.consent": CORE | {"search.interface"},
     "core.agent": CORE
-    | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
+    | {"core.consent", "search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
     "core.leader": UTILITIES
     | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
-    "migration": CORE | {"core.agent", "core.leader.rows", "search.derivation"},
+    "migration": CORE | {"core.agent", "core.consent", "core.leader.rows", "search.derivation"},
     "net": FOUNDATION | {"wire"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
-    "control_protocol": CORE | {"coordinator.directory_layout", "net"},
+    "control_protocol": CORE | {"net"},
     "control_client": CORE | {"control_protocol", "net"},
-    "coordinator": CORE | {"control_client", "control_protocol", "core.leader", "migration.registry", "net"},
+    "coordinator": CORE
+    | {
+        "control_client",
+        "control_protocol",
+        "core.leader",
+        "migration.registry",
+        "migration.replica_state",
+        "net",
+    },
     "agent": CORE
     | {
         "core.agent",
+        "core.consent",
         "migration.consent",
         "migration.store",
         "net",
@@ -87,7 +97,6 @@ UNRESTRICTED = {
     "testing.__init__",
     "testing.decision_log",
     "testing.injection",
-    "testing.next_release",
     "testing.stored_results",
     "testing.stuck_disk",
 }

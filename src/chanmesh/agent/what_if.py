@@ -5,8 +5,8 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent, Link
-from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
 from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT
 from chanmesh.model.document import Document
@@ -71,7 +71,7 @@ def _describe_disclosures(saved: DeclarationIndex, document: Document) -> Iterat
         for noun, before, after in (
             ("your constraint", old.constraints, new.constraints),
             ("that you would accept its constraint", old.accepted, new.accepted),
-            ("that you would decline its constraint", old.refusals, new.refusals),
+            ("that you would decline its constraint", old.declined, new.declined),
         ):
             known = dict(before)
             yield from (f"{peer} {noun} {name!r}" for name, entry in after if known.get(name) != entry)

@@ -13,7 +13,7 @@ from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.band_plan_moves import is_plan_check_due
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.withdrawal import has_withdrawn_grant
+from chanmesh.core.consent.grants import has_withdrawn_grant
 from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
 from chanmesh.model.entries import iterate_changed_entries
 from chanmesh.wire.control import (

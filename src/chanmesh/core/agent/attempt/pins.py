@@ -8,8 +8,8 @@ A change that needs the cell to move is therefore blocked, and never refuted.
 from collections.abc import Iterable, Mapping
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.withdrawal import find_withdrawn_cells
+from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.core.consent.grants import diff_indexes
 from chanmesh.wire.fields import PIN_SUFFIX
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
@@ -25,7 +25,8 @@ def find_pins(context: AgentContext, attempt: AttemptId, index: DeclarationIndex
     if is_unsaved or not committed.is_in_force or saved == committed.header.in_force:
         return {}
     values, cells = committed.header.values, index.document.cells
-    withdrawn = find_withdrawn_cells(index, committed.get_index(saved), committed.links)
+    diff = diff_indexes(index, committed.get_index(saved), committed.links)
+    withdrawn = {grant.cell for grant in diff.list_withdrawals()}
     pins = {cell: values[cell] for cell in sorted(withdrawn) if values.get(cell) in cells[cell].domain}
     outside = committed.restrictions.find_withdrawn(pins) if is_initiator else {}
     return {cell: channel for cell, channel in pins.items() if cell not in outside}

@@ -17,7 +17,6 @@ from typing import TypeVar
 import msgspec
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
-from chanmesh.errors import ChanmeshError
 from chanmesh.limits import MAX_CHANNEL
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.document import Document
@@ -136,7 +135,7 @@ class ClientLoad:
             await asyncio.sleep(delay_s)
 
     async def handle_disk_loss(
-        self, operators: Sequence[str], read_store: Callable[[str, list[int]], StoredResults]
+        self, operators: Sequence[str], read_store: Callable[[str, list[int]], StoredResults], is_silent: bool
     ) -> None:
         """Call while `operators` are stopped. Each then restores its document from its own copy."""
         writers = [self._get_writer(operator) for operator in operators]
@@ -146,7 +145,9 @@ class ClientLoad:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        self._recorder.record_disk_loss({name: read_store(name, list(self._epochs)) for name in operators})
+        self._recorder.record_disk_loss(
+            {name: read_store(name, list(self._epochs)) for name in operators}, is_silent
+        )
         for operator, writer in zip(operators, writers, strict=True):
             writer.is_suspended = False
             writer.task = self._start_task(self._write_backlog(operator, writer))
@@ -236,11 +237,11 @@ class ClientLoad:
             self._start_task(self._follow_change(operator, write.revision, timings))
 
     async def _wait_for_session(self, operator: str) -> None:
-        """An agent accepts a replacement for lost revisions only after the leader has named them."""
+        """Wait until the agent is frozen, or has resumed and gives a result without the operator's help."""
         while True:
-            with contextlib.suppress(ChanmeshError):
-                if (await self._recorder.clients[operator].get_status()).state != "connecting":
-                    return
+            status = await self._recorder.read_status(operator)
+            if status is not None and (status.state == "frozen" or await self._read_assignment(operator)):
+                return
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _read_assignment(self, operator: str, **query: int) -> Result | None:

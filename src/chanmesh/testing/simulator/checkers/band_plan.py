@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from chanmesh.checkers.neighbours import list_private_cells
-from chanmesh.checkers.problem import JsonObject, get_domain
+from chanmesh.checkers.problem import get_domain
 from chanmesh.testing.simulator.history import Snapshot
 from chanmesh.testing.simulator.oracle import is_satisfiable, restrict_document
 
@@ -15,8 +15,8 @@ def _find_private_outside(snapshot: Snapshot, operator: str) -> dict[str, int]:
     return {cell: each for cell, each in channels.items() if each in snapshot.withdrawn and cell in private}
 
 
-def restrict_saved(snapshot: Snapshot, operator: str) -> JsonObject:
-    """Return the saved document without the withdrawn channels, except those that a private cell must keep.
+def find_kept_channels(snapshot: Snapshot, operator: str) -> dict[str, int]:
+    """Return the withdrawn channels that the private cells must keep in the saved revision.
 
     If the document is in force, `check_withdrawn_channels` confirms that those cells have no other channel.
     """
@@ -28,7 +28,7 @@ def restrict_saved(snapshot: Snapshot, operator: str) -> JsonObject:
             for cell, each in kept.items()
             if snapshot.withdrawn.issuperset(get_domain(cells[cell]))
         }
-    return restrict_document(document, snapshot.withdrawn, kept)
+    return kept
 
 
 def check_withdrawn_channels(snapshot: Snapshot, operator: str) -> Iterator[str]:

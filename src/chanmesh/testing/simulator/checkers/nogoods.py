@@ -15,7 +15,7 @@ from itertools import combinations, islice, product
 from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Encoder
-from chanmesh.checkers.neighbours import find_withdrawn_cells
+from chanmesh.checkers.neighbours import list_withdrawn_cells
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain
 from chanmesh.search.derivation import open_literal
 from chanmesh.testing.simulator.checkers.counting_claims import (
@@ -46,7 +46,7 @@ def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObje
     """
     offline = sorted({name for nogood in attempt.nogoods for name in nogood.offline})
     earlier = [epoch for epoch in history.epochs if epoch.number <= attempt.last_epoch]
-    is_intact = history.lost_disks.keys().isdisjoint(attempt.documents)
+    is_intact = history.disk_faults.keys().isdisjoint(attempt.documents)
     last = {
         (
             name,
@@ -56,12 +56,12 @@ def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObje
         for name in offline
         if name in each.in_force
     }
-    return [revision.document for revision in last.values()]
+    return [revision.strictest for revision in last.values()]
 
 
 def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch], history: History) -> Problem:
     versions: dict[str, list[JsonObject]] = {}
-    committed = [revision.document for epoch in epochs for revision in epoch.in_force.values()]
+    committed = [revision.strictest for epoch in epochs for revision in epoch.in_force.values()]
     committed += _list_offline_documents(attempt, history)
     tentative = [document for documents in attempt.documents.values() for document in documents]
     for document in tentative + committed:
@@ -95,13 +95,12 @@ def _find_pins(
 ) -> dict[Cell, set[int]]:
     """Return the channels in `epochs` of each cell on which a later save withdraws consent of `attempt`."""
     in_force = [(name, each) for epoch in epochs for name, each in epoch.in_force.items()]
-    first_number = min((each.number for name, each in in_force if name == operator), default=0)
-    later = [each.document for _, each in history.saves[operator] if each.number >= first_number]
-    others = {name: each.document for name, each in in_force if name != operator}.values()
+    first_index = min((each.save_index for name, each in in_force if name == operator), default=0)
+    later = [each.revision.document for each in history.saves[operator][first_index:]]
     cells = {
         cell
         for document, saved in product(attempt.documents[operator], later)
-        for cell in find_withdrawn_cells(document, saved, others)
+        for cell in list_withdrawn_cells(document, saved)
     }
     pins: dict[Cell, set[int]] = {}
     for epoch in epochs:
