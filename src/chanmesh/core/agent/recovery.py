@@ -8,6 +8,7 @@ store keeps its state. For any other, `core.recovery.tracker` decides, and this 
 
 from msgspec.structs import replace
 
+from chanmesh.core.agent.band_plan_moves import needs_repeated_save
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.lost_terms import LostTerms
@@ -321,5 +322,4 @@ class StoreRecovery:
             return False
         if self._committed.recovery_state is RecoveryState.LOST:
             return has_proof and not saved.is_newer_than(header.in_force)
-        is_settled = self._committed.is_in_force and header.in_force.number == saved.number
-        return is_settled and bool(self._committed.restrictions.find_withdrawn(header.values))
+        return needs_repeated_save(self._committed, saved)

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
+from chanmesh.core.agent.band_plan_moves import build_plan_check, is_plan_check_due
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import seal_link_update
 from chanmesh.core.agent.link.state import (
@@ -179,6 +180,8 @@ class VoteBuilder:
         self.is_revised = False
         is_in_force = context.committed.is_in_force
         is_locking = not is_in_force or revision != header.in_force or values != header.values
+        is_own_attempt = context.operator in self._attempt.initiators or not is_in_force
+        is_locking |= is_own_attempt and is_plan_check_due(context.committed)
         links, digest_sum = {}, 0
         for peer, change in self._changes.items():
             link_vote = self._link_votes.get(peer)
@@ -197,6 +200,7 @@ class VoteBuilder:
             return replace(vote, vote_id=vote_id, summary=summary)
         stamp, index = context.stamps.issue(), self._overlay.index
         summary = context.committed.summarize_vote(stamp, revision, index, values) if is_locking else None
-        candidate = Candidate(revision, dict(values) if is_locking else None, dict(self._changes))
+        plan_check = build_plan_check(context.committed, values, is_own_attempt)
+        candidate = Candidate(revision, dict(values) if is_locking else None, dict(self._changes), plan_check)
         context.committed.add_candidate(stamp, candidate)
         return replace(vote, vote_id=stamp, summary=summary)

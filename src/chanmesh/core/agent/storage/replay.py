@@ -167,6 +167,7 @@ class LogReplayer:
         if (values := candidate.values) is not None:
             self._recovery.on_state_committed(candidate.revision, vote_id, entry.epoch)
             committed.set_state(candidate.revision, values)
+            header.plan_check = candidate.plan_check
         for peer, link in links.items():
             committed.set_link(peer, link)
         if values is None:
@@ -206,6 +207,7 @@ class LogReplayer:
             entry = Entry(
                 epoch, header.in_force.number, header.values, *lists, header.refuted.number, moves, time
             )
+            entry = replace(entry, outside_band_plan=header.plan_check.outside_cells)
         else:
             entry = Entry(epoch, refuted_revision=header.refuted.number)
         self._history.append(replace(entry, refuted_count=refuted_count).add_refuted_lists())

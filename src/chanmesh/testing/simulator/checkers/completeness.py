@@ -15,6 +15,7 @@ from chanmesh.checkers.neighbours import (
     pin_cells,
 )
 from chanmesh.checkers.problem import JsonObject
+from chanmesh.testing.simulator.checkers.band_plan import check_withdrawn_channels, find_kept_channels
 from chanmesh.testing.simulator.history import History, Snapshot
 from chanmesh.testing.simulator.oracle import is_component_satisfiable, is_satisfiable, restrict_document
 
@@ -82,7 +83,8 @@ def _names_fixed_member(snapshot: Snapshot, operator: str) -> bool:
 
 def _restrict_saved(snapshot: Snapshot, operator: str, is_strictest: bool = True) -> JsonObject:
     saved = snapshot.saved[operator]
-    return restrict_document(saved.strictest if is_strictest else saved.document, snapshot.withdrawn)
+    document = saved.strictest if is_strictest else saved.document
+    return restrict_document(document, snapshot.withdrawn, find_kept_channels(snapshot, operator))
 
 
 def _list_documents_in_force(snapshot: Snapshot, is_strictest: bool = True) -> dict[str, JsonObject]:
@@ -204,8 +206,7 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
             (in_force | {operator: _restrict_saved(snapshot, operator)}).values()
         ):
             yield f"{operator} stays refuted, although its revision fits those in force"
-        if withdrawn := snapshot.withdrawn.intersection((result.assignment or {}).values()):
-            yield f"{operator} is {result.status} on the withdrawn channels {sorted(withdrawn)}"
+        yield from check_withdrawn_channels(snapshot, operator)
         if operator not in snapshot.frozen:
             yield from _check_listing(snapshot, operator)
 
