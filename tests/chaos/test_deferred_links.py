@@ -4,7 +4,7 @@ import pytest
 
 from chanmesh.testing.history.check import check_history
 from chanmesh.testing.history.format import Decision, Fault, Healed, InForce, Initial, QuietNightly
-from tests.chaos.test_history import DIFFERENT, build_read, build_write
+from tests.support.histories import DIFFERENT, build_read, build_write
 
 
 @pytest.fixture

@@ -16,6 +16,7 @@ from chanmesh.testing.history.format import (
     Decision,
     DocumentRead,
     Fault,
+    Frozen,
     Healed,
     InForce,
     Initial,
@@ -24,35 +25,18 @@ from chanmesh.testing.history.format import (
     StoredVote,
     WhatIf,
     Withdrawal,
-    Write,
 )
-
-DIFFERENT = {"type": "separation", "distance": 1}
-DOCUMENT_A = {
-    "operator": "a",
-    "cells": {"x": {"channels": [1, 2]}, "y": {"channels": [1, 2, 3]}},
-    "rules": {"r": {**DIFFERENT, "cells": ["x", "y"]}},
-    "constraints": {"k": {**DIFFERENT, "cells": ["x", "b/x"]}},
-}
-DOCUMENT_B = {"operator": "b", "cells": {"x": {"channels": [1, 2], "shared_with": ["a"]}}}
-ONLY_ONE, BOTH = {"cells": {"x": {"channels": [1]}}}, {"cells": {"x": {"channels": [1, 2]}}}
-
-
-def build_request(operator, at, outcome="ok"):
-    return {"operator": operator, "invoked_at": at, "completed_at": at + 0.5, "outcome": outcome}
-
-
-def build_write(operator, at, key, body, revision, method="PATCH"):
-    request = build_request(operator, at, "ok" if revision else "unknown")
-    return Write(**request, method=method, key=key, body=body, revision=revision)
-
-
-def build_read(operator, at, epoch, revision, assignment=None, is_by_number=False, **fields):
-    result = {"operator": operator, "epoch": epoch, "revision": revision, "status": "unsatisfiable"}
-    result |= {"status": "solved", "assignment": assignment} if assignment else {}
-    return AssignmentRead(
-        **build_request(operator, at), epoch=epoch if is_by_number else None, result=result | fields
-    )
+from tests.support.histories import (
+    BOTH,
+    DIFFERENT,
+    DOCUMENT_A,
+    DOCUMENT_B,
+    ONLY_ONE,
+    assert_violation,
+    build_read,
+    build_request,
+    build_write,
+)
 
 
 @pytest.fixture
@@ -95,11 +79,6 @@ def history():
         "a6": build_read("a", 18, 6, 2, {"x": 1, "y": 3}, is_by_number=True),
     }
     return copy.deepcopy(events)
-
-
-def assert_violation(history, promise, text):
-    violations = check_history(history.values()).violations
-    assert any(found.promise == promise and text in found.message for found in violations), violations
 
 
 def test_unverified_link_of_a_replaced_disk_excuses_no_solved_neighbour(history):
@@ -433,7 +412,7 @@ def test_decision_must_agree_with_the_reads(history):
         (100, None, 1, "separation is violated"),
     ],
 )
-def test_new_leader_lists_a_member_only_until_it_connects(
+def test_cold_start_lists_a_member_only_until_it_connects(
     history, has_log, term_start, neighbour_read_at, channel, expected_text
 ):
     """Epochs from 2 on are of the first leader, and those from 100 on of another."""
@@ -451,11 +430,97 @@ def test_new_leader_lists_a_member_only_until_it_connects(
     if neighbour_read_at:
         events.append(build_read("b", neighbour_read_at, term_start, 1, {"x": 1}))
     if has_log:
-        events += [Decision(0, each, members, is_first=each in (1, 100)) for each in (1, *epochs)]
+        events += [
+            Decision(0, each, members, is_first=each in (1, 100), is_cold=each == 100)
+            for each in (1, *epochs)
+        ]
     if expected_text:
         assert_violation(dict(enumerate(events)), "P1", expected_text)
     else:
         assert check_history(events).violations == []
+
+
+@pytest.mark.parametrize("is_cold", [False, True])
+def test_leader_with_continuity_lists_nobody(history, is_cold):
+    members = {"a": InForce(1, "a1"), "b": InForce(1, "b1")}
+    events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1")] + [
+        Decision(0, 1, members, is_first=True),
+        Decision(2, 100, members, is_first=True, is_cold=is_cold),
+        build_read("a", 3, 100, 1, {"x": 2, "y": 3}, status="incomplete", unverified=["b"]),
+    ]
+    assert any("has 'b' unverified" in each.message for each in check_history(events).violations) != is_cold
+
+
+@pytest.mark.parametrize(
+    ("is_heard", "is_silent", "registry_lost_at", "is_reported"),
+    [
+        (True, False, None, True),
+        (True, True, None, True),
+        (True, False, 6.5, True),
+        (True, True, 1.8, True),
+        (True, True, 6.5, False),
+        (False, False, None, False),
+    ],
+    ids=["restore", "rollback", "restore and registry", "registry repaired before", "E2", "E1"],
+)
+def test_save_vanishes_with_a_disk_only_inside_the_exclusions(
+    history, is_heard, is_silent, registry_lost_at, is_reported
+):
+    in_force = {"revision": 1, "assignment": {"x": 2, "y": 3}}
+    events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1", "retry")] + [
+        Fault(6, "disk_loss", lost_disks=("a",), is_silent=is_silent),
+        build_read("a", 7, 100, 1, {"x": 2, "y": 3}),
+    ]
+    if is_heard:
+        events.append(build_read("a", 4, 1, 1, status="pending", saved_revision=2, in_force=in_force))
+    if registry_lost_at:
+        events.append(Fault(registry_lost_at, "registry_loss", is_registry_lost=True))
+    messages = [each.message for each in check_history(events).violations]
+    assert any("revision 2 has vanished unnoticed" in each for each in messages) == is_reported
+
+
+@pytest.mark.parametrize(
+    ("operator", "at", "is_reported"), [("b", 13, False), ("b", 11, True), ("a", 13, True)]
+)
+def test_only_a_replaced_store_is_frozen(history, operator, at, is_reported):
+    history["frozen"] = Frozen(at, operator)
+    messages = [each.message for each in check_history(history.values()).violations]
+    assert ["although its store was intact" in each for each in messages] == [True] * is_reported
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_change_is_blocked_beside_a_withdrawal_that_pins_the_cell(history, is_withdrawn):
+    typo = {
+        "cells": {"p": {"channels": [1]}, "q": {"channels": [1]}},
+        "rules": {"r": {**DIFFERENT, "cells": ["p", "q"]}},
+    }
+    patch = merge_patch(typo, {"cells": {"x": {"shared_with": []}}}) if is_withdrawn else typo
+    in_force = {"revision": 1, "assignment": {"x": 2, "y": 3}}
+    events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1", "retry")] + [
+        build_write("b", 2, "typo", patch, 2),
+        Healed(4, 10),
+        build_read("b", 5, 2, 2, in_force={"revision": 1, "assignment": {"x": 1}}, refuted_count=1),
+        build_read("a", 5, 2, 1, status="pending", saved_revision=2, in_force=in_force, refuted_count=1),
+        Blocked(12, "a", 2, 2, ("b",)),
+    ]
+    report = check_history(events)
+    assert ["waits for no member" in each.message for each in report.violations] == [True] * (
+        not is_withdrawn
+    )
+    assert report.counts.get("confirmed_blocked_count", 0) == is_withdrawn
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_move_is_blocked_by_a_frozen_member_only_on_an_unverified_link(lost_history, is_listed):
+    lost_history["initial_a"].document["cells"]["x"]["channels"] = [1, 2, 4]
+    lost_history["restriction"].body = {"cells": {"x": {"channels": [4]}}}
+    in_force = {"revision": 1, "assignment": {"x": 2, "y": 3}}
+    listing = {"unverified": ["b"]} if is_listed else {}
+    lost_history["a2"] = build_read(
+        "a", 5, 2, 1, status="pending", saved_revision=2, in_force=in_force, **listing
+    )
+    report = check_history([*lost_history.values(), Healed(4, 10), Blocked(12, "a", 2, 2, ("b",))])
+    assert any("fits the channels" in each.message for each in report.violations) != is_listed
 
 
 def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history):

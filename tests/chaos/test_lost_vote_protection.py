@@ -2,7 +2,7 @@
 
 from chanmesh.testing.history.check import check_history
 from chanmesh.testing.history.format import Decision, Fault, Healed, InForce, Initial, StoredVote
-from tests.chaos.test_history import DOCUMENT_A, DOCUMENT_B, ONLY_ONE, build_read, build_write
+from tests.support.histories import DOCUMENT_A, DOCUMENT_B, ONLY_ONE, build_read, build_write
 
 
 def list_violations(voted_channel):

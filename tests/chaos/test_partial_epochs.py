@@ -8,7 +8,7 @@ from chanmesh.model.result import Result
 from chanmesh.testing.history.check import check_history
 from chanmesh.testing.history.format import Healed, Initial, QuietNightly
 from chanmesh.testing.launcher.report import get_verdict
-from tests.chaos.test_history import DIFFERENT, assert_violation, build_read, build_write
+from tests.support.histories import DIFFERENT, assert_violation, build_read, build_write
 
 DOCUMENTS = [
     {

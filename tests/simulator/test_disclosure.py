@@ -17,7 +17,7 @@ from chanmesh.testing.workloads.changes import apply_changes, generate_changes
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.generate import generate_scenario, generate_workload
 from chanmesh.testing.workloads.regions.kinds import generate_embedding
-from tests.simulator.test_privacy import EAGER_SEARCH
+from tests.support.protocol_exercise import EAGER_SEARCH
 
 CANARIES = [203, 217, 228, 241, 259, 266, 274, 291]
 CURRENT = 228

@@ -13,9 +13,9 @@ from chanmesh.search.counting import responder
 from chanmesh.search.keyring import Keyring
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions
 from chanmesh.search.outbox import Outbox
-from tests.simulator.test_privacy import EAGER_SEARCH, create_documents, exercise_protocol
 from tests.support.cooperative import Cooperative
 from tests.support.overfull_instances import OVERFULL_BUILDERS, build_raster, build_separation, relax_instance
+from tests.support.protocol_exercise import EAGER_SEARCH, create_documents, exercise_protocol
 from tests.support.random_instances import DIFFERENT, build_clique, build_documents
 from tests.support.search_network import EAGER_SPACES
 from tests.support.wire_audit import (

@@ -34,6 +34,8 @@ class DocumentLog:
         """(time, the least revision that the agent holds from then on)."""
         self.loss_times = loss_times
         self._is_base_known = True
+        self._renumbered = range(0)
+        """The numbers under which the agent may have saved the last write again."""
         attempts_by_key: dict[str, list[Write]] = {}
         for write in sorted(writes, key=lambda write: write.invoked_at):
             attempts_by_key.setdefault(write.key, []).append(write)
@@ -59,12 +61,20 @@ class DocumentLog:
             if len(revisions) > 1:
                 self._report(f"write {first.key!r} was acknowledged as each of revisions {revisions}")
             # Replacing lost revisions skips their numbers.
-            may_skip = first.method == "PUT" and self.has_lost_disk(-math.inf, first.invoked_at)
+            is_replacement = first.method == "PUT" and self.has_lost_disk(-math.inf, first.invoked_at)
+            may_skip = is_replacement or revisions[0] - 1 in self._renumbered
             if is_number_known and (revisions[0] < revision or (revisions[0] > revision and not may_skip)):
                 self._report(
                     f"write {first.key!r} was acknowledged as revision {revisions[0]}; expected {revision}"
                 )
-            revision = revisions[-1]
+            has_skipped, revision = revisions[-1] > revision, revisions[-1]
+            # A replacement that precedes the first contact is saved again, above the revisions that are lost.
+            # So is a patch of it.
+            stop = 0 if has_skipped else self._renumbered.stop
+            if is_replacement:
+                stop = max(version.revision for version in self.versions) + 2
+            self._renumbered = range(revision + 1, stop)
+            self.versions += [Version(number, document, first.invoked_at) for number in self._renumbered]
             if not self.has_lost_disk(first.invoked_at, acknowledged[0].completed_at):
                 self._floors.append((acknowledged[0].completed_at, revision))
         self.versions.append(Version(revision, document, first.invoked_at))
