@@ -7,9 +7,10 @@ X3: every copy of a value is lost. `terms.py` applies it to earlier terms.
 No fault of the simulator is in E3 or X5. X4 excuses nothing, because a cold start lists the member.
 """
 
+from collections.abc import Sequence
 from math import inf
 
-from chanmesh.testing.simulator.history import DiskFault, History, Save
+from chanmesh.testing.simulator.history import DiskFault, History, RegistryFault, Save
 
 
 def _was_read(history: History, operator: str, since: float, until: float) -> bool:
@@ -18,20 +19,26 @@ def _was_read(history: History, operator: str, since: float, until: float) -> bo
     return read is not None and read.started_at >= since
 
 
+def _find_copy_time(
+    history: History, operator: str, faults: Sequence[DiskFault | RegistryFault], time: float
+) -> float:
+    """A backup from after an earlier fault is no newer than what that fault left, until it is repaired."""
+    for fault in reversed(faults):
+        if fault.time <= time:
+            if _was_read(history, operator, fault.time, time):
+                break
+            time = fault.backup_time
+    return time
+
+
 def find_disk_time(history: History, operator: str, time: float) -> float:
     """Return the time up to which the disk that `operator` had at `time` holds its changes."""
-    faults = [each for each in history.disk_faults.get(operator, ()) if each.time <= time]
-    if not faults or _was_read(history, operator, faults[-1].time, time):
-        return time
-    return find_disk_time(history, operator, min(faults[-1].backup_time, faults[-1].time - 1e-6))
+    return _find_copy_time(history, operator, history.disk_faults.get(operator, []), time)
 
 
 def find_registry_time(history: History, operator: str, time: float) -> float:
     """Return the time up to which the registry of `time` holds the changes of `operator`."""
-    faults = [each for each in history.registry_faults if each.time <= time]
-    if not faults or _was_read(history, operator, faults[-1].time, time):
-        return time
-    return find_registry_time(history, operator, min(faults[-1].backup_time, faults[-1].time - 1e-6))
+    return _find_copy_time(history, operator, history.registry_faults, time)
 
 
 def may_erase(history: History, operator: str, fault: DiskFault, save: Save) -> bool:

@@ -59,8 +59,10 @@ def _check_told_channels(history: History) -> Iterator[str]:
         elif operator in told:
             decided = history.find_last_epoch(told[operator].started_at)
             since = decided.time if decided else 0.0
+            is_frozen = any(since <= time <= read.ended_at for time in history.freezes.get(operator, ()))
             if not (
-                history.was_revoked(operator, since, read.ended_at)
+                is_frozen
+                or history.was_revoked(operator, since, read.ended_at)
                 or history.was_disk_lost(operator, told[operator].ended_at, read.ended_at)
             ):
                 yield f"{read.result} has no channels, after {told[operator].result}"
