@@ -4,13 +4,14 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.attempt import vote_builder
+from chanmesh.core.agent.attempt import pins, vote_builder
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.link.lost_terms import LostTerms
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.consent import guards
+from chanmesh.core.consent.grants import GrantDiff
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.term_start import StartKind
 from chanmesh.core.recovery import record, tracker
@@ -77,5 +78,8 @@ SEEDED_BUGS = {
     ),
     "R5 no cell is pinned": move_on_unverified_links,
     "R5 a replacement waits for nobody": defer_every_offline_neighbour,
+    "R6 a withdrawal pins nothing": replace_attribute(
+        pins, "diff_indexes", lambda *_: GrantDiff(set(), set(), set())
+    ),
     "R7 epochs ignore the clock": change_term_start(lambda start: {"minimum_epoch": 1}),
 }

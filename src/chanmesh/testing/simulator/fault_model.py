@@ -114,17 +114,17 @@ def may_vanish(history: History, operator: str, save: Save, until: float) -> boo
 
 
 def list_binding_saves(
-    history: History, operator: str, time: float, is_confirmed: bool = False
+    history: History, operator: str, time: float, replied_by: float = inf, is_confirmed: bool = False
 ) -> list[Save]:
     """Return the last save that was acknowledged before `time` and must not vanish, and all later ones.
 
-    With `is_confirmed`, the reply must have confirmed the save's locks and withdrawals. The result is empty
-    if there is no such save.
+    Its reply must also precede `replied_by`, and with `is_confirmed` must have confirmed its locks. The
+    result is empty if there is no such save.
     """
     saves = [each for each in history.saves.get(operator, ()) if each.time <= time]
     for index, save in reversed(list(enumerate(saves))):
         replied_at = save.confirmed_at if is_confirmed else save.acknowledged_at
-        if replied_at < time and not may_vanish(history, operator, save, time):
+        if replied_at < min(time, replied_by) and not may_vanish(history, operator, save, time):
             return saves[index:]
     return []
 

@@ -66,7 +66,7 @@ class Save:
     """None if the agent saved its document again by itself."""
     acknowledged_at: float = inf
     confirmed_at: float = inf
-    """When the reply promised that the locks and withdrawals of the revision hold."""
+    """When the reply promised that the locks of the revision hold."""
 
 
 class Epoch(NamedTuple):
@@ -81,6 +81,8 @@ class Epoch(NamedTuple):
     refuted: dict[str, SavedRevision]
     committed: dict[str, dict[str, int]]
     """The channels of the votes that it commits. Their agents may lose them before they report them."""
+    vote_times: dict[str, float] = {}  # noqa: RUF012
+    """When each of those votes was cast."""
 
 
 class OperatorState(NamedTuple):

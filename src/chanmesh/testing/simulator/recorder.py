@@ -65,7 +65,8 @@ class Recorder(Observer):
         self._asking: set[str] = set()
         """The operators whose agents ask for a document."""
         self._applied_epochs: dict[str, int] = {}
-        self._vote_channels: dict[bytes, dict[str, int]] = {}
+        self._votes: dict[bytes, tuple[float, dict[str, int]]] = {}
+        """The time and the channels of each stored vote that no epoch has committed, by its stamp."""
         self._reported: dict[tuple[str, int], Read] = {}
         self._revoked: set[str] = set()
         """Revoked members that no epoch has taken out of force yet."""
@@ -221,7 +222,10 @@ class Recorder(Observer):
                 and data
                 and (values := msgpack.decode(data, type=agent_rows.Candidate).values) is not None
             ):
-                self._vote_channels[bytes.fromhex(key.removeprefix(agent_rows.VOTE_PREFIX))] = values
+                self._votes[bytes.fromhex(key.removeprefix(agent_rows.VOTE_PREFIX))] = (
+                    self._scheduler.now,
+                    values,
+                )
         if (index := self._find_save_index(operator, agent.revisions.saved)) is None:
             self.record_save(driver, None)
         else:
@@ -275,16 +279,20 @@ class Recorder(Observer):
             if row.refuted.number
         }
         # A report can name an earlier vote, which its epoch does not commit again.
-        committed = {
-            name: self._vote_channels.pop(row.stamp)
+        votes = {
+            name: self._votes.pop(row.stamp)
             for name, row in records.items()
-            if row.state_epoch == number and row.stamp in self._vote_channels
+            if row.state_epoch == number and row.stamp in self._votes
         }
+        committed = {name: channels for name, (_, channels) in votes.items()}
+        vote_times = {name: time for name, (time, _) in votes.items()}
         for operator in self._revoked | (self._restarted - in_force.keys()):
             history.revocations[operator].append(now)
         self._revoked &= in_force.keys()
         self._restarted &= in_force.keys()
-        history.epochs.append(Epoch(number, len(history.registry_faults), now, in_force, refuted, committed))
+        history.epochs.append(
+            Epoch(number, len(history.registry_faults), now, in_force, refuted, committed, vote_times)
+        )
         numbers = [{name: revision.number for name, revision in each.items()} for each in (in_force, refuted)]
         self.log(f"epoch {number} has {numbers[0]} in force, refutes {numbers[1]} and commits {committed}")
         self.on_epoch()
