@@ -165,8 +165,9 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     epoch: Counter
     sender_end: End | None = None
     receiver_end: End | None = None
+    stamp: Annotated[bytes, Meta(max_length=32)] = b""
     written_epoch: Counter = 0
-    """The last epoch that wrote `receiver_end`, or 0 if that is unknown."""
+    """`stamp` and `written_epoch` date `receiver_end`, as in `EndOrigin`."""
 
 
 CopyMessage = CopyRequest | CopyReply

@@ -38,6 +38,13 @@ class LinkCopier:
         end = self._committed.find_own_end(peer) if peer in self._committed.links else None
         return None if end is None else (end.declaration, end.values)
 
+    def _build_reply(self, peer: str) -> CopyReply:
+        epoch, link = self._committed.header.applied_epoch, self._committed.links.get(peer)
+        if link is None or link.peer == UNKNOWN_END:
+            return CopyReply(epoch, self._find_own_end(peer))
+        copy = (link.peer.declaration, link.peer.values)
+        return CopyReply(epoch, self._find_own_end(peer), copy, link.peer_stamp, link.peer_epoch)
+
     def receive_message(self, peer: str, message: CopyMessage) -> None:
         committed, header = self._committed, self._committed.header
         if isinstance(message, CopyRequest) and message.epoch > header.applied_epoch:
@@ -48,19 +55,9 @@ class LinkCopier:
         if message.sender_end is not None:
             self._store_peer_end(peer, message.sender_end)
         if isinstance(message, CopyRequest):
-            link = committed.links.get(peer)
-            copy = (
-                None
-                if link is None or link.peer == UNKNOWN_END
-                else (link.peer.declaration, link.peer.values)
-            )
-            reply = CopyReply(
-                header.applied_epoch, self._find_own_end(peer), copy, link.peer_epoch if link else 0
-            )
-            self._context.output.peer_messages.append((peer, reply))
+            self._context.output.peer_messages.append((peer, self._build_reply(peer)))
         elif peer in self._requests and peer not in self._answered:
-            if message.receiver_end is not None:
-                self._update_draft(peer, message.receiver_end, message.written_epoch)
+            self._update_draft(peer, message)
             self._answered.add(peer)
 
     def _store_peer_end(self, peer: str, received: End) -> None:
@@ -73,12 +70,13 @@ class LinkCopier:
         if committed.link_digests.get(peer):
             self._request_sync()
 
-    def _update_draft(self, peer: str, received: End, written_epoch: int) -> None:
+    def _update_draft(self, peer: str, reply: CopyReply) -> None:
         committed, frozen = self._committed, self._committed.tracker.frozen
-        if frozen is None or committed.find_own_end(peer) is not None:
+        if frozen is None or reply.receiver_end is None or committed.find_own_end(peer) is not None:
             return
-        end = build_checked_end(*received, peer)
-        if written_epoch > frozen.draft_epoch or not frozen.draft_epoch:
+        end = build_checked_end(*reply.receiver_end, peer)
+        is_later = reply.written_epoch > frozen.draft_epoch or not self._context.stamps.contains(reply.stamp)
+        if is_later or not frozen.draft_epoch:
             committed.draft_ends.put(peer, end.declaration)
             committed.set_preferred_values(map_values(end))
 

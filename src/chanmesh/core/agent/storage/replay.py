@@ -11,10 +11,15 @@ from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import Entry
+from chanmesh.core.agent.storage.pending_results import PendingResults
 from chanmesh.core.agent.storage.rows import LinkChange, Listing
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.retuning import Move, explain_moves
 from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, UNSEALED_UPDATE, LogEntry, Update
+
+
+def _get_verdict(entry: Entry) -> object:
+    return entry.revision, entry.values, entry.refuted_revision, entry.excluded
 
 
 class LogReplayer:
@@ -25,6 +30,7 @@ class LogReplayer:
         self._counters = context.counters
         self._history = context.history
         self._recovery = recovery
+        self._pending = PendingResults(context.transaction, context.history)
 
     def apply_update(self, update: Update) -> bool:
         """`update.previous_epoch` must be applied. Return whether open attempts and proofs are void."""
@@ -69,6 +75,8 @@ class LogReplayer:
             resets.setdefault(epoch, []).append(operator)
         for epoch in sorted(each for each in entries.keys() | resets.keys() if each > applied):
             operators, entry = resets.get(epoch, []), entries.get(epoch) or LogEntry(epoch)
+            if operators:
+                self._release_unanswered_results(epoch)
             if self._operator in operators:
                 is_removed = True
                 self._history.bounds.record_removal(epoch)
@@ -79,9 +87,16 @@ class LogReplayer:
             dropped = [peer for peer in operators if peer in committed.links]
             for peer in dropped:
                 committed.set_link(peer, None)
-            if dropped or epoch in entries:
+            if dropped or epoch in entries or (operators and committed.header.gap is not None):
                 self._apply_entry(entry, update)
         return is_removed
+
+    def _release_unanswered_results(self, epoch: int) -> None:
+        """No answer will cover the epochs before the reset in `epoch`, so they list every neighbour."""
+        if self._pending.last_entry is not None and self._committed.is_in_force:
+            self._pending.release_entries(self._committed.index.declarations)
+            self._history.append(Entry(epoch))
+        self._pending.discard_entries()
 
     def _drop_state(self, first_epoch: int) -> None:
         """This member was removed, and has no results from `first_epoch` on."""
@@ -94,6 +109,8 @@ class LogReplayer:
 
     def _apply_entry(self, entry: LogEntry, update: Update) -> None:
         committed, header, recovery = self._committed, self._committed.header, self._recovery
+        if committed.has_missed_entries:
+            self._pending.discard_entries()
         if entry.answer is not None:
             recovery.apply_answer(entry.answer, entry.epoch, update)
             if header.gap is None and not committed.is_in_force:
@@ -118,8 +135,9 @@ class LogReplayer:
                 committed.exclusions.put(peer, open_exclusion(exclusion, own, peer, self._operator))
         if entry.refuted is not None:
             header.refuted = entry.refuted
-        if header.gap is None:
-            self._record_result(entry.epoch, tuple(moves), entry.refuted_count)
+        is_recorded = update.stamp == header.stamp and update.stamp_epoch < entry.epoch
+        if header.gap is None or (committed.is_in_force and is_recorded and not update.is_diverged):
+            self._record_result(self._build_result(entry.epoch, tuple(moves), entry.refuted_count))
 
     def _apply_links(self, entry: LogEntry) -> None:
         committed = self._committed
@@ -199,7 +217,7 @@ class LogReplayer:
                 for bound in iterate_violated(build_end(link.own.declaration, values), link.peer):
                     yield bound.name if bound.is_own else f"{peer}/{bound.name}"
 
-    def _record_result(self, epoch: int, moves: tuple[Move, ...], refuted_count: int) -> None:
+    def _build_result(self, epoch: int, moves: tuple[Move, ...], refuted_count: int) -> Entry:
         committed, header = self._committed, self._committed.header
         if committed.is_in_force:
             lists = (committed.list_unbound(), committed.list_excluded(), committed.list_unverified())
@@ -210,4 +228,14 @@ class LogReplayer:
             entry = replace(entry, outside_band_plan=header.plan_check.outside_cells)
         else:
             entry = Entry(epoch, refuted_revision=header.refuted.number)
-        self._history.append(replace(entry, refuted_count=refuted_count).add_refuted_lists())
+        return replace(entry, refuted_count=refuted_count).add_refuted_lists()
+
+    def _record_result(self, entry: Entry) -> None:
+        if self._committed.header.gap is not None:
+            self._pending.add_entry(entry)
+            return
+        # A registry that has lost epochs drops refutations without an entry in the log.
+        if (last := self._pending.last_entry) and _get_verdict(last) == _get_verdict(entry):
+            self._pending.release_entries(entry.unverified)
+        self._pending.discard_entries()
+        self._history.append(entry)
