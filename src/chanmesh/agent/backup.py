@@ -30,6 +30,7 @@ from chanmesh.core.agent.storage.disclosure import (
     build_loss_rows,
     collect_disclosure_rows,
 )
+from chanmesh.core.agent.storage.marks import build_restore_rows
 from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.errors import ChanmeshError, ConflictError, InputError
 from chanmesh.files import (
@@ -210,7 +211,7 @@ def _collect_added_rows(store_path: Path, backup: sqlite3.Connection) -> dict[st
     with contextlib.suppress(*_READ_ERRORS), open_existing(store_path) as store:
         if (rows := collect_disclosure_rows(DatabaseReader(store), DatabaseReader(backup))) is not None:
             return rows | {MARK_KEY: RESTORED_WITH_DISCLOSURE}
-    return build_loss_rows(time.time()) | {MARK_KEY: b"1"}
+    return build_loss_rows(time.time()) | build_restore_rows()
 
 
 def _compare_with_store(backup: sqlite3.Connection, backup_path: Path, store_path: Path) -> None:
