@@ -75,6 +75,11 @@ class Result(Struct, frozen=True, omit_defaults=True):
     """Set only if `?after=` replays an earlier change, so that `epoch` is not the latest."""
     outside_band_plan: tuple[str, ...] = ()
     """The cells that are still on a channel which the band plan has withdrawn."""
+    held: dict[str, int] = {}
+    """The saved entries that are not in force, such as "rules.r1", each with the revision whose version is.
+
+    The document in force is that of the revision with the channels, with those versions of these entries.
+    """
 
     @property
     def channels(self) -> dict[str, int] | None:
@@ -190,6 +195,8 @@ class AgentStatus(Struct, frozen=True):
     """The store is a backup or is new, and has reached no coordinator yet, so it may lack revisions."""
     is_out_of_force: bool = False
     """The coordinator has confirmed that no revision is in force, not even a lost one."""
+    held: dict[str, int] = {}
+    """As in the `Result` of `epoch`."""
     second_copy: SecondCopy | None = None
     has_mirror: bool = False
     mirror_error: str = ""

@@ -6,7 +6,7 @@ document leaves no channel stays, and only the operator's results name it (`mode
 Any other move changes a shared cell. For that, the agent saves its document again, as an ordinary change.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.rows import PlanCheck
@@ -36,14 +36,18 @@ def has_shared_cell_outside_plan(committed: CommittedState) -> bool:
     return not committed.index.peers_by_cell.keys().isdisjoint(committed.restrictions.find_withdrawn(values))
 
 
+def needs_shared_move(committed: CommittedState, kept_cells: Collection[str] = ()) -> bool:
+    """Return whether a cell other than `kept_cells` has to leave a withdrawn channel, and no plan check can."""
+    values, restrictions = committed.header.values, committed.restrictions
+    if not (outside := restrictions.find_withdrawn(values).keys() - kept_cells):
+        return False
+    if not outside.isdisjoint(committed.index.peers_by_cell):
+        return True
+    immovable = restrictions.find_immovable(committed.index.document, values)
+    return not is_plan_check_due(committed) and not outside.issubset(immovable)
+
+
 def needs_repeated_save(committed: CommittedState, saved: Revision) -> bool:
     """Return whether `saved` is in force, and a shared cell has to move because of the band plan."""
-    header, restrictions = committed.header, committed.restrictions
-    if not committed.is_in_force or header.in_force.whole != saved:
-        return False
-    if not (outside := restrictions.find_withdrawn(header.values)):
-        return False
-    if has_shared_cell_outside_plan(committed):
-        return True
-    immovable = restrictions.find_immovable(committed.index.document, header.values)
-    return not is_plan_check_due(committed) and outside != immovable
+    is_in_force = committed.is_in_force and committed.header.in_force.whole == saved
+    return is_in_force and not committed.is_partial and needs_shared_move(committed)

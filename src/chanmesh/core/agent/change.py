@@ -13,6 +13,7 @@ from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.band_plan_moves import is_plan_check_due
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.core.consent.grants import has_withdrawn_grant
 from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
 from chanmesh.model.entries import iterate_changed_entries
@@ -34,6 +35,8 @@ _REPAIR_DELAY_S = 1.0
 """Lets the leader compare the link's digests first, which needs no attempt."""
 _PRESENCE_DELAY_S = 0.2
 """Lets the other participants hear that a peer is back, before a retry needs them to know."""
+_MAX_PROMPT_COUNT = 2
+"""After this many attempts, a variant is no longer expected to commit soon."""
 _QUEUED, _SEARCHING, _BLOCKED, _CANCELLED, _REFUTED, _COMMITTED = ChangeState
 
 
@@ -62,10 +65,19 @@ def _get_pause_end(attempt: AttemptState, now: float) -> float:
 
 class ChangeScheduler:
     def __init__(
-        self, context: AgentContext, attempts: AttemptTable, completions: CompletionSelector
+        self,
+        context: AgentContext,
+        attempts: AttemptTable,
+        completions: CompletionSelector,
+        variants: VariantSelector,
     ) -> None:
         self._context = context
         self._completions = completions
+        self._variants = variants
+        self._variant: Revision | None = None
+        """The variant of the refuted revision that the repairs try."""
+        self._variant_number = -1
+        """The number of the last repair at such a variant."""
         self._attempts = attempts
         self._has_session = False
         self._change = _Change(context.revisions.saved)
@@ -95,9 +107,19 @@ class ChangeScheduler:
     def waiting_for(self) -> tuple[str, ...]:
         return self._change.waiting_for[:MAX_WAITING_FOR_COUNT] if self.state is _BLOCKED else ()
 
+    @property
+    def is_searching_variant(self) -> bool:
+        """Whether more of the refuted revision is about to come into force."""
+        return (
+            self._variant is not None
+            and not self._repair_blockers
+            and self._repair_count <= _MAX_PROMPT_COUNT
+        )
+
     def update_state(self, owned: list[ProofNotice]) -> None:
         """Follow the saved revision, the applied epochs, and the proofs in `owned` against the revision."""
         committed, saved, self._owned = self._context.committed, self._context.revisions.saved, owned
+        self._variants.update_saves()
         if not saved.number or (committed.is_in_force and committed.header.in_force == saved):
             self._verdict = _COMMITTED
         else:
@@ -115,7 +137,11 @@ class ChangeScheduler:
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         change, outcome = self._change, closure.outcome
         if attempt.id.number == self._repair_number:
-            if self._completions.on_repair_closed(attempt.id.number):
+            if attempt.id.number == self._variant_number:
+                self._variants.on_attempt_closed(attempt, now)
+                if outcome is Outcome.CANCELLED:
+                    self._record_cancellation()
+            elif self._completions.on_repair_closed(attempt.id.number):
                 self._repair_at = max(self._repair_at, _get_pause_end(attempt, now))
             self._repair_blockers = closure.waiting_for
             self._repair_yield_count = 0 if outcome is Outcome.SOLVED else count_yields(attempt.id, closure)
@@ -136,9 +162,8 @@ class ChangeScheduler:
         if attempt.id.is_joint or not self._is_latest(attempt):
             return
         if outcome is Outcome.CANCELLED:
-            change.state, change.retry_at, self._cancelled = _CANCELLED, inf, change.revision
-            self._context.transaction.put(_CANCELLED_KEY, change.revision)
-            self._context.transaction.require_sync(delays_report=True)
+            change.state, change.retry_at = _CANCELLED, inf
+            self._record_cancellation()
         elif attempt.id.kind is AttemptKind.RELAXED:
             if closure.waiting_for and self._verdict:
                 change.relaxed_block_count += 1
@@ -160,6 +185,11 @@ class ChangeScheduler:
             else:
                 change.retry_at = now + _RETRY_BACKOFF.get_delay_s(change.abort_count)
                 change.abort_count += outcome is Outcome.ABORTED
+
+    def _record_cancellation(self) -> None:
+        self._cancelled = self._change.revision
+        self._context.transaction.put(_CANCELLED_KEY, self._cancelled)
+        self._context.transaction.require_sync(delays_report=True)
 
     def _watch_blockers(self, attempt: AttemptState, closure: Closure, now: float) -> float:
         """Return the earliest retry. While they stay offline, a long search must not run all the time."""
@@ -184,6 +214,7 @@ class ChangeScheduler:
             self._context.transaction.delete(_CANCELLED_KEY)
             self._context.transaction.require_sync()
         self._cancelled = None
+        self._variants.request_retry()
         self._advance_retry(retry_at)
 
     def _advance_retry(self, retry_at: float) -> None:
@@ -216,7 +247,20 @@ class ChangeScheduler:
             self._pinning_revision = self._context.revisions.saved
             for attempt in self._attempts.open.values():
                 attempt.update_pins(now)
+        self._follow_variant(now)
         return min(self._schedule_repair(now), self._schedule_change(now))
+
+    def _follow_variant(self, now: float) -> None:
+        """A new variant replaces the attempt at the previous one at once, and waits for no earlier backoff."""
+        variant = None if self._cancelled == self._change.revision else self._variants.select_variant(now)
+        if variant == self._variant:
+            return
+        self._variant = variant
+        if self._variant_number in self._attempts.open:
+            self._attempts.leave_attempt(self._variant_number)
+        if variant is not None:
+            self._repair_count, self._repair_index, self._repair_at = 0, 0, -inf
+            self._repair_blockers, self._relaxes_repair = (), False
 
     def _leave_withdrawn_grants(self) -> None:
         """Leave the attempts that would share a cell or give consent after a later save has withdrawn it.
@@ -240,8 +284,8 @@ class ChangeScheduler:
 
     def _is_superseded(self, revision: Revision) -> bool:
         revisions = self._context.revisions
-        in_force = revisions.find_document(self._context.committed.held_revision.whole)
-        document = revisions.find_document(revision.whole)
+        in_force = revisions.find_document(self._context.committed.held_revision.completed)
+        document = revisions.find_document(revision.completed)
         assert in_force is not None and document is not None
         later_changes = set(iterate_changed_entries(document, revisions.saved_document))
         return not later_changes.isdisjoint(iterate_changed_entries(in_force, document))
@@ -312,6 +356,8 @@ class ChangeScheduler:
             defers_too_few = is_young and attempt.revision.is_newer_than(self._attempts.select_saved())
             is_pending = self._is_pending(attempt.revision)
             is_stopped = self.state is _REFUTED or (self.state is _CANCELLED and attempt.id.is_joint)
+            if (variant := self._context.revisions.find_variant(attempt.revision)) is not None:
+                is_stopped |= variant.is_partial  # It was a repair before a restart.
             if attempt.id.kind is AttemptKind.RELAXED:
                 is_stopped |= self.state is _CANCELLED or not self._is_latest(attempt)
             if is_pending and not defers_too_few and not is_stopped:
@@ -335,6 +381,7 @@ class ChangeScheduler:
             kind, revision, retry_count, now, None, self._repair_yield_count
         )
         self._repair_number, self._repair_count = repair.id.number, self._repair_count + 1
+        self._variant_number = repair.id.number if revision == self._variant else -1
         self._completions.on_repair_started()
         self._repair_document = self._context.committed.index.document
         self._repair_index += kind is AttemptKind.CHANGE
@@ -351,14 +398,14 @@ class ChangeScheduler:
             is_refuted = is_refuted and self._repair_document is committed.index.document
             is_due = held.number and self._change.revision.is_newer_than(held) and not is_refuted
             return held if is_due else None
-        revisions = []
+        revisions = [] if self._variant is None else [self._variant]
         if (in_force := committed.header.in_force).deferred:
             peers.watch_peers(in_force.deferred)
             # A name without a state binds nothing, so it need not wait for the saved revision.
             revision = in_force.include_peers(filter(peers.is_absent, in_force.deferred))
             if revision != in_force and self.state not in (_QUEUED, _SEARCHING):
                 return revision
-            revisions = self._list_completions()
+            revisions += self._list_completions()
         # A commit of the saved revision checks the band plan too, and retunes no cell twice.
         checks_plan = is_plan_check_due(committed) and self.state not in (_QUEUED, _SEARCHING)
         if checks_plan or any(
@@ -376,7 +423,8 @@ class ChangeScheduler:
         ):
             return []
         completions = self._completions.list_completions()
+        if has_failed := self._verdict or self._change.block_count:
+            completions += self._completions.list_reduced_completions()
         if (saved := self._attempts.select_saved()) not in completions:
             return completions
-        has_failed = self._verdict or self._change.block_count
         return [each for each in completions if each != saved] if has_failed else []

@@ -15,6 +15,7 @@ def build_status(
 ) -> AgentStatus:
     committed, saved = context.committed, context.revisions.saved
     header, retunings = committed.header, context.history.list_retunings()
+    entry = context.history.last_entry
     last = [each for each in retunings if each.epoch == retunings[-1].epoch]
     frozen = committed.tracker.frozen
     lost = frozen.lost_revision if frozen and not frozen.replacement else NO_REVISION
@@ -51,7 +52,8 @@ def build_status(
         retuned={each.cell: (each.previous_channel, each.channel) for each in last},
         retuned_epoch=last[0].epoch if last else None,
         counters=dict(context.counters),
-        excluded=committed.list_excluded(),
+        excluded=entry.excluded if entry.holds_only_acceptances else committed.list_excluded(),
+        held=entry.held,
         unverified=committed.list_unverified(),
         what_ifs=tuple(attempts.what_ifs),
         replay_bounds=context.history.bounds.get_bounds(committed.restrictions.plan, header.applied_epoch),

@@ -9,7 +9,7 @@ from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.status import ChangeStateName, ChangeStatus
 from chanmesh.core.leader.term_start import DatedRevision
 from chanmesh.core.transaction import Table
-from chanmesh.wire.control import NO_REVISION, ChangeState, Revision
+from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, NO_REVISION, ChangeState, Revision
 
 
 class ChangeTable:
@@ -109,4 +109,17 @@ class ChangeTable:
             is_outdated = sync.state in (ChangeState.REFUTED, ChangeState.COMMITTED)
             state = "queued" if is_outdated else cast(ChangeStateName, sync.state.value)
         age_s = max(self._wall_clock() - change.saved_at, 0.0)
-        return ChangeStatus(operator, change.revision.number, state, age_s, tuple(sorted(waiting_for)))
+        number, has_declarers = (
+            change.revision.number,
+            state == "refuted" and sync and sync.holds_only_acceptances,
+        )
+        declarers = sorted(self._registry.exclusions.get(operator, ()) if has_declarers else ())
+        return ChangeStatus(
+            operator,
+            number,
+            state,
+            age_s,
+            tuple(sorted(waiting_for)),
+            self._registry.get_record(operator).in_force.number == number,
+            tuple(declarers[:MAX_WAITING_FOR_COUNT]),
+        )

@@ -81,7 +81,9 @@ class CommitRule:
         record, summary = registry.get_record(operator), vote.summary
         if not registry.has_reported(operator):
             return False
-        is_overtaken = bool(record.state_epoch) and vote.revision.number < record.refuted.number
+        is_overtaken = (
+            bool(record.state_epoch) and record.in_force.number < vote.revision.number < record.refuted.number
+        )
         is_outdated = is_overtaken or not vote.revision.is_newer_than(record.in_force)
         is_kept = vote.revision == record.in_force.include_peers(vote.links.keys() - vote.revision.deferred)
         is_kept = is_kept or vote.revision.is_suspension_of(record.in_force)

@@ -54,6 +54,10 @@ class ChangeStatus(Struct, frozen=True):
     state: ChangeStateName
     age_s: float
     waiting_for: tuple[str, ...] = ()
+    is_partly_in_force: bool = False
+    """The revision is in force without its held entries, or without its links to deferred members."""
+    declarers: tuple[str, ...] = ()
+    """If only acceptances are refuted and the owner is online: the neighbours whose constraints have no room."""
 
 
 class AuditStatus(Struct, frozen=True):

@@ -68,7 +68,7 @@ class LostTerms:
         is_replacement = self._committed.tracker.frozen is not None
         if not (is_replacement or self._deferred):
             return
-        index, rows = self._committed.get_index(revision.whole), dict(self._deferred)
+        index, rows = self._committed.get_index(revision.completed), dict(self._deferred)
         self._deferred.remove(*rows.keys() - set(revision.deferred))
         for peer in revision.deferred:
             names = tuple(name for name, _ in index.get_declaration(peer).constraints)

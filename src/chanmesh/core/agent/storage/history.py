@@ -37,6 +37,9 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     has_refuted_lists: bool = False
     """An `unsatisfiable` result has `unbound` and `excluded`. Releases before 0.6.0 reported neither."""
     outside_band_plan: tuple[str, ...] = ()
+    held: dict[str, int] = {}
+    holds_only_acceptances: bool = False
+    """The refuted revision differs from the one in force only in acceptances, so it is `incomplete`."""
 
     @property
     def in_force(self) -> InForce | None:
@@ -99,8 +102,12 @@ class History:
             self._verdicts.set_verdict(epoch, verdict, self._entries[0].epoch if self._entries else epoch)
 
     @property
+    def last_entry(self) -> Entry:
+        return self._entries[-1] if self._entries else Entry(0)
+
+    @property
     def unbound_count(self) -> int:
-        return len(self._entries[-1].unbound) if self._entries else 0
+        return len(self.last_entry.unbound)
 
     def has_verdict(self, epoch: int) -> bool:
         """False for an epoch that was skipped, that only a lost registry decided, or that has expired."""
@@ -145,15 +152,16 @@ class History:
             unverified=entry.unverified,
             refuted_count=verdict,
             outside_band_plan=entry.outside_band_plan,
+            held=entry.held,
         )
-        if entry.refuted_revision:
+        if entry.refuted_revision and not entry.holds_only_acceptances:
             if not entry.has_refuted_lists:
                 result = replace(result, unbound=(), excluded=())
             return replace(result, in_force=entry.in_force)
         if entry.values is None:
             return None
         is_incomplete = entry.unbound or entry.excluded or entry.unverified or entry.outside_band_plan
-        status = "incomplete" if is_incomplete else "solved"
+        status = "incomplete" if is_incomplete or entry.held else "solved"
         return replace(result, status=status, assignment=entry.values)
 
     def find_next_result(self, after_epoch: int) -> Result | None:

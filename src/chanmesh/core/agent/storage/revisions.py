@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from chanmesh.core.agent.link.deferral import remove_peers
 from chanmesh.core.agent.storage.document_rows import DocumentRows
+from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
@@ -22,6 +23,8 @@ class RevisionLog:
         self._identifiers = Table(transaction, IDENTIFIER_PREFIX, int, bytes)
         self.rows = DocumentRows(transaction)
         self.loaded_numbers = tuple(self.rows.documents)
+        self.variants = Table(transaction, "variant/", int, Variant)
+        """By `Revision.variant`."""
         self._reduced: dict[Revision, Document] = {}
         self._requests = Table(transaction, "idempotency/", int, tuple[str, bytes])
         """The key and fingerprint of the request that saved each revision."""
@@ -45,11 +48,21 @@ class RevisionLog:
         if revision.number == 0:
             return self._empty
         document = self.rows.documents.get(revision.number) if self.contains(revision) else None
-        if document is None or not revision.deferred:
+        if document is None or not (revision.deferred or revision.variant):
             return document
+        if (variant := self.find_variant(revision)) is None and revision.variant:
+            return None
         if revision not in self._reduced:
-            self._reduced[revision] = remove_peers(document, revision.deferred)
+            document = variant.build_document(document) if variant else document
+            self._reduced[revision] = (
+                remove_peers(document, revision.deferred) if revision.deferred else document
+            )
         return self._reduced[revision]
+
+    def find_variant(self, revision: Revision) -> Variant | None:
+        """Return None if `revision` is no variant, or if this store lacks it."""
+        variant = self.variants.get(revision.variant)
+        return variant if variant is not None and variant.number == revision.number else None
 
     def save(self, document: Document, revision: Revision, idempotency: tuple[str, bytes] | None) -> None:
         """The number of `revision` must be above that of the saved one."""
@@ -80,7 +93,8 @@ class RevisionLog:
         """Delete the documents other than the saved one, revision `in_force` and those in `retained`."""
         self.rows.retain_documents({in_force, self.saved.number, *retained})
         documents = self.rows.documents
-        self._reduced = {key: row for key, row in self._reduced.items() if key.number in documents}
+        self.variants.remove(*[key for key, row in self.variants.items() if row.number not in documents])
+        self._reduced = {key: row for key, row in self._reduced.items() if self.find_document(key)}
         first = in_force - KEPT_IDENTIFIER_COUNT
         pruned = [number for number in self._identifiers if number < first and number not in documents]
         self._identifiers.remove(*pruned)

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import Header
+from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.core.consent.superseded import (
     Entries,
     build_entry,
@@ -21,9 +22,15 @@ from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.terms import mirror_constraint
+from chanmesh.wire.control import Revision
 
 MAX_UNACCEPTED_COUNT = 256
 """A link keeps this many of its latest entries, besides those that the neighbour may accept unnoticed."""
+
+
+def apply_variant(entries: dict[str, Entries], variant: Variant) -> dict[str, Entries]:
+    """Return the entries of `variant`, given the `entries` of its revision."""
+    return derive_dict(entries, {peer: each or None for peer, each in variant.superseded.items()})
 
 
 class SupersededLog:
@@ -35,6 +42,8 @@ class SupersededLog:
         self._removals = Table(transaction, "removal/", int, dict[str, Entries])
         """By revision number: the histories of the constraints that its successor removed."""
         self._cache: dict[int, dict[str, Entries]] = {}
+        self._variant_cache: dict[int, tuple[dict[str, Entries], dict[str, Entries]]] = {}
+        """By variant: the entries of its revision, and its own."""
 
     def _get_peer_entries(self, peer: str, number: int) -> Entries:
         row = self._rows.get(peer, {})
@@ -46,6 +55,17 @@ class SupersededLog:
             rows = ((peer, self._get_peer_entries(peer, number)) for peer in self._rows)
             self._cache[number] = {peer: entries for peer, entries in rows if entries}
         return self._cache[number]
+
+    def get_revision_entries(self, revision: Revision) -> dict[str, Entries]:
+        """Like `get_entries`, but `revision` may be a variant."""
+        entries, variant = self.get_entries(revision.number), self._revisions.find_variant(revision)
+        if variant is None or not variant.superseded:
+            return entries
+        cache = self._variant_cache
+        if revision.variant not in cache or cache[revision.variant][0] is not entries:
+            cache = self._variant_cache = {key: cache[key] for key in cache.keys() & self._revisions.variants}
+            cache[revision.variant] = (entries, apply_variant(entries, variant))
+        return cache[revision.variant][1]
 
     def add_revision(self, number: int, document: Document, is_successor: bool, header: Header) -> None:
         """Call it before the save. Unless `is_successor`, lost revisions precede `document`."""
@@ -81,9 +101,9 @@ class SupersededLog:
         names = list_redefined_names(self._revisions.saved_document, document)
         held: dict[str, Entries] = {}
         # The revision in force may have adopted entries since the removal.
-        if (in_force := self._revisions.find_document(header.in_force.whole)) is not None:
+        if (in_force := self._revisions.find_document(header.in_force.completed)) is not None:
             kept = (name for name in names if is_declared(in_force, name, get_peer(document, name)))
-            held = collect_histories(self.get_entries(header.in_force.number), in_force, kept)
+            held = collect_histories(self.get_revision_entries(header.in_force), in_force, kept)
         continued: dict[str, set[str]] = {name: set() for name in names}
         pending = [each for number, each in self._removals.items() if number >= header.in_force.number]
         for histories in (*reversed(pending), held):

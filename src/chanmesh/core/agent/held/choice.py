@@ -1,0 +1,114 @@
+"""Chooses what a refuted revision has to hold, so that none of the proofs against it holds on the rest.
+
+Each proof's core costs the newest unit that it uses. A move off a withdrawn channel is held only if the core
+uses no unit. In the end, each held unit is needed: with it alone released, the variant has one of the cores.
+"""
+
+from collections.abc import Callable, Collection, Iterator, Sequence
+
+from chanmesh.core.agent.audit.unsat_core import UnsatCore
+from chanmesh.core.agent.held.units import Unit
+from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.model.document import Document, split_reference
+from chanmesh.model.entries import EntryKey, split_entry_key
+from chanmesh.model.restrictions import BAND_PLAN_RULE_PREFIX
+
+_MOVE_NUMBER = -1
+"""`Unit.number` of a cell's move into the band plan, whose only key is that cell's name."""
+
+IndexBuilder = Callable[[Collection[EntryKey], Collection[str]], DeclarationIndex]
+"""Returns the index of the variant with these held entries and kept cells."""
+
+
+class HoldChooser:
+    def __init__(
+        self,
+        in_force: Document,
+        saved: Document,
+        units: Sequence[Unit],
+        outside_cells: Collection[str],
+        build_index: IndexBuilder,
+    ) -> None:
+        """`outside_cells` are those whose channels in force the band plan lacks."""
+        self._in_force, self._saved, self._build_index = in_force, saved, build_index
+        self._units = {key: unit for unit in units for key in unit.keys}
+        self._moves = {cell: Unit(_MOVE_NUMBER, False, (cell,)) for cell in outside_cells}
+        self._constraint_keys: dict[str, list[EntryKey]] = {}
+        """By neighbour: the pending constraints, which may give consent by mirroring."""
+        self._dependents: dict[Unit, list[Unit]] = {}
+        """For each unit, those that leave the document without a cell that it uses unless they are held too."""
+        for key, unit in self._units.items():
+            self._index_entry(key, unit)
+
+    def _index_entry(self, key: EntryKey, unit: Unit) -> None:
+        section, name = split_entry_key(key)
+        if section in ("cells", "declined"):
+            return
+        for document, other in ((self._saved, self._in_force), (self._in_force, self._saved)):
+            if (entry := getattr(document, section).get(name)) is None:
+                continue
+            if section == "constraints":
+                self._constraint_keys.setdefault(split_reference(entry.cells[1])[0], []).append(key)
+            for cell in entry.cells if section == "rules" else entry.cells[:1]:
+                if cell not in other.cells:
+                    cell_unit = self._units[f"cells.{cell}"]
+                    first, second = (cell_unit, unit) if document is self._saved else (unit, cell_unit)
+                    self._dependents.setdefault(first, []).append(second)
+
+    def _iterate_keys(self, core: UnsatCore) -> Iterator[EntryKey]:
+        yield from (f"cells.{name}" for name in core.cells)
+        yield from (f"rules.{name}" for name in core.rules)
+        for peer, constraints in core.constraints.items():
+            for used in constraints:
+                if used.is_own:
+                    yield f"constraints.{used.name}"
+                else:
+                    yield f"accepted.{peer}/{used.name}"
+            yield from self._constraint_keys.get(peer, ())
+
+    def _list_candidates(self, core: UnsatCore) -> list[Unit]:
+        """Return the units that `core` may depend on. The first is held first."""
+        units = {self._units[key] for key in self._iterate_keys(core) if key in self._units}
+        limited = (
+            rule.cells[0] for name, rule in core.rules.items() if name.startswith(BAND_PLAN_RULE_PREFIX)
+        )
+        return sorted(units.union(self._moves[cell] for cell in limited if cell in self._moves), reverse=True)
+
+    def _add_dependents(self, units: Collection[Unit]) -> dict[Unit, None]:
+        closure, queue = dict.fromkeys(units), list(units)
+        for unit in queue:
+            added = dict.fromkeys(each for each in self._dependents.get(unit, ()) if each not in closure)
+            closure |= added
+            queue += added
+        return closure
+
+    def _split_units(self, units: Collection[Unit]) -> tuple[list[EntryKey], list[str]]:
+        closure = self._add_dependents(units)
+        keys = sorted(key for unit in closure if unit.number != _MOVE_NUMBER for key in unit.keys)
+        return keys, sorted(unit.keys[0] for unit in closure if unit.number == _MOVE_NUMBER)
+
+    def _list_contained(self, cores: Sequence[UnsatCore], units: Collection[Unit]) -> list[int]:
+        index = self._build_index(*self._split_units(units))
+        return [position for position, core in enumerate(cores) if core.is_contained_in(index)]
+
+    def choose_held(self, cores: Sequence[UnsatCore]) -> tuple[list[EntryKey], list[str]] | None:
+        """Return the held entries and the cells whose moves are held, or None if no choice ends a proof."""
+        candidates = [self._list_candidates(core) for core in cores]
+        held: dict[Unit, int] = {}
+        """Each chosen unit, with the index of the core for which it was chosen."""
+        while contained := self._list_contained(cores, held):
+            previous, added = self._add_dependents(held), set()
+            for position in contained:
+                remaining = [unit for unit in candidates[position] if unit not in previous]
+                remaining = remaining or sorted(set(self._units.values()).difference(previous), reverse=True)
+                if not remaining:
+                    return None
+                if added.isdisjoint(remaining):
+                    added.add(remaining[0])
+                    held[remaining[0]] = position
+        closure = self._add_dependents(held)
+        for unit in sorted(held):
+            is_only_cause = [each for each in candidates[held[unit]] if each in closure] == [unit]
+            if not is_only_cause and not self._list_contained(cores, held.keys() - {unit}):
+                del held[unit]
+        return self._split_units(held)

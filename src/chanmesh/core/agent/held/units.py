@@ -1,0 +1,109 @@
+"""Divides the difference between the saved document and the one in force into the *units* that can be held.
+
+A unit is a save, because a patch is atomic: "replace k1 by k2" must not only remove k1. Saves that change the
+same entry form one unit. A new acceptance is a unit of its own, because each answers another constraint.
+"""
+
+from collections.abc import Collection, Iterable, Iterator
+from typing import NamedTuple
+
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.transaction import Table
+from chanmesh.model.document import Document, split_reference
+from chanmesh.model.entries import EntryKey, find_entry, iterate_changed_entries, split_entry_key
+from chanmesh.wire.control import Revision
+
+
+class Unit(NamedTuple):
+    """Of two units in one contradiction, the greater is held: the later save, and in one save an acceptance."""
+
+    number: int
+    """The revision that last changed the unit."""
+    is_acceptance: bool
+    keys: tuple[EntryKey, ...]
+
+
+def _merge_saves(saves: Iterable[tuple[int, Collection[EntryKey]]]) -> dict[int, set[EntryKey]]:
+    """Return the keys of the saves that share an entry, under the last number. `saves` is in order."""
+    merged: dict[int, set[EntryKey]] = {}
+    numbers: dict[EntryKey, int] = {}
+    for number, keys in saves:
+        earlier = {numbers[key] for key in keys if key in numbers}
+        merged[number] = set(keys).union(*map(merged.pop, earlier))
+        numbers |= dict.fromkeys(merged[number], number)
+    return merged
+
+
+def _iterate_reduced_peers(keys: Iterable[EntryKey], in_force: Document, saved: Document) -> Iterator[str]:
+    """Yield each neighbour whose consent in force the entries `keys` may withdraw."""
+    for section, name in map(split_entry_key, keys):
+        if section == "cells" and name in in_force.cells:
+            kept = saved.cells[name].shared_with if name in saved.cells else ()
+            yield from set(in_force.cells[name].shared_with).difference(kept)
+        elif section == "constraints" and name in in_force.constraints:
+            yield split_reference(in_force.constraints[name].cells[1])[0]
+        elif section == "accepted" and name not in saved.accepted:
+            yield split_reference(name)[0]
+
+
+def _split_acceptances(
+    number: int, keys: set[EntryKey], in_force: Document, saved: Document
+) -> Iterator[Unit]:
+    """An acceptance stays with its save if it may replace other consent, which would otherwise end alone."""
+    reduced, remaining = set(_iterate_reduced_peers(keys, in_force, saved)), set(keys)
+    for section, name in map(split_entry_key, sorted(keys)):
+        if section == "accepted" and split_reference(name)[0] not in reduced:
+            acceptance = remaining.intersection((f"accepted.{name}", f"declined.{name}"))
+            remaining -= acceptance
+            yield Unit(number, True, tuple(sorted(acceptance)))
+    if remaining:
+        yield Unit(number, False, tuple(sorted(remaining)))
+
+
+class PendingSaves:
+    """Stores which entries each save has changed, until that save is in force."""
+
+    def __init__(self, context: AgentContext) -> None:
+        self._context = context
+        self._saves = Table(context.transaction, "pending_save/", int, tuple[EntryKey, ...])
+        """A save that follows the revision in force gets its row only when a second one follows it."""
+
+    def record_save(self, previous: Revision) -> None:
+        """The saved revision has just replaced `previous`."""
+        committed, revisions = self._context.committed, self._context.revisions
+        in_force, document = committed.held_revision.completed, revisions.find_document(previous)
+        if previous == in_force or document is None:
+            return
+        if (base := revisions.find_document(in_force)) is not None and in_force.number:
+            self._add_unrecorded(previous.number, iterate_changed_entries(base, document))
+        if keys := tuple(iterate_changed_entries(document, revisions.saved_document)):
+            self._saves.put(revisions.saved.number, keys)
+
+    def _add_unrecorded(self, number: int, keys: Iterable[EntryKey]) -> None:
+        if unrecorded := sorted(set(keys).difference(*self._saves.values())):
+            self._saves.put(number, (*self._saves.get(number, ()), *unrecorded))
+
+    def remove_saves_in_force(self) -> None:
+        if self._saves:
+            in_force = self._context.committed.header.in_force
+            variant = self._context.revisions.find_variant(in_force)
+            held = (variant.held if variant else {}).keys()
+            saves = self._saves.items()
+            self._saves.remove(
+                *[each for each, keys in saves if each <= in_force.number and held.isdisjoint(keys)]
+            )
+
+    def list_units(self, in_force: Document) -> list[Unit]:
+        """Call it only while the saved revision is refuted, since it merges the rows of earlier saves."""
+        revisions, saves = self._context.revisions, self._saves
+        saved = revisions.saved_document
+        self._add_unrecorded(revisions.saved.number, iterate_changed_entries(in_force, saved))
+        merged = _merge_saves(sorted(saves.items()))
+        saves.remove(*saves.keys() - merged.keys())
+        units: list[Unit] = []
+        for number, keys in merged.items():
+            if len(keys) != len(saves[number]):
+                saves.put(number, tuple(sorted(keys)))
+            pending = {key for key in keys if find_entry(in_force, key) != find_entry(saved, key)}
+            units += _split_acceptances(number, pending, in_force, saved)
+        return units

@@ -1,0 +1,96 @@
+"""Builds and stores variants (`storage.variants`). Each has a number above that of the variant in force."""
+
+from collections.abc import Collection, Iterable
+
+from msgspec.structs import replace
+
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.deferral import remove_peers
+from chanmesh.core.agent.storage.superseded_log import apply_variant
+from chanmesh.core.agent.storage.variants import Variant
+from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.core.consent.superseded import Entries, get_entry_name, get_peer
+from chanmesh.model.document import Document
+from chanmesh.model.entries import EntryKey, replace_entries, split_entry_key
+from chanmesh.wire.control import Revision
+
+MAX_UNUSED_COUNT = 8
+"""The variants that stay stored although nothing uses them, so that a retry reuses their numbers."""
+_TRIAL = Revision(variant=1)
+"""The key under which `Restrictions` caches a variant that is not stored."""
+
+
+def build_variant(
+    context: AgentContext,
+    revision: Revision,
+    keys: Collection[EntryKey],
+    source: Revision,
+    kept_cells: Iterable[str] = (),
+) -> Variant:
+    """Return `revision` with the entries `keys` as `source` has them. Either may be a variant itself."""
+    revisions, empty = context.revisions, Document(context.operator, {})
+    base, source_variant = revisions.find_variant(revision), revisions.find_variant(source)
+    document, source_document = revisions.find_document(revision), revisions.find_document(source)
+    assert document is not None and source_document is not None
+    numbers = source_variant.held if source_variant else {}
+    held = (base.held if base else {}) | {key: numbers.get(key, source.number) for key in keys}
+    names = {name for section, name in map(split_entry_key, keys) if section == "constraints"}
+    peers = {
+        get_peer(each, name)
+        for each in (document, source_document)
+        for name in names & each.constraints.keys()
+    }
+    own_terms, source_terms = map(context.committed.superseded.get_revision_entries, (revision, source))
+    superseded = {
+        peer: _combine_terms(own_terms.get(peer, ()), source_terms.get(peer, ()), names)
+        for peer in sorted(peers)
+    }
+    return Variant(
+        revision.number,
+        dict(sorted(held.items())),
+        replace_entries(base.versions if base else empty, keys, source_document),
+        (base.superseded if base else {}) | superseded,
+        tuple(sorted(kept_cells)),
+    )
+
+
+def _combine_terms(own: Entries, source: Entries, names: Collection[str]) -> Entries:
+    """Return the earlier terms of one link: from `source` for the constraints `names`, and else from `own`."""
+    combined = [each for each in own if get_entry_name(each) not in names]
+    combined += [each for each in source if get_entry_name(each) in names]
+    return source if set(combined) == set(source) else tuple(combined)
+
+
+def build_trial_index(context: AgentContext, revision: Revision, variant: Variant) -> DeclarationIndex:
+    """Return the index that `variant` would have with the deferred members of `revision`. Store nothing."""
+    committed, whole = context.committed, context.revisions.find_document(revision.whole)
+    assert whole is not None
+    document = variant.build_document(whole)
+    document = remove_peers(document, revision.deferred) if revision.deferred else document
+    document = committed.restrict_document(_TRIAL, document, variant)
+    superseded = apply_variant(committed.superseded.get_entries(revision.number), variant)
+    base = committed.get_index(revision.whole)
+    return DeclarationIndex(document, committed.header.secret, base, revision.suspended, superseded)
+
+
+def store_variant(context: AgentContext, revision: Revision, variant: Variant) -> Revision:
+    """Return the name of `variant`, with the deferred members of `revision`. Equal variants share one."""
+    rows, in_force = context.revisions.variants, context.committed.header.in_force
+    first = in_force.variant if in_force.number == revision.number else 0
+    if not (variant.is_partial or first):
+        return replace(revision, variant=0)
+    number = next((each for each, row in rows.items() if each >= first and row == variant), 0)
+    if not number:
+        # The step is random, so that two copies of a store do not give one number to different variants.
+        number = max([first, *rows]) + 1 + int.from_bytes(context.random_bytes(4))
+        rows.put(number, variant)
+    return replace(revision, variant=number)
+
+
+def remove_unused_variants(context: AgentContext, used: Iterable[Revision]) -> None:
+    committed, revisions = context.committed, context.revisions
+    voted = (each.revision for each in committed.candidates.values())
+    numbers = {each.variant for each in (committed.header.in_force, *voted, *used)}
+    if removed := sorted(revisions.variants.keys() - numbers)[:-MAX_UNUSED_COUNT]:
+        revisions.variants.remove(*removed)
+        committed.prune_revisions(set(revisions.rows.documents))
