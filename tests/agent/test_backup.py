@@ -10,7 +10,7 @@ from tests.support.data_directories import provision_directory, run_command
 
 
 def write_value(store, value):
-    store.stage([], {"key": value})
+    store.stage([], {"key": value, f"revision/{int(value):019d}": b"\xc4\x01" + value})
     store.commit()
 
 

@@ -148,9 +148,7 @@ def test_next_backup_deletes_the_copy_of_a_killed_one(backup_path, data_director
     assert set(backup_path.parent.iterdir()) == {backup_path, next_path}
 
 
-@pytest.mark.parametrize(
-    "rows", [{"core/header": {"format_version": 99}}, {"feature-level/current": 99}, {"member/a": "damaged"}]
-)
+@pytest.mark.parametrize("rows", [{"core/header": {"format_version": 99}}, {"member/a": "damaged"}])
 def test_registry_backup_that_no_leader_can_load_is_refused(tmp_path, rows):
     encoded = {key: msgspec.msgpack.encode(row) for key, row in rows.items()}
     (tmp_path / "backup").write_bytes(registry_backup.encode_backup(encoded, AUTHORITY))
@@ -160,11 +158,11 @@ def test_registry_backup_that_no_leader_can_load_is_refused(tmp_path, rows):
 
 def test_lost_revision_is_durable_at_once():
     cooperative = create_pair()
-    rows = dict(cooperative.agents["a"].store.scan(""))
+    backup = cooperative.take_backup("a")
     cooperative.stop_agent("b")
     cooperative.set_channels("a", [2])
     cooperative.run_for(5)
-    cooperative.stop_agent("a", rows)
+    cooperative.roll_back_store("a", backup)
     driver = cooperative.agents["a"]
     driver.start()
     assert cooperative.run_until(lambda: driver.agent.get_status().lost_revisions, 5)

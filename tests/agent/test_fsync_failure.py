@@ -7,12 +7,11 @@ import sys
 
 import psutil
 import pytest
-from tests.coordinator.test_lost_membership import RestorableCooperative
-from tests.coordinator.test_rollback import solve_channels
 
 from chanmesh.agent.store import StorageError
 from chanmesh.wire.control import Vote
 from tests.support.control_plane import create_document, wait_for_solution, wait_until
+from tests.support.coordinator import RestorableCooperative, solve_channels
 from tests.support.hosts import create_patch, run_solved_pair
 from tests.support.transport import run_async
 

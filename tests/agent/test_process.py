@@ -13,6 +13,7 @@ from chanmesh.client import AgentClient
 from chanmesh.errors import InputError
 from chanmesh.net import pki
 from chanmesh.testing.launcher.keys import provision_operator
+from tests.support.hosts import create_first_store
 
 IMPORT_SCRIPT = """
 import sys
@@ -50,6 +51,7 @@ def test_change_that_exceeds_the_memory_limit_is_refused_and_the_next_is_saved(t
             assert await client.patch_document({"cells": {"south": {"channels": [1]}}}) == 2
 
     provision_operator(pki.Authority.create(), "a", tmp_path, ["127.0.0.1:0"])
+    create_first_store(tmp_path, "a")
     command = [sys.executable, "-m", "chanmesh", "agent", f"--data-dir={tmp_path}"]
     command += ["--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as agent:

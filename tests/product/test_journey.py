@@ -102,6 +102,10 @@ def test_quickstart(shell):
         output = shell.run_line(command)
         missing = set(map(normalize_line, expected_lines)) - set(map(normalize_line, output.splitlines()))
         assert not missing, f"{command}\n{output}"
+        for documented, actual in zip(
+            *(re.findall(r"Epoch (\d+),", text) for text in (step, output)), strict=False
+        ):
+            shell.substitutions[f"diff {documented}"] = f"diff {actual}"
 
     with (shell.directory / "channels.csv").open(encoding="utf-8-sig", newline="") as file:
         rows = list(csv.DictReader(file))
@@ -134,10 +138,10 @@ def test_quickstart(shell):
     for path in (shell.directory / "birch").glob("store.sqlite*"):
         path.unlink()
     shell.run_line("chanmesh agent --data-dir birch 2> birch.log &")
-    while "Lost" not in shell.run_line("chanmesh status --data-dir birch"):
+    while "frozen" not in shell.run_line("chanmesh status --data-dir birch"):
         time.sleep(0.1)
     shell.run_line("chanmesh apply birch.toml --data-dir birch --wait")
-    # The file predates the consent, which the agent recovers from the neighbour.
+    # The file predates the consent, which the agent takes from its record.
     assert "ridge" in shell.run_line("chanmesh get neighbour-constraints --data-dir birch")
     shell.run_line("chanmesh get --wait")
     shell.run_line("chanmesh get")

@@ -65,11 +65,11 @@ def test_searched_answer_beside_an_unverified_link_names_the_unbound_constraint(
     b = live.add_operator("b", cells={"y": {"channels": [1]}})
     c = live.add_operator("c", cells={"z": {"channels": [5], "shared_with": ["a"]}})
     a = live.add_operator("a", cells={"x": {"channels": [1]}, "w": {"channels": [7], "shared_with": ["c"]}})
+    a.run_command("add constraint m w c/z --distance 1 --wait")
     c.stop_agent()
     live.stop_coordinator()
     live.start_coordinator()
     poll_until(lambda: all(each.get_result() for each in (a, b)))
-    a.run_command("add constraint m w c/z --distance 1 --wait", exit_code=5)
     assert a.get_result().unverified == ("c",)
     output = a.run_command("add constraint k x b/y --distance 1 --dry-run --disclose")
     assert "Left out until a neighbour consents: k" in output

@@ -160,7 +160,7 @@ def test_restarted_and_lost_registry(journey):
     journey.stop_process("coordinator")
     journey.processes["coordinator"] = journey.shell.start_coordinator()
     assert journey.wait_for_result("alder", "incomplete")["unverified"] == ["birch"]
-    journey.shell.run("cooperative", "confirm-registry", "--yes")
+    journey.shell.run("cooperative", "confirm-registry")
     journey.wait_for_result("alder", "solved")
 
     journey.stop_process("coordinator")

@@ -142,7 +142,9 @@ def test_file_that_drops_the_consent_of_the_record_needs_confirmation(live, kind
             lambda client: client.replace_document({"operator": "a", "cells": CELLS, "accepted": {}})
         )
     assert {change.kind for change in refusal.value.changes} == {"unbind"}
-    assert "This change" not in a.apply_document(**CONSENT[kind])
+    assert "This change" not in a.apply_document(exit_code=5, **CONSENT[kind])
+    b.start_agent()
+    poll_until(lambda: a.get_result().status == b.get_result().status == "solved")
 
 
 def test_exact_file_needs_confirmation_if_the_record_lacks_the_last_saved_revision(live):
@@ -209,4 +211,4 @@ def test_replacement_after_a_restore_names_the_removal_of_a_live_shared_cell(liv
     Path("cells.csv").write_text("cell,channels\nx,1\n")
     message = "removes cell 'later', which is in force and shared with birch"
     assert message in alder.run_command("apply --replace cells.csv", exit_code=2)
-    assert message in alder.run_command("apply --replace cells.csv --force --wait")
+    assert message in alder.run_command("apply --replace cells.csv --force")

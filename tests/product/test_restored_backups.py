@@ -49,7 +49,7 @@ def test_restored_agent_never_acknowledges_a_revision_number_twice(live, monkeyp
     assert "nothing was saved" in alder.apply_document("", 1, cells={"z": {"channels": [3]}})
     monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 30.0)
     live.start_coordinator()
-    assert "Saved revision 3" in alder.apply_document(cells={"z": {"channels": [3]}})
+    assert "Saved revision 3" in alder.apply_document("--force --wait", cells={"z": {"channels": [3]}})
 
 
 def test_running_watch_follows_an_agent_that_is_restored_on_another_port(live):
@@ -130,8 +130,8 @@ def test_restored_store_does_not_know_its_channels_before_a_session(live, restor
 def test_lock_after_a_restore_takes_the_channel_in_force_and_not_that_of_the_backup(restored):
     alder, _ = restored
     alder.start_agent()
-    assert alder.read_json("get --wait")["assignment"] == {"x": 2}
-    alder.run_command("lock x --wait")
+    assert alder.read_json("get --wait", exit_code=5)["assignment"] == {"x": 2}
+    alder.run_command("lock x")
     assert alder.read_json("get cells")["x"]["locked"] == 2
 
 

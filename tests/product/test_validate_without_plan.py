@@ -11,13 +11,13 @@ FREQUENCIES = "output,145.6 MHz\ninput,145.0 MHz"
 @pytest.mark.parametrize(
     ("cells", "rule", "expected_exit_code"),
     [
-        (FREQUENCIES, "offset,48,", 0),
+        (FREQUENCIES, "offset,48 channels,", 0),
         (FREQUENCIES, "allowed,,11648 11600", 0),
         ("output,648\ninput,600", "offset,600 kHz,", 0),
         ("output,145.6 MHz\ninput,600", "offset,600 kHz,", 0),
         (FREQUENCIES, "offset,500 kHz,", 3),
-        ("output,145 MHz\ninput,145 MHz", "separation,2,", 3),
-        ("output,1\ninput,2\nother,145 MHz", "separation,2,", 3),
+        ("output,145 MHz\ninput,145 MHz", "separation,2 channels,", 3),
+        ("output,1\ninput,2\nother,145 MHz", "separation,2 channels,", 3),
     ],
 )
 def test_assumed_unit_causes_no_contradiction(tmp_path, cells, rule, expected_exit_code):

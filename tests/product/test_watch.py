@@ -19,8 +19,8 @@ from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.control_protocol import band_plan_file
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
-from tests.coordinator.test_rotation import rotate_authority
 from tests.support.control_plane import create_token
+from tests.support.coordinator import rotate_authority
 from tests.support.live import poll_until
 
 TIMEOUT_S = 20
@@ -246,7 +246,7 @@ def test_replaced_key_and_lost_store_switch_no_radio_off(live, alder):
         alder.delete_store()
         Path("replacement/identity.pem").replace(alder.directory / "identity.pem")
         alder.start_agent(is_connected=False)
-        poll_until(lambda: "lacks revision 1" in Path("stderr.txt").read_text(), TIMEOUT_S)
+        poll_until(lambda: "frozen" in Path("stderr.txt").read_text(), TIMEOUT_S)
     assert all(event["assignment"] == {"x": 1} for event in read_events())
 
 
@@ -535,28 +535,14 @@ def test_failed_run_is_not_repeated_after_an_unseen_removal(live, alder, failed_
     assert moves == [[None, 1], [1, 4], [4, 1], [1, 7], [7, 8]]
 
 
-@pytest.mark.parametrize(
-    "status",
-    [
-        "unconfirmed",
-        pytest.param(
-            "revoked",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the agent trusts no replica"
-            ),
-            id="told_after_a_rotation",
-        ),
-    ],
-)
-def test_member_that_was_revoked_while_offline_is_not_enforced(live, alder, status):
+def test_member_that_was_revoked_while_offline_is_not_enforced(live, alder):
     with run_watch(alder):
         wait_for_event(is_enforced=True)
         alder.stop_agent()
         live.run_coroutine(live.cooperative.client.revoke_member("alder", is_forced=True))
         live.run_coroutine(rotate_authority(live.cooperative))
         alder.start_agent(is_connected=False)
-        if (event := wait_for_event(is_enforced=False))["status"] not in (status, "revoked"):
-            pytest.fail(f"the command got status={event['status']!r}")
+        assert wait_for_event(is_enforced=False)["status"] == "revoked"
 
 
 def test_state_file_with_an_epoch_of_another_cooperative_skips_no_change(alder, birch):

@@ -107,7 +107,7 @@ def test_other_accepted_terms_need_confirmation_without_a_coordinator(live):
     live.stop_coordinator()
     alder.stop_agent()
     birch.start_agent(is_connected=False)
-    with pytest.raises(ConsentChangeError, match="accepted terms of constraint 'k'"):
+    with pytest.raises(ConsentChangeError, match="withdraws consent to constraint 'k'"):
         birch.send_patch({"accepted": {"alder/k": {"distance": 2}}})
 
 

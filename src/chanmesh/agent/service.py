@@ -200,8 +200,10 @@ class AgentService:
 
     async def get_document_in_force(self) -> tuple[int, Document]:
         """Return the revision that the latest epoch puts in force, and its document. Revision 0 is empty."""
-        with self._explain_refusal():
-            core = await establish_read(self._runner)
+        core = self._runner.get_core()
+        if not core.needs_replacement:
+            with self._explain_refusal():
+                core = await establish_read(self._runner)
         if core.is_frozen:
             raise FrozenError(FROZEN_REASON if core.needs_replacement else "the revision in force is lost")
         return (0 if core.in_force is None else core.in_force.revision), core.document_in_force
