@@ -2,7 +2,6 @@
 
 import pytest
 
-from chanmesh.errors import EpochUnavailableError
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.control import Sync
 from tests.support.cooperative import LEADER, Cooperative, create_document, create_pair, create_star
@@ -58,7 +57,7 @@ def test_member_that_gave_up_its_channel_in_a_lost_epoch_lists_the_taker(has_old
     cooperative.check_promises()
 
 
-def test_member_that_returns_after_the_recovery_has_no_result_for_the_epochs_before_it():
+def test_member_that_returns_after_the_recovery_lists_its_neighbour_in_the_epochs_before_it():
     cooperative = create_neighbours()
     snapshot, updates = cooperative.take_registry_backup(), cooperative.hold_messages(LEADER, "n")
     retune_and_stop(cooperative, "m", 2)
@@ -70,8 +69,7 @@ def test_member_that_returns_after_the_recovery_has_no_result_for_the_epochs_bef
     cooperative.replace_leader(has_continuity=False)
     cooperative.start_agent("n")
     cooperative.run_for(5)
-    with pytest.raises(EpochUnavailableError, match="not in the history"):
-        cooperative.agents["n"].agent.get_result(epoch)
+    assert cooperative.agents["n"].agent.get_result(epoch).unverified == ("m",)
     cooperative.check_promises()
 
 
@@ -168,6 +166,7 @@ def test_restart_of_everything_changes_no_result():
     cooperative.replace_leader(has_continuity=False)
     for operator in ("n", "m", "other"):
         cooperative.start_agent(operator)
+    cooperative.read_statuses()
     for driver in cooperative.agents.values():
         assert {driver.agent.get_result(each.number).status for each in cooperative.history.epochs} == {
             "solved"
@@ -235,7 +234,7 @@ def test_restarted_member_is_solved_beside_an_offline_neighbour(has_failover):
     assert (result.status, result.unverified) == ("solved", ())
 
 
-def test_neighbour_is_not_listed_before_the_epoch_in_which_it_deferred_the_member():
+def test_epochs_before_the_answer_list_the_neighbours_that_the_answer_lists():
     cooperative = Cooperative(create_document("a", [1], "bh"), create_document("h", [3]))
     for operator in "ah":
         cooperative.stop_agent(operator)
@@ -246,7 +245,7 @@ def test_neighbour_is_not_listed_before_the_epoch_in_which_it_deferred_the_membe
     cooperative.patch_document("b", {"cells": {"x": {"shared_with": ["a"]}}})
     assert cooperative.wait_for_commit("b", 10)
     cooperative.start_agent("a")
-    assert cooperative.agents["a"].agent.get_result(epoch).unverified == ("h",)
+    assert cooperative.agents["a"].agent.get_result(epoch).unverified == ("b", "h")
     cooperative.check_promises()
 
 
@@ -274,7 +273,7 @@ def test_listed_epoch_is_not_solved_after_a_disk_goes_back(is_registry_old):
     assert find_result(cooperative, "n", epoch) in (reported, None)
 
 
-def test_member_has_the_epochs_of_a_leader_that_it_missed_once_its_neighbours_are_back():
+def test_member_has_the_epochs_of_a_leader_that_it_missed_and_lists_every_neighbour_in_them():
     cooperative = create_neighbours()
     for operator in "mn":
         cooperative.stop_agent(operator)
@@ -285,7 +284,7 @@ def test_member_has_the_epochs_of_a_leader_that_it_missed_once_its_neighbours_ar
         cooperative.start_agent(operator)
     cooperative.run_for(10)
     result = find_result(cooperative, "n", epoch)
-    assert result and result.status == "solved"
+    assert result and (result.assignment, result.unverified) == ({"x": 2}, ("m",))
 
 
 def test_restarted_member_is_not_answered_before_its_restarted_neighbour():

@@ -21,6 +21,7 @@ from chanmesh.errors import UndecidedError
 from chanmesh.model.glossary import MARKED_REASON
 from chanmesh.wire.control import (
     NO_REVISION,
+    LogEntry,
     RecoveryState,
     Report,
     ReportAnswer,
@@ -171,9 +172,9 @@ class StoreRecovery:
 
     # The log
 
-    def apply_answer(self, answer: ReportAnswer, epoch: int, update: Update) -> None:
-        """`update` has the log entry of `epoch`, which has `answer`."""
-        header, tracker, gap = self._header, self._tracker, self._header.gap
+    def apply_answer(self, answer: ReportAnswer, entry: LogEntry, update: Update) -> None:
+        """`update` has `entry`, which has `answer`."""
+        header, tracker, gap, epoch = self._header, self._tracker, self._header.gap, entry.epoch
         if gap is None or answer.gap_id != gap.id:  # It answers another disk, or an earlier gap.
             self._context.counters["rejoin_count"] += gap is None
             self.open_gap(epoch)
@@ -189,6 +190,8 @@ class StoreRecovery:
             header.is_removed = tracker.is_intact and (header.is_removed or header.state_epoch > 0)
             header.gap, header.state_epoch, header.stamp = None, answer.state_epoch, answer.stamp
             self._rebuild_links(answer, keeps_links=not was_suspect and adoption == tracker.adoption)
+            # The registry cannot tell whether a neighbour without a record holds a link.
+            self.add_links(dict.fromkeys(entry.unreported or (), True))
 
     def _apply_confirmation(self, answer: ReportAnswer, gap: Gap) -> None:
         """Apply the answer to a store that has vouched for its state, or for having none."""

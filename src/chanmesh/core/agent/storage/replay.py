@@ -112,7 +112,7 @@ class LogReplayer:
         if committed.has_missed_entries:
             self._pending.discard_entries()
         if entry.answer is not None:
-            recovery.apply_answer(entry.answer, entry.epoch, update)
+            recovery.apply_answer(entry.answer, entry, update)
             if header.gap is None and not committed.is_in_force:
                 self._history.bounds.record_removal(entry.epoch)  # The missed epochs may include one.
         if not entry.votes.keys() <= committed.candidates.keys():
