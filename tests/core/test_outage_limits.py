@@ -108,7 +108,6 @@ def test_offline_member_delays_no_unrelated_change_in_a_failover():
     assert cooperative.wait_for_commit("a", DEFAULT_LEADER_OPTIONS.reconnect_timeout_s - 0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deferred link is completed whole or not")
 def test_blocked_removal_of_one_deferred_constraint_does_not_keep_another_unbound():
     cooperative = defer_members({"b": [2]})
     patch = {"cells": {"v": {"channels": [9]}}, "constraints": {"second": create_separation("v", "b/x")}}

@@ -106,7 +106,7 @@ async def _find_result(
             return None
 
     def is_covered(core: Agent) -> bool:
-        if not revision or core.applied_epoch <= (after or 0):
+        if not revision or core.applied_epoch <= (after or 0) or core.is_searching_variant:
             return False
         result = core.history.find_result(core.applied_epoch)
         return result is not None and result.revision >= revision
@@ -145,8 +145,10 @@ async def _poll_result(
 
 
 def _find_verdict(core: Agent, revision: int) -> Result | None:
-    """Return the latest result if it covers `revision`."""
+    """Return the latest result if it covers `revision`, and no search for a variant is about to end."""
     result = core.get_result()
+    if core.is_searching_variant:
+        return None
     if result.status == "pending" and 0 < revision <= result.revision < core.saved_revision:
         result = core.get_result(result.epoch)
     return result if result.status != "pending" and result.revision >= revision else None

@@ -7,12 +7,19 @@ from chanmesh.checkers.problem import JsonObject, Problem, get_neighbour, get_te
 
 
 def get_in_force(result: JsonObject) -> JsonObject | None:
-    """Return the `operator`, `revision` and `assignment` that `result` puts in force, or None."""
+    """Return the `operator`, `revision`, `assignment` and `held` that `result` puts in force, or None."""
     if result["status"] not in ("pending", "unsatisfiable"):
         in_force = result
     elif not (in_force := result.get("in_force") or {}):
         return None
-    return {"operator": result["operator"], **{key: in_force.get(key) for key in ("revision", "assignment")}}
+    fields = {key: in_force.get(key) for key in ("revision", "assignment")}
+    return {"operator": result["operator"], **fields, "held": result.get("held", {})}
+
+
+def is_refuted(result: JsonObject) -> bool:
+    """Return whether `result` says that its revision is refuted, which is `incomplete` for acceptances."""
+    is_acceptor = result["status"] == "incomplete" and result.get("held") and result.get("refuted_count")
+    return bool(is_acceptor or result["status"] == "unsatisfiable")
 
 
 def is_global_refutation(results: Sequence[JsonObject]) -> bool:
@@ -51,8 +58,10 @@ def check_fields(result: JsonObject) -> Iterator[str]:
             yield f"has an assignment with status {status!r}"
     elif in_force is not None:
         yield f"has in_force with status {status!r}"
-    # A revision can be in force without its links to unverified members, and be refuted with them.
-    highest = result["revision"] - (not result.get("unverified"))
+    if status == "solved" and result.get("held"):
+        yield f"holds {sorted(result['held'])} with status 'solved'"
+    # A refuted revision can be in force without some of its links, entries or moves into the band plan.
+    highest = result["revision"] - (not any(map(result.get, ("unverified", "held", "outside_band_plan"))))
     if status == "unsatisfiable" and in_force and not 1 <= in_force["revision"] <= highest:
         yield f"has revision {in_force['revision']} in force, and revision {result['revision']} refuted"
 
@@ -64,7 +73,7 @@ def check_refuted_counts(results: Sequence[JsonObject], operator_count: int) -> 
     for result in results:
         if (count := result.get("refuted_count", 0)) != refuted_count:
             yield f"{result['operator']}: refuted_count is {count}, but most results have {refuted_count}"
-    maximum = operator_count - statuses["solved"] - statuses["incomplete"]
+    maximum = operator_count - sum(each["status"] != "pending" and not is_refuted(each) for each in results)
     is_omitted = refuted_count == 0 and is_global_refutation(results)
     if not is_omitted and not statuses["unsatisfiable"] <= refuted_count <= maximum:
         yield (

@@ -4,11 +4,18 @@ The documents and patches must be well formed. Nothing in the results is trusted
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
-from functools import reduce
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cache, partial, reduce
 from typing import Literal, NamedTuple
 
 from chanmesh.checkers.central_sat import solve_with_cadical
+from chanmesh.checkers.held import (
+    SECTIONS,
+    are_acceptances,
+    has_all_cells,
+    list_changed_entries,
+    rebuild_document,
+)
 from chanmesh.checkers.problem import (
     JsonObject,
     Problem,
@@ -23,6 +30,7 @@ from chanmesh.checkers.refuted import (
     expand_wildcards,
     find_excluded,
     get_in_force,
+    is_refuted,
 )
 
 DEFAULT_TIMEOUT_S = 600.0
@@ -66,21 +74,29 @@ def verify_results(
     ]:
         return Verification("rejected", violations)
 
+    @cache
+    def build_revision(operator: str, revision: int) -> JsonObject:
+        return reduce(patch_revision, patches[operator][: revision - 1], first_documents[operator])
+
     def build_document(answer: JsonObject) -> JsonObject:
-        operator = answer["operator"]
-        return reduce(patch_revision, patches[operator][: answer["revision"] - 1], first_documents[operator])
+        build = partial(build_revision, answer["operator"])
+        document = build(answer["revision"])
+        return rebuild_document(document, answer["held"], build) if answer["held"] else document
 
     in_force = list(filter(None, map(get_in_force, results)))
-    problem = saved_problem = build_problem(map(build_document, in_force))
+    in_force_documents = list(map(build_document, in_force))
+    if violations := [*_check_held_entries(results, in_force_documents, build_revision)]:
+        return Verification("rejected", violations)
+    problem = saved_problem = build_problem(in_force_documents)
     verdict: Verdict = "incomplete" if problem.unbound else "solved"
     excluded = {}
-    if is_refuted := any(result["status"] == "unsatisfiable" for result in results):
+    if has_refuted := any(map(is_refuted, results)):
         verdict = "partial" if in_force else "unsatisfiable"
-        saved_problem = build_problem(map(build_document, results))
+        saved_problem = build_problem(build_revision(each["operator"], each["revision"]) for each in results)
         excluded = find_excluded(problem, saved_problem)
     summary = (results[0]["epoch"], len(results), len(saved_problem.cells), len(saved_problem.relations))
     violations = [*_check_statuses(problem, excluded, results), *check_assignments(problem, in_force)]
-    if is_refuted and not violations:
+    if has_refuted and not violations:
         status = solve_with_cadical(saved_problem, timeout_s).status
         if status == "undecided":
             return Verification("undecided", [], verdict, *summary)
@@ -121,6 +137,25 @@ def _check_revisions(
                 f"{result['operator']}: revision is {result['revision']}, but the scenario and "
                 f"{last_revision - 1} changes end at revision {last_revision}"
             )
+        for key, revision in result.get("held", {}).items():
+            if key.partition(".")[0] not in SECTIONS or not 1 <= revision <= last_revision:
+                yield f"{result['operator']}: held has {key!r} at revision {revision}, which was never saved"
+
+
+def _check_held_entries(
+    results: list[JsonObject], documents: list[JsonObject], build_revision: Callable[[str, int], JsonObject]
+) -> Iterator[str]:
+    """`documents` are in force. An operator that holds entries has an assignment only beside acceptances."""
+    by_operator = {document["operator"]: document for document in documents}
+    for result in results:
+        if result.get("held") and (document := by_operator.get(operator := result["operator"])):
+            saved = build_revision(operator, result["revision"])
+            if not has_all_cells(document):
+                yield f"{operator}: without the held entries, an entry names a cell that is not in force"
+            elif result["status"] == "incomplete" and not (
+                is_refuted(result) and are_acceptances(list_changed_entries(document, saved), saved)
+            ):
+                yield f"{operator}: status is 'incomplete', but it holds more than refuted acceptances"
 
 
 def _check_fields(results: list[JsonObject]) -> Iterator[str]:
@@ -141,7 +176,11 @@ def _check_statuses(
             continue
         operator = result["operator"]
         unbound, names = sorted(problem.unbound.get(operator, ())), excluded.get(operator, set())
-        expected = "incomplete" if unbound or names or result.get("outside_band_plan") else "solved"
+        expected = (
+            "incomplete"
+            if unbound or names or any(map(result.get, ("outside_band_plan", "held")))
+            else "solved"
+        )
         if unverified := result.get("unverified"):
             yield f"{operator}: the links to {sorted(unverified)} are unverified"
         elif result["status"] != expected:

@@ -37,7 +37,7 @@ def has_shared_cell_outside_plan(committed: CommittedState) -> bool:
 
 
 def needs_shared_move(committed: CommittedState, kept_cells: Collection[str] = ()) -> bool:
-    """Return whether a cell other than `kept_cells` has to leave a withdrawn channel, and no plan check can."""
+    """Return whether a cell outside `kept_cells` has to move into the plan, and no plan check does that."""
     values, restrictions = committed.header.values, committed.restrictions
     if not (outside := restrictions.find_withdrawn(values).keys() - kept_cells):
         return False

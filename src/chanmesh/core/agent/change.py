@@ -105,6 +105,9 @@ class ChangeScheduler:
 
     @property
     def waiting_for(self) -> tuple[str, ...]:
+        """The operators that block the saved revision or, if that is refuted, the rest of it."""
+        if self.state is _REFUTED:
+            return self._repair_blockers if self._variant else ()
         return self._change.waiting_for[:MAX_WAITING_FOR_COUNT] if self.state is _BLOCKED else ()
 
     @property
@@ -251,7 +254,7 @@ class ChangeScheduler:
         return min(self._schedule_repair(now), self._schedule_change(now))
 
     def _follow_variant(self, now: float) -> None:
-        """A new variant replaces the attempt at the previous one at once, and waits for no earlier backoff."""
+        """A new variant replaces the attempt at the previous one, and waits for no earlier backoff."""
         variant = None if self._cancelled == self._change.revision else self._variants.select_variant(now)
         if variant == self._variant:
             return
@@ -382,6 +385,7 @@ class ChangeScheduler:
         )
         self._repair_number, self._repair_count = repair.id.number, self._repair_count + 1
         self._variant_number = repair.id.number if revision == self._variant else -1
+        self._context.counters["variant_attempt_count"] += revision == self._variant
         self._completions.on_repair_started()
         self._repair_document = self._context.committed.index.document
         self._repair_index += kind is AttemptKind.CHANGE

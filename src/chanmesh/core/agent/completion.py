@@ -107,7 +107,7 @@ class CompletionSelector:
         ]
 
     def list_reduced_completions(self) -> list[Revision]:
-        """Return a variant for each returned member, without the entries for it that the saved revision removes.
+        """Return a variant for each returned member, without its entries that the saved revision removes.
 
         Those entries would share a cell or give consent after its withdrawal, and the others must not wait.
         """

@@ -22,6 +22,7 @@ from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.editing import DocumentEditor, Edit
+from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.state import Link
@@ -95,7 +96,8 @@ class Agent:
         self.attempts = attempts = AttemptTable(context)
         self._auditor = Auditor(context, attempts)
         self._completions = CompletionSelector(context, self._auditor)
-        self._change = ChangeScheduler(context, attempts, self._completions)
+        self._variants = VariantSelector(context, attempts, self._auditor)
+        self._change = ChangeScheduler(context, attempts, self._completions, self._variants)
         self.what_ifs = WhatIfTable(context, attempts)
         self.session = LeaderSession(context, attempts, self._auditor, self._change, recovery)
         self._read_deadline = -inf
@@ -170,13 +172,10 @@ class Agent:
 
     def list_voted_documents(self) -> list[Document]:
         """Return the superseded documents whose votes may still commit. The answer to a read settles that."""
-        numbers = {each.revision.number for each in self._committed.candidates.values()}
-        first, documents = self._committed.header.in_force.number, self.revisions.rows.documents
-        return [
-            documents[each]
-            for each in sorted(numbers & documents.keys())
-            if first < each < self.saved_revision
-        ]
+        in_force, votes = self._committed.header.in_force, self._committed.candidates.values()
+        revisions = {each.revision.completed: None for each in votes if each.revision.is_newer_than(in_force)}
+        revisions.pop(self.revisions.saved, None)
+        return list(filter(None, map(self.revisions.find_document, revisions)))
 
     def list_voted_peers(self) -> set[str]:
         """Return the neighbours with which a vote that may have committed creates or changes a link."""
@@ -284,17 +283,26 @@ class Agent:
             raise EpochUnavailableError(f"epoch {epoch} is not in the history of {self.operator!r}")
         return result
 
+    @property
+    def _is_reopened(self) -> bool:
+        """Whether a band plan or the end of a refutation requires a new verdict on the covered revision."""
+        committed, header = self._committed, self._committed.header
+        if committed.is_partial and not header.refuted.number:
+            return True
+        return is_plan_check_due(committed) and bool(committed.restrictions.find_withdrawn(header.values))
+
+    @property
+    def is_searching_variant(self) -> bool:
+        """Whether the saved revision is refuted, and a search is about to put more of it into force."""
+        return self._change.is_searching_variant
+
     def _get_latest_result(self) -> Result:
         if self.needs_replacement:
             raise UndecidedError(FROZEN_REASON)
         if not self._is_reported:
             raise UndecidedError("the store or the registry has missed epochs, and they are being compared")
         result = self.history.find_result(self.applied_epoch)
-        committed = self._committed
-        is_moving = is_plan_check_due(committed) and committed.restrictions.find_withdrawn(
-            committed.header.values
-        )
-        if result is not None and result.revision >= self.saved_revision and not is_moving:
+        if result is not None and result.revision >= self.saved_revision and not self._is_reopened:
             return result
         return Result(
             self.operator,
@@ -305,6 +313,7 @@ class Agent:
             saved_revision=self.saved_revision,
             excluded=result.excluded if result else (),
             outside_band_plan=result.outside_band_plan if result else (),
+            held=result.held if result else {},
             in_force=self.in_force,
             unverified=self._committed.list_unverified(),
             refuted_count=self.history.get_refuted_count(self.applied_epoch),
@@ -587,6 +596,7 @@ class Agent:
                 context.rows.delete_rows(number)
         if len(self.revisions.rows.documents) > 1:
             numbers = {revision.number for revision in attempts.list_revisions()}
+            numbers.update(self._variants.list_retained_numbers())
             if not (attempts.incarnation and self._is_reported):
                 numbers.update(self.revisions.loaded_numbers)  # On an old disk, any of them may be in force.
             self._committed.prune_revisions(numbers)

@@ -57,7 +57,7 @@ class ChangeStatus(Struct, frozen=True):
     is_partly_in_force: bool = False
     """The revision is in force without its held entries, or without its links to deferred members."""
     declarers: tuple[str, ...] = ()
-    """If only acceptances are refuted and the owner is online: the neighbours whose constraints have no room."""
+    """If the owner is online and holds only acceptances: the neighbours that declare those constraints."""
 
 
 class AuditStatus(Struct, frozen=True):

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import Literal, NamedTuple
 
+from chanmesh.checkers.held import rebuild_document
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import SUPERSEDED, JsonObject
 from chanmesh.model.explanation import Explanation
@@ -33,6 +34,10 @@ class SavedRevision(NamedTuple):
     """The earlier terms that may bind. They exceed those of `document` only after a lost disk."""
     deferred: tuple[str, ...] = ()
     """The members whose declarations are left out of `document`."""
+    held: dict[str, int] = {}  # noqa: RUF012
+    """For each entry that `document` has from another save, the index of that save."""
+    variant: int = 0
+    """Distinguishes the states in force of one save."""
 
     @property
     def strictest(self) -> JsonObject:
@@ -172,6 +177,8 @@ class Snapshot(NamedTuple):
     """The members that have asked for a document, and whose replacement is not in force."""
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
+    pending_saves: dict[str, list[set[str]]] = {}  # noqa: RUF012
+    """The entries that each save has changed, from the last that was in force whole to the saved one."""
 
 
 class Probe(NamedTuple):
@@ -249,6 +256,18 @@ class History:
 
     def get_save(self, operator: str, revision: SavedRevision) -> Save:
         return self.saves[operator][revision.save_index]
+
+    def get_completed_document(self, operator: str, revision: SavedRevision) -> JsonObject:
+        """Return the document of `revision` with its declarations to the deferred members."""
+        saves = self.saves[operator]
+        document = saves[revision.save_index].revision.document
+        return rebuild_document(document, revision.held, lambda index: saves[index].revision.document)
+
+    def iterate_ancestors(self, operator: str, index: int) -> Iterator[Save]:
+        """Yield the save `index` and the saves that its store had served before, the newest first."""
+        while index >= 0:
+            yield (save := self.saves[operator][index])
+            index = save.parent_index
 
     def list_disk_faults(self, operator: str, since: float, until: float) -> list[DiskFault]:
         return [each for each in self.disk_faults.get(operator, ()) if since <= each.time <= until]

@@ -9,8 +9,10 @@ from itertools import takewhile
 
 from msgspec import msgpack
 
+from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import SUPERSEDED
 from chanmesh.core.agent.storage import rows as agent_rows
+from chanmesh.core.agent.storage.variants import VARIANT_PREFIX, Variant
 from chanmesh.core.io import AgentOutput
 from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader
 from chanmesh.errors import EpochUnavailableError, UndecidedError
@@ -67,6 +69,8 @@ class Recorder(Observer):
         self._applied_epochs: dict[str, int] = {}
         self._votes: dict[bytes, tuple[float, dict[str, int]]] = {}
         """The time and the channels of each stored vote that no epoch has committed, by its stamp."""
+        self._held_entries: dict[tuple[str, int], dict[str, int]] = {}
+        """`SavedRevision.held`, by the operator and the number of the variant."""
         self._reported: dict[tuple[str, int], Read] = {}
         self._revoked: set[str] = set()
         """Revoked members that no epoch has taken out of force yet."""
@@ -230,6 +234,11 @@ class Recorder(Observer):
             self.record_save(driver, None)
         else:
             self._served_indexes[operator] = index
+        for key, data in output.writes.items():
+            if key.startswith(VARIANT_PREFIX) and data:
+                self._record_variant(
+                    operator, int(key.removeprefix(VARIANT_PREFIX)), msgpack.decode(data, type=Variant)
+                )
         if not agent.needs_replacement:
             self._asking.discard(operator)
         elif operator not in self._asking:
@@ -259,7 +268,19 @@ class Recorder(Observer):
 
     def _get_revision(self, operator: str, revision: Revision) -> SavedRevision:
         index = self._save_indexes[operator, revision.number, revision.identifier]
-        return self._terms.get_revision(operator, index, revision.deferred)
+        held = self._held_entries[operator, revision.variant] if revision.variant else {}
+        saved = self._terms.get_variant(operator, index, held)._replace(variant=revision.variant)
+        if not revision.deferred:
+            return saved
+        return saved._replace(
+            document=remove_neighbours(saved.document, revision.deferred), deferred=revision.deferred
+        )
+
+    def _record_variant(self, operator: str, number: int, variant: Variant) -> None:
+        """Take only the names and numbers that the results will show, as `checkers/validity.py` confirms."""
+        ancestors = self.history.iterate_ancestors(operator, self._served_indexes[operator])
+        indexes = {each.revision.number: each.revision.save_index for each in ancestors}
+        self._held_entries[operator, number] = {key: indexes[each] for key, each in variant.held.items()}
 
     def _record_epoch(self, number: int, rows: Mapping[str, bytes]) -> None:
         history, now = self.history, self._scheduler.now

@@ -2,12 +2,14 @@
 
 from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import pairwise
 from math import inf
 
+from chanmesh.checkers.held import list_changed_entries
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster
-from chanmesh.testing.simulator.history import History, Snapshot
+from chanmesh.testing.simulator.history import History, SavedRevision, Snapshot
 from chanmesh.testing.simulator.recorder import Recorder
 
 SETTLE_TIMEOUT_S = 600.0
@@ -25,6 +27,17 @@ def _is_frozen(history: History, operator: str, result: Result | None) -> bool:
     times = history.freezes.get(operator, [])
     read = history.find_last_read(operator, inf, has_channels=True)
     return bool(times) and not (result and result.channels) and (read is None or read.ended_at <= times[-1])
+
+
+def _list_pending_saves(history: History, operator: str, saved: SavedRevision) -> list[set[str]]:
+    revisions = (epoch.in_force.get(operator) for epoch in history.epochs)
+    whole_indexes = {each.save_index for each in revisions if each and not each.variant}
+    documents = []
+    for save in history.iterate_ancestors(operator, saved.save_index):
+        documents.append(save.revision.document)
+        if save.revision.save_index in whole_indexes:
+            break
+    return [list_changed_entries(old, new) for new, old in pairwise(documents)]
 
 
 def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Result]) -> Snapshot:
@@ -47,7 +60,9 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         and (state := next(history.iterate_states(name, epoch), None))
     }
     audit_state = audit.state if audit else None
-    return Snapshot(results, saved, audit_state, statuses, states, frozen, history.band_plans[-1][1])
+    pending_saves = {name: _list_pending_saves(history, name, each) for name, each in saved.items()}
+    withdrawn = history.band_plans[-1][1]
+    return Snapshot(results, saved, audit_state, statuses, states, frozen, withdrawn, pending_saves)
 
 
 class SnapshotReader:

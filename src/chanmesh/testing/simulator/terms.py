@@ -7,8 +7,9 @@ has must not. If no copy survives (exclusion X3), no terms must bind, and any th
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 
-from chanmesh.checkers.neighbours import remove_neighbours
+from chanmesh.checkers.held import rebuild_document
 from chanmesh.checkers.problem import SUPERSEDED, JsonObject, get_neighbour, get_terms, undo_removals
 from chanmesh.testing.simulator.fault_model import has_certain_record, has_undetectable_fault
 from chanmesh.testing.simulator.history import Epoch, History, Save, SavedRevision
@@ -62,6 +63,8 @@ class TermsOracle:
             self.get_revision(operator, each.revision.save_index)
             for each in self._list_ancestors(operator, parent_index, in_force)
         ]
+        if in_force and in_force.held and ancestors:
+            ancestors.insert(0, self.get_variant(operator, in_force.save_index, in_force.held))
         refuted_base = (
             ancestors[0] if in_force and applied and operator in applied.refuted and ancestors else None
         )
@@ -82,6 +85,13 @@ class TermsOracle:
         def list_bases(peer: str) -> list[SavedRevision | None]:
             index = self._find_surviving_copy(operator, peer, time)
             bases = [self.get_revision(operator, each) for each in range(index or 0, save_count)]
+            revisions = (epoch.in_force.get(operator) for epoch in self._history.epochs)
+            variants = {
+                each.variant: each
+                for each in revisions
+                if each and each.held and each.save_index >= (index or 0)
+            }
+            bases += [self.get_variant(operator, each.save_index, each.held) for each in variants.values()]
             return [None, *bases] if index is None else [*bases]
 
         required, possible = _continue_saves(document, list_bases)
@@ -95,7 +105,16 @@ class TermsOracle:
                 if not self._was_link_repaired(operator, peer, index):
                     self._lost_copies.append((operator, peer, index, len(self._history.saves[operator]) - 1))
 
-    def get_revision(self, operator: str, index: int, deferred: tuple[str, ...] = ()) -> SavedRevision:
+    def get_variant(self, operator: str, index: int, held: dict[str, int]) -> SavedRevision:
+        """Return the save `index` with each entry of `held` as in the save with that index."""
+        revision, get_revision = self.get_revision(operator, index), partial(self.get_revision, operator)
+        if not held:
+            return revision
+        strictest = rebuild_document(revision.strictest, held, lambda each: get_revision(each).strictest)
+        document = rebuild_document(revision.document, held, lambda each: get_revision(each).document)
+        return revision._replace(document=document, possible_terms=strictest[SUPERSEDED], held=held)
+
+    def get_revision(self, operator: str, index: int) -> SavedRevision:
         """Return the save `index` with the earlier terms that it has after the faults so far."""
         saves = self._history.saves[operator]
         revision = saves[index].revision
@@ -115,10 +134,6 @@ class TermsOracle:
             revision = revision._replace(
                 document=revision.document | {SUPERSEDED: required},
                 possible_terms=revision.possible_terms | {name: possible[name] for name in names},
-            )
-        if deferred:
-            revision = revision._replace(
-                document=remove_neighbours(revision.document, deferred), deferred=deferred
             )
         return revision
 

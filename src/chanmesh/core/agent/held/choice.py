@@ -36,7 +36,7 @@ class HoldChooser:
         self._constraint_keys: dict[str, list[EntryKey]] = {}
         """By neighbour: the pending constraints, which may give consent by mirroring."""
         self._dependents: dict[Unit, list[Unit]] = {}
-        """For each unit, those that leave the document without a cell that it uses unless they are held too."""
+        """For each unit, the units that are held with it, because an entry would otherwise lack its cell."""
         for key, unit in self._units.items():
             self._index_entry(key, unit)
 
@@ -97,7 +97,7 @@ class HoldChooser:
         held: dict[Unit, int] = {}
         """Each chosen unit, with the index of the core for which it was chosen."""
         while contained := self._list_contained(cores, held):
-            previous, added = self._add_dependents(held), set()
+            previous, added = self._add_dependents(held), set[Unit]()
             for position in contained:
                 remaining = [unit for unit in candidates[position] if unit not in previous]
                 remaining = remaining or sorted(set(self._units.values()).difference(previous), reverse=True)

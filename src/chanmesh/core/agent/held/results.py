@@ -51,7 +51,7 @@ class HeldReporter:
         refuted = committed.get_index(committed.header.refuted)
         for peer in refuted.find_changed_peers(committed.index):
             link, exclusion = committed.links.get(peer), committed.exclusions.get(peer)
-            linked = link and link.peer.declaration
+            linked = link.peer.declaration if link else None
             is_readable = exclusion is not None and exclusion.refuted not in (None, UNKNOWN_CONSENT)
             if (declared := exclusion.refuted if exclusion and is_readable else linked) is None:
                 continue

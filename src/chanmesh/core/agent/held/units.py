@@ -15,7 +15,7 @@ from chanmesh.wire.control import Revision
 
 
 class Unit(NamedTuple):
-    """Of two units in one contradiction, the greater is held: the later save, and in one save an acceptance."""
+    """Of two units in a proof, the greater is held: the later save, and within one save an acceptance."""
 
     number: int
     """The revision that last changed the unit."""

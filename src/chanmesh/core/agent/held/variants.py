@@ -55,7 +55,7 @@ def build_variant(
 
 
 def _combine_terms(own: Entries, source: Entries, names: Collection[str]) -> Entries:
-    """Return the earlier terms of one link: from `source` for the constraints `names`, and else from `own`."""
+    """Return the earlier terms of one link: from `source` for the constraints `names`, else from `own`."""
     combined = [each for each in own if get_entry_name(each) not in names]
     combined += [each for each in source if get_entry_name(each) in names]
     return source if set(combined) == set(source) else tuple(combined)

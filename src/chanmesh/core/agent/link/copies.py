@@ -126,7 +126,7 @@ class LinkCopier:
             is_exact = frozen.is_certain and not committed.header.state_epoch
         else:
             is_latest = recorded.revision.identifier == frozen.lost_revision.identifier
-            is_exact = is_latest and not recorded.omitted_pages
+            is_exact = is_latest and not (recorded.omitted_pages or recorded.revision.variant)
         return Draft(
             committed.draft_ends | (recorded.declarations if recorded else {}),
             {

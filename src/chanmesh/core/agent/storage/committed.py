@@ -34,6 +34,7 @@ from chanmesh.core.agent.storage.rows import (
     Listing,
 )
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
+from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.core.consent.binding import bind_constraints, find_unbound
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.recovery.draft import DraftEnds
@@ -42,6 +43,7 @@ from chanmesh.core.recovery.stamps import StampLog
 from chanmesh.core.recovery.tracker import StoreTracker
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
+from chanmesh.model.document import Document
 from chanmesh.model.restrictions import Restrictions
 from chanmesh.model.terms import get_terms
 from chanmesh.wire.control import NO_REVISION, LinkReport, RecoveryState, Revision, StateSummary
@@ -120,6 +122,13 @@ class CommittedState:
         is_held = self.tracker.frozen is None and self._revisions.find_document(in_force) is not None
         return in_force if is_held else NO_REVISION
 
+    @property
+    def is_partial(self) -> bool:
+        """Whether the revision in force holds an entry, or a move into the band plan."""
+        return (
+            variant := self._revisions.find_variant(self.header.in_force)
+        ) is not None and variant.is_partial
+
     def find_own_end(self, peer: str) -> LinkEnd | None:
         """Return the own end in force, from the store's state or the adopted record. None is unknown."""
         if self.is_in_force:
@@ -173,22 +182,33 @@ class CommittedState:
         """`revision` must have a document. The index has it as `restrictions` limit it now."""
         document, index = self._revisions.find_document(revision), self._indexes.get(revision)
         assert document is not None, f"revision {revision.number} has no document"
-        # Completing the revision in force changes only its `deferred`.
-        is_held = revision.number == self.header.in_force.number
-        # The last known channels of a lost state still show which locks were held.
-        is_lost = self.tracker.lacks_state or not self.header.state_epoch
-        values = self.header.values if is_held or is_lost else {}
-        kept_values = self._find_values_in_force()
-        if not is_held:
-            kept_values = self.restrictions.find_immovable(document, kept_values if self.is_in_force else {})
-        saved = self._revisions.saved_document
-        document = self.restrictions.restrict_document(revision, document, saved, values, kept_values)
-        superseded = self.superseded.get_entries(revision.number)
+        document = self.restrict_document(revision, document, self._revisions.find_variant(revision))
+        superseded = self.superseded.get_revision_entries(revision)
         if index is None or index.document is not document or index.superseded is not superseded:
             base = next(reversed(self._indexes.values()), None)
             index = DeclarationIndex(document, self.header.secret, base, revision.suspended, superseded)
             self._indexes[revision] = index
         return index
+
+    def restrict_document(self, revision: Revision, document: Document, variant: Variant | None) -> Document:
+        """Return `document`, which is that of `revision`, as the band plan and the saved locks limit it."""
+        header = self.header
+        # Completing the revision in force changes only its `deferred`.
+        is_held = (revision.number, revision.variant) == (header.in_force.number, header.in_force.variant)
+        # The last known channels of a lost state still show which locks were held.
+        is_lost = self.tracker.lacks_state or not header.state_epoch
+        values = header.values if is_held or is_lost or variant else {}
+        if is_held:
+            kept_values = self._find_values_in_force()
+        else:
+            in_force = header.values if self.is_in_force else {}
+            kept_values = self.restrictions.find_immovable(document, in_force)
+            if variant is not None:
+                kept_values = kept_values | {
+                    cell: in_force[cell] for cell in variant.kept_cells if cell in in_force
+                }
+        saved = self._revisions.saved_document
+        return self.restrictions.restrict_document(revision, document, saved, values, kept_values)
 
     def _find_values_in_force(self) -> dict[str, int]:
         """Of a lost state, return only the certain channels. A missed epoch may have moved others."""
@@ -215,7 +235,7 @@ class CommittedState:
     def summarize_state(self, has_rows: bool) -> StateSummary:
         """Return the summary of the store's state. Without `has_rows`, it omits the sealed record."""
         header = self.header
-        state = (header.in_force, self.get_index(header.in_force.whole), header.values)
+        state = (header.in_force, self.get_index(header.in_force.completed), header.values)
         record = self._sealer.seal_record(header.stamp, *state) if has_rows else None
         return StateSummary(header.in_force, header.stamp, record, self._list_neighbours(self.index))
 
@@ -226,8 +246,8 @@ class CommittedState:
         in_force, old, new = self.header.in_force, self.index.declarations, index.declarations
         base = None
         if self.is_in_force and self.has_record:
-            base = (in_force, self.get_index(in_force.whole) if in_force.deferred else self.index)
-        whole = self.get_index(revision.whole) if revision.deferred else index
+            base = (in_force, self.get_index(in_force.completed) if in_force.deferred else self.index)
+        whole = self.get_index(revision.completed) if revision.deferred else index
         record = self._sealer.seal_record(stamp, revision, whole, values, base)
         is_kept = base is not None and all(
             (peer in old) == (peer in new) for peer in find_changed_names(old, new)
@@ -264,7 +284,7 @@ class CommittedState:
     def list_unbound(self) -> tuple[str, ...]:
         unbound = [name for names in self._unbound.values() for name in names]
         if deferred := self.held_revision.deferred:
-            whole = self.get_index(self.header.in_force.whole)
+            whole = self.get_index(self.header.in_force.completed)
             unbound += [name for peer in deferred for name, _ in whole.get_declaration(peer).constraints]
         return tuple(sorted(unbound))
 

@@ -6,6 +6,7 @@ from math import inf
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.held.results import HeldReporter
 from chanmesh.core.agent.link.guard import iterate_violated
 from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
@@ -30,6 +31,7 @@ class LogReplayer:
         self._counters = context.counters
         self._history = context.history
         self._recovery = recovery
+        self._held = HeldReporter(context)
         self._pending = PendingResults(context.transaction, context.history)
 
     def apply_update(self, update: Update) -> bool:
@@ -225,7 +227,9 @@ class LogReplayer:
             entry = Entry(
                 epoch, header.in_force.number, header.values, *lists, header.refuted.number, moves, time
             )
-            entry = replace(entry, outside_band_plan=header.plan_check.outside_cells)
+            entry = self._held.add_held_entries(
+                replace(entry, outside_band_plan=header.plan_check.outside_cells)
+            )
         else:
             entry = Entry(epoch, refuted_revision=header.refuted.number)
         return replace(entry, refuted_count=refuted_count).add_refuted_lists()

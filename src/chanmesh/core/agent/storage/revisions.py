@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from chanmesh.core.agent.link.deferral import remove_peers
 from chanmesh.core.agent.storage.document_rows import DocumentRows
-from chanmesh.core.agent.storage.variants import Variant
+from chanmesh.core.agent.storage.variants import VARIANT_PREFIX, Variant
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
@@ -23,7 +23,7 @@ class RevisionLog:
         self._identifiers = Table(transaction, IDENTIFIER_PREFIX, int, bytes)
         self.rows = DocumentRows(transaction)
         self.loaded_numbers = tuple(self.rows.documents)
-        self.variants = Table(transaction, "variant/", int, Variant)
+        self.variants = Table(transaction, VARIANT_PREFIX, int, Variant)
         """By `Revision.variant`."""
         self._reduced: dict[Revision, Document] = {}
         self._requests = Table(transaction, "idempotency/", int, tuple[str, bytes])

@@ -9,6 +9,8 @@ from msgspec import Struct
 from chanmesh.model.document import Document
 from chanmesh.model.entries import EntryKey, replace_entries
 
+VARIANT_PREFIX = "variant/"
+
 
 class Variant(Struct, frozen=True, array_like=True):
     number: int

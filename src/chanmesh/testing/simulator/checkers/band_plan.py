@@ -21,7 +21,7 @@ def find_kept_channels(snapshot: Snapshot, operator: str) -> dict[str, int]:
     If the document is in force, `check_withdrawn_channels` confirms that those cells have no other channel.
     """
     document, kept = snapshot.saved[operator].document, _find_private_outside(snapshot, operator)
-    if kept and snapshot.results[operator].assignment is None:
+    if kept and (snapshot.results[operator].assignment is None or snapshot.results[operator].held):
         cells = document["cells"]
         kept = {
             cell: each
@@ -37,7 +37,7 @@ def check_withdrawn_channels(snapshot: Snapshot, operator: str) -> Iterator[str]
     outside = {cell: each for cell, each in (result.channels or {}).items() if each in snapshot.withdrawn}
     if result.status != "pending" and sorted(outside) != list(result.outside_band_plan):
         yield f"{operator} lists {result.outside_band_plan} as outside the plan; expected {sorted(outside)}"
-    if result.assignment is None:
+    if result.assignment is None or result.held:
         return
     private = _find_private_outside(snapshot, operator)
     for cell, channel in outside.items():

@@ -16,6 +16,7 @@ from chanmesh.checkers.neighbours import (
 )
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.checkers.band_plan import check_withdrawn_channels, find_kept_channels
+from chanmesh.testing.simulator.checkers.held import check_held_saves
 from chanmesh.testing.simulator.history import History, Snapshot
 from chanmesh.testing.simulator.oracle import is_component_satisfiable, is_satisfiable, restrict_document
 
@@ -73,8 +74,9 @@ def _names_fixed_member(snapshot: Snapshot, operator: str) -> bool:
     """Return whether `operator` waits for a member with fixed channels, or for a change that does."""
     named = [operator]
     for name in named:
-        if (status := snapshot.statuses.get(name)) and status.state == "blocked":
-            others = set(status.waiting_for) - {name}
+        if (status := snapshot.statuses.get(name)) and status.state in ("blocked", "refuted"):
+            # Its own withdrawal can pin a cell only in the rest of a refuted revision.
+            others = set(status.waiting_for) - ({name} if status.state == "blocked" else set())
             if any(each in snapshot.frozen or _list_withdrawn_cells(snapshot, each) for each in others):
                 return True
             named += sorted(others.difference(named))
@@ -195,14 +197,18 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
     if violations := list(check_coverage(snapshot)):
         yield from violations
         return
-    left_out = [name for name, result in snapshot.results.items() if result.assignment is None]
+    left_out = [name for name, result in snapshot.results.items() if result.assignment is None or result.held]
     if is_satisfiable(_restrict_saved(snapshot, name, bool(left_out)) for name in snapshot.saved) == bool(
         left_out
     ):
         yield f"{left_out} are refuted or blocked, but a central solver disagrees about the saved revisions"
     in_force = _list_documents_in_force(snapshot)
     for operator, result in snapshot.results.items():
-        if result.status == "unsatisfiable" and is_satisfiable(
+        is_refuted = result.status == "unsatisfiable" or (result.status == "incomplete" and result.held)
+        # The rest of a refuted revision is one change, which fixed channels can block.
+        if is_refuted and result.channels and not _names_fixed_member(snapshot, operator):
+            yield from check_held_saves(snapshot, operator, in_force)
+        if is_refuted and is_satisfiable(
             (in_force | {operator: _restrict_saved(snapshot, operator)}).values()
         ):
             yield f"{operator} stays refuted, although its revision fits those in force"

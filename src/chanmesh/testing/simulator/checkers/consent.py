@@ -41,7 +41,7 @@ def _check_withdrawals(history: History, previous: Epoch, epoch: Epoch, operator
     read, revision = history.find_last_read(operator, epoch.time), epoch.in_force[operator]
     replied_by = max(epoch.vote_times[operator], read.started_at if read else 0.0)
     saves = list_binding_saves(history, operator, epoch.time, replied_by)
-    if not saves or saves[0].revision.save_index <= revision.save_index:
+    if not saves or saves[0].revision.save_index + bool(revision.held) <= revision.save_index:
         return
     states = history.list_current_states(operator, previous)
     moved = {
@@ -50,6 +50,7 @@ def _check_withdrawals(history: History, previous: Epoch, epoch: Epoch, operator
         if states
         and all(state.channels.get(cell, channel) != channel for state in states)
         and all(state.channels[cell] in get_domain(revision.document["cells"][cell]) for state in states)
+        and not any(state.channels[cell] in each for state in states for _, each in history.band_plans)
         and all(cell in save.revision.document["cells"] for save in saves)
     }
     others = [each.document for name, each in epoch.in_force.items() if name != operator] if moved else []
@@ -105,7 +106,7 @@ def _check_kept_acceptances(history: History, operator: str, save: Save) -> Iter
             else None
         )
     if base is not None:
-        accepted = history.get_save(operator, base).revision.document.get("accepted", {})
+        accepted = history.get_completed_document(operator, base).get("accepted", {})
         entries = {key: entry for key, entry in accepted.items() if entry["cells"][0] in document["cells"]}
         if kept != _collect_acceptances({"accepted": entries}):
             yield f"{prefix} has other acceptances than revision {base.number}, although its file states none"

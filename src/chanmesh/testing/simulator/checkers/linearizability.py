@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
+from chanmesh.checkers.held import are_acceptances, list_changed_entries
 from chanmesh.checkers.problem import build_problem
+from chanmesh.model.result import Result
 from chanmesh.testing.simulator.checkers.refutation import has_contradiction_in_force
 from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 
@@ -22,11 +24,18 @@ def check_linearizability(history: History) -> Iterator[str]:
 def _check_reported_revisions(history: History) -> Iterator[str]:
     """Only an operator's disk and the registry hold its revision in force."""
     last: dict[str, tuple[float, int]] = {}
+    epochs = {epoch.number: epoch for epoch in history.epochs}
     for read in history.reads:
         operator, result = read.result.operator, read.result
         if result.channels is None:
             continue
         number = result.in_force.revision if result.in_force else result.revision
+        if (
+            result.held and not result.in_force
+        ):  # The revision may be in force only in an earlier one's entries.
+            number = (epochs[result.epoch].in_force if result.epoch in epochs else {}).get(
+                operator, (number,)
+            )[0]
         time, earlier = last.get(operator, (0.0, 0))
         has_lost_both = history.was_disk_lost(operator, time, read.ended_at) and (
             _has_registry_forgotten(history, operator, earlier, time, read.ended_at)
@@ -77,7 +86,10 @@ def _check_successor(
             relations = build_problem([old.document, state.revision.document]).relations if state else ()
             if any(relation.entry.startswith("constraints.") for relation in relations):
                 yield f"epoch {later.number} defers the bound constraints between {operator} and {peer}"
-    is_same = new.save_index == old.save_index and set(new.deferred) <= set(old.deferred)
+    is_extended = set(new.deferred) <= set(old.deferred) or (old.variant and new.variant > old.variant)
+    # Only a deferred link can come into force without an entry that the revision had.
+    is_released = new.held.keys() <= old.held.keys() or old.deferred
+    is_same = new.save_index == old.save_index and is_extended and is_released
     if new.number <= old.number and not is_same:
         yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
 
@@ -102,6 +114,16 @@ def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch
     )
 
 
+def _has_verdict_status(epoch: Epoch, answer: Result) -> bool:
+    """The owner of a refuted revision reads `unsatisfiable`, or `incomplete` if it holds only acceptances."""
+    if (refuted := epoch.refuted.get(answer.operator)) is None:
+        return answer.status != "unsatisfiable"
+    if answer.status != "incomplete" or answer.operator not in epoch.in_force:
+        return answer.status == "unsatisfiable"
+    in_force = epoch.in_force[answer.operator].document
+    return are_acceptances(list_changed_entries(in_force, refuted.document), refuted.document)
+
+
 def _check_answers(history: History) -> Iterator[str]:
     epochs = {epoch.number: epoch for epoch in history.epochs}
     for (operator, number), answers in history.results.items():
@@ -112,10 +134,7 @@ def _check_answers(history: History) -> Iterator[str]:
             yield f"no decided epoch covers {answer}"
         elif answer.revision != covered[operator].number:
             yield f"{answer} is of an epoch that covers revision {covered[operator].number}"
-        elif (answer.status == "unsatisfiable", answer.refuted_count) != (
-            operator in epoch.refuted,
-            len(epoch.refuted),
-        ):
+        elif answer.refuted_count != len(epoch.refuted) or not _has_verdict_status(epoch, answer):
             yield f"{answer} contradicts the verdict of its epoch"
         elif answer.in_force and answer.in_force.revision != epoch.in_force.get(operator, (0,))[0]:
             yield f"{answer} names a revision that is not in force"

@@ -99,7 +99,7 @@ def _check_moves(history: History, epoch: Epoch, operator: str, states: list[Ope
         return
     saves = history.saves[operator][states[-1].revision.save_index : revision.save_index + 1]
     may_defer = any(save.request and save.request.defers_offline for save in saves)
-    document = revision.document if may_defer else history.get_save(operator, revision).revision.document
+    document = revision.document if may_defer else history.get_completed_document(operator, revision)
     document = document | {SUPERSEDED: revision.document[SUPERSEDED]}
     for peer in sorted(history.saves.keys() - epoch.committed.keys()):
         peer_states = _list_told_states(history, peer, epoch)

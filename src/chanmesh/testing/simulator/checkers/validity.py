@@ -7,6 +7,7 @@ from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
+from chanmesh.testing.simulator.checkers.held import check_held_entries
 from chanmesh.testing.simulator.history import Epoch, History
 
 
@@ -45,7 +46,9 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
             for peer in result.unverified:
                 if not _may_list(history, epoch, operator, peer):
                     yield f"{operator} has an unverified link to {peer}, but no state was lost"
-            if operator not in epoch.refuted:
+            if result.channels is not None:
+                yield from check_held_entries(history, epoch, result)
+            if operator not in epoch.refuted or result.assignment is not None:
                 yield from _check_status(history, epoch, result, problem, whole)
     channels = [(assignments[operator] or {}).get(cell) for operator, cell in problem.cells]
     for (operator, cell), domain, channel in zip(problem.cells, problem.domains, channels, strict=True):
@@ -93,7 +96,7 @@ def _check_status(
 ) -> Iterator[str]:
     operator = result.operator
     revision = epoch.in_force[operator]
-    declared = history.get_save(operator, revision).revision.document.get("constraints", {})
+    declared = history.get_completed_document(operator, revision).get("constraints", {})
     deferred = {name for name, each in declared.items() if get_neighbour(each) in revision.deferred}
     if not (deferred.issubset(result.unbound) and set(revision.deferred).issubset(result.unverified)):
         yield f"{result} does not list the deferred {revision.deferred} and their constraints"
@@ -120,7 +123,7 @@ def _check_status(
     if reported != expected or not all(_may_leave_out(epoch, operator, peer) for peer in unnamed):
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
     is_incomplete = result.unbound or result.excluded or result.unverified or result.outside_band_plan
-    if result.status != ("incomplete" if is_incomplete else "solved"):
+    if result.status != ("incomplete" if is_incomplete or result.held else "solved"):
         yield f"the status of {result} contradicts its lists"
 
 

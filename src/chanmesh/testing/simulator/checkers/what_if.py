@@ -30,7 +30,7 @@ def _check_what_if(what_if: WhatIf) -> Iterator[str]:
         if result is None or not (may_time_out or is_refused):
             yield "every agent was online, and within its budget"
         return
-    if (result.status == "unsatisfiable") != (after_save.results[operator].status == "unsatisfiable"):
+    if (result.status == "unsatisfiable") != (after_save.statuses[operator].state == "refuted"):
         yield f"the save is {after_save.results[operator].status}"
     channels = {name: each.channels or {} for name, each in before.results.items() if name != operator}
     documents = [before.saved[name].document for name in channels if result.status == "fits"]

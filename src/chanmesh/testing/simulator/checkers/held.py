@@ -1,0 +1,81 @@
+"""Held saves: every answer names what is not in force, and a refuted save holds back nothing else."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from itertools import chain
+
+from chanmesh.checkers.held import are_acceptances, has_all_cells, list_changed_entries, rebuild_document
+from chanmesh.checkers.neighbours import remove_neighbours
+from chanmesh.checkers.problem import JsonObject
+from chanmesh.model.result import Result
+from chanmesh.testing.simulator.history import Epoch, History, Snapshot
+from chanmesh.testing.simulator.oracle import is_component_satisfiable, restrict_document
+
+
+def check_held_entries(history: History, epoch: Epoch, result: Result) -> Iterator[str]:
+    """A client can rebuild the document in force from its own documents and `result`."""
+    operator, in_force = result.operator, epoch.in_force[result.operator]
+    last_index = max(
+        [each.save_index for each in (in_force, epoch.refuted.get(operator)) if each]
+        + [*in_force.held.values()]
+    )
+    ancestors = chain(
+        *(history.iterate_ancestors(operator, each) for each in (last_index, in_force.save_index))
+    )
+    documents = {each.revision.number: each.revision.document for each in ancestors}
+    number = result.in_force.revision if result.in_force else result.revision
+    if not documents.keys() >= {number, *result.held.values()}:
+        yield f"{result} names a revision that its operator has not saved"
+        return
+    rebuilt = rebuild_document(documents[number], result.held, documents.__getitem__)
+    if entries := list_changed_entries(rebuilt, history.get_completed_document(operator, in_force)):
+        yield f"{result} does not give the versions in force of {sorted(entries)}"
+
+
+def _list_independent_saves(snapshot: Snapshot, operator: str) -> Iterator[set[str]]:
+    """Yield the entries of each save that shares none with another, and each of its acceptances alone."""
+    saves, saved = snapshot.pending_saves[operator], snapshot.saved[operator].document
+    counts = Counter(chain(*saves))
+    for keys in saves:
+        if are_acceptances(keys, saved) and all(counts[key] == 1 for key in keys):
+            names = sorted({key.partition(".")[2] for key in keys})
+            yield from (keys & {f"accepted.{name}", f"declined.{name}"} for name in names)
+        elif all(counts[key] == 1 for key in keys):
+            yield keys
+
+
+def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, JsonObject]) -> Iterator[str]:
+    """Each independent save and each move into the band plan is in force, unless it has no solution there.
+
+    `in_force` has the documents of all members, restricted by the band plan and the locks.
+    """
+    result, saved = snapshot.results[operator], snapshot.saved[operator].strictest
+    _, revision, channels = snapshot.states[operator]
+    entries = list_changed_entries(revision.document, remove_neighbours(saved, revision.deferred))
+    if not revision.deferred and not entries <= result.held.keys():
+        yield f"{operator} does not name the held entries {sorted(entries - result.held.keys())}"
+    if (
+        result.status == "unsatisfiable"
+        and are_acceptances(entries, saved)
+        and not (revision.deferred or result.outside_band_plan)
+    ):
+        yield f"{operator} is unsatisfiable, although it holds only the acceptances {sorted(entries)}"
+
+    def is_satisfiable(document: JsonObject, kept: Mapping[str, int]) -> bool:
+        cells = document["cells"]
+        kept = {cell: each for cell, each in kept.items() if each in cells.get(cell, {}).get("channels", ())}
+        restricted = restrict_document(document, snapshot.withdrawn, kept, [saved])
+        return has_all_cells(document) and is_component_satisfiable(
+            {**in_force, operator: restricted}, operator
+        )
+
+    for keys in _list_independent_saves(snapshot, operator):
+        document = rebuild_document(revision.strictest, dict.fromkeys(keys, 0), lambda _: saved)
+        document = remove_neighbours(document, revision.deferred) if revision.deferred else document
+        if keys & entries and is_satisfiable(document, channels):
+            yield f"{operator} holds {sorted(keys)}, which fit the revisions in force"
+    for cell in result.outside_band_plan:
+        if is_satisfiable(
+            revision.strictest, {name: each for name, each in channels.items() if name != cell}
+        ):
+            yield f"{operator} keeps {cell} on a withdrawn channel, although it can move"
