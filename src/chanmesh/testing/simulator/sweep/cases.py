@@ -1,6 +1,6 @@
 """Enumerates the fault sequences, and draws the saves, outages, backups and confirmations around each."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import product
 from random import Random
 from typing import NamedTuple
@@ -25,21 +25,30 @@ _VARIANT_FACTOR = 8
 """A sequence with one fault fewer gets this many times the scripts, because there are fewer of them."""
 
 _SAVES = {
-    "a": "a.move a.claim:b a.edit:b a.edit:b a.remove:b a.declare:b a.declare:c a.share:b a.withdraw:b",
-    "b": "b.move b.claim:a b.claim:c b.accept:a b.withdraw:a b.withdraw:a b.share:a b.mirror:a b.remove:a "
-    "b.declare:c b.declare:c b.edit:c b.remove:c",
-    "c": "c.move c.claim:b c.withdraw:b c.withdraw:b c.accept:b c.share:b c.share:a c.mirror:b",
+    "a": (
+        "a.move, a.claim:b, a.edit:b, a.edit:b a.edit:b, a.remove:b, a.declare:b, a.remove:b a.declare:b, "
+        "a.declare:c, a.share:b, a.withdraw:b"
+    ),
+    "b": (
+        "b.move, b.claim:a, b.claim:c, b.accept:a, b.withdraw:a, b.typo b.withdraw:a, b.share:a, b.mirror:a, "
+        "b.remove:a, b.declare:c, b.declare:c, b.edit:c, b.remove:c"
+    ),
+    "c": "c.move, c.claim:b, c.withdraw:b, c.typo c.withdraw:b, c.accept:b, c.share:b, c.share:a, c.mirror:b",
 }
-_STEPS = {
-    name: parse_script(f"{text} {name}.lock {name}.narrow {name}.typo {name}.free")
+_OWN_SAVES = "{0}.move, {0}.lock, {0}.typo {0}.lock, {0}.narrow, {0}.typo, {0}.free"
+_SAVE_SEQUENCES = {
+    name: [parse_script(each) for each in f"{text}, {_OWN_SAVES.format(name)}".split(",")]
     for name, text in _SAVES.items()
 }
+_JOINT_SAVES = parse_script("a.claim:b b.claim:a b.claim:c c.claim:b b.declare:c a.declare:c c.share:a")
 _CLAIMS = parse_script("a.claim:b b.claim:a b.claim:c c.claim:b")
 _RESTARTS = parse_script(
     "registry.restart registry.restart registry.failover registry.confirm registry.nightly"
 )
 _DELAYS_S = (0.0, 0.004, 0.012, 0.02, 0.03, 0.05, 0.08, 0.3, 1.2, 3.0)
 """They end a step before its fsync, before and after its commit, and within a cold start."""
+_COMMIT_DELAYS_S = (0.016, 0.02, 0.024, 0.028, 0.032, 0.036, 0.04, 0.05)
+"""A commit with a neighbour's vote is decided, and then applied, around these delays after its save."""
 
 
 class Case(NamedTuple):
@@ -74,15 +83,17 @@ class _ScriptBuilder:
         random = self._random
         if random.random() < 0.7:
             self._steps.append(Step("b", "declare", ("c",)))
+        if random.random() < 0.3:
+            self._add_outage()
         for index, fault in enumerate(self._faults):
             if index and random.random() < 0.3:
                 self._steps[-1] = self._steps[-1]._replace(delay_s=0.0)
             else:
-                self._add_events(random.randint(0 if index else 1, 4))
+                self._add_events(random.randint(0 if index else 1, 3))
             self._add_fault(fault, str(index + 1))
-        self._add_events(random.randint(0, 3))
+        self._add_events(random.randint(0, 2))
         for _ in range(random.randint(1, 2)):
-            self._add_step(random.choice(_CLAIMS))
+            self._add_claim()
             self._add_events(random.randint(0, 1))
         return tuple(self._steps)
 
@@ -91,6 +102,7 @@ class _ScriptBuilder:
         self._steps.append(step._replace(delay_s=self._random.choice(_DELAYS_S)) if is_hurried else step)
 
     def _add_fault(self, fault: Step, backup_name: str) -> None:
+        """In some scripts, only the members that were offline before the fault are online after it."""
         random, arguments = self._random, list[str]()
         if fault.action in ("restore", "rollback"):
             index = min(random.randint(0, len(self._steps)) for _ in range(2))
@@ -100,38 +112,74 @@ class _ScriptBuilder:
             self._damaged.append(fault.actor)
         elif random.random() < 0.25:
             arguments.append("files")
-        if not self._offline and random.random() < 0.4:
+        returning = self._offline if random.random() < (0.6 if fault.actor == REGISTRY else 0.2) else []
+        if returning:
+            self._offline = [name for name in MEMBERS if name not in returning]
+            self._steps += [Step(name, "stop", (), 0.0) for name in self._offline]
+        elif not self._offline and random.random() < 0.3:
             self._add_outage()
         self._add_step(fault._replace(arguments=tuple(arguments)))
+        for name in returning:
+            self._add_step(Step(name, "start"))
+        if returning and random.random() < 0.7:
+            self._add_claim()
 
-    def _add_outage(self) -> None:
+    def _add_outage(self, actions: tuple[str, ...] = ("stop", "stop", "cut")) -> None:
         operator = self._random.choice(MEMBERS)
-        self._offline.append(operator)
-        self._add_step(Step(operator, self._random.choice(["stop", "stop", "cut"])))
+        if operator not in self._offline:
+            self._offline.append(operator)
+        self._add_step(Step(operator, self._random.choice(actions)))
+
+    def _add_claim(self) -> None:
+        """A member asks for a neighbour's channel, which shows whether that is still protected."""
+        self._add_step(
+            self._random.choice([each for each in _CLAIMS if each.actor not in self._offline] or _CLAIMS)
+        )
 
     def _add_events(self, count: int) -> None:
         random = self._random
         for _ in range(count):
-            draw = random.random()
-            if draw < 0.3 and self._damaged:
-                self._add_confirmation(self._damaged.pop(random.randrange(len(self._damaged))))
-            elif 0.3 <= draw < 0.42 and self._offline:
-                self._add_step(Step(self._offline.pop(0), "start"))
-            elif 0.42 <= draw < 0.48:
-                self._add_outage()
-            elif 0.48 <= draw < 0.54:
-                self._add_step(random.choice(_RESTARTS))
-            elif 0.54 <= draw < 0.56:
-                self._add_step(Step("c", "share", (NEWCOMER,)))
-                self._add_step(Step(NEWCOMER, "join"))
-            else:
-                operators = [*MEMBERS, *(each.actor for each in self._faults if each.actor != REGISTRY)]
-                self._add_step(random.choice(_STEPS[random.choice(operators)]))
+            kinds: dict[Callable[[], None], float] = {
+                self._add_saves: 10,
+                self._add_interrupted_commit: 1.5,
+                self._add_confirmation: 6 if self._damaged else 0,
+                self._add_return: 2 if self._offline else 0,
+                self._add_outage: 1,
+                self._add_restart: 1.2,
+                self._add_newcomer: 0.4,
+            }
+            random.choices(list(kinds), list(kinds.values()))[0]()
 
-    def _add_confirmation(self, operator: str) -> None:
+    def _add_saves(self) -> None:
+        """A member whose store has a fault saves more often, and a stopped one rarely tries."""
+        operators = [*MEMBERS, *(each.actor for each in self._faults if each.actor != REGISTRY)]
+        operator = self._random.choice(
+            operators + 2 * [name for name in operators if name not in self._offline]
+        )
+        for step in self._random.choice(_SAVE_SEQUENCES[operator]):
+            self._add_step(step)
+
+    def _add_interrupted_commit(self) -> None:
+        self._steps.append(
+            self._random.choice(_JOINT_SAVES)._replace(delay_s=self._random.choice(_COMMIT_DELAYS_S))
+        )
+        self._add_outage(("stop",))
+
+    def _add_confirmation(self) -> None:
         random = self._random
         options = [random.choice(["", "", "first", "previous"])]
         options += [
             name for name, probability in (("bare", 0.35), ("defer", 0.25)) if random.random() < probability
         ]
+        operator = self._damaged.pop(random.randrange(len(self._damaged)))
         self._add_step(Step(operator, "confirm", tuple(filter(None, options))))
+
+    def _add_return(self) -> None:
+        self._add_step(Step(self._offline.pop(0), "start"))
+
+    def _add_restart(self) -> None:
+        self._add_step(self._random.choice(_RESTARTS))
+
+    def _add_newcomer(self) -> None:
+        self._add_step(Step("c", "share", (NEWCOMER,)))
+        self._add_step(Step(NEWCOMER, "join"))
