@@ -170,6 +170,8 @@ class Snapshot(NamedTuple):
     """The last known state of each member."""
     frozen: frozenset[str]
     """The members that have asked for a document, and whose replacement is not in force."""
+    deferring: frozenset[str]
+    """The members whose saved revision was applied with `--defer-offline`."""
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
 
@@ -315,16 +317,16 @@ class History:
                 yield OperatorState(epoch, epoch.in_force[operator], channels)
 
     def list_current_states(self, operator: str, last: Epoch) -> list[OperatorState]:
-        """Return the states that `operator` may have in epoch `last`, the newest first.
-
-        A commit is final once its agent has stored it. Until then a registry fault can undo it, so the
-        state before it counts too.
-        """
+        """Return the states that `operator` may have in epoch `last`, from the newest to a final one."""
         states = []
         for state in self.iterate_states(operator, last):
             states.append(state)
-            key = (operator, state.epoch.number)
-            is_stored = key in self.results and key not in self.unsynced_results
-            if is_stored or state.epoch.history_id == last.history_id:
+            if self.is_final(operator, state, last):
                 break
         return states
+
+    def is_final(self, operator: str, state: OperatorState, last: Epoch) -> bool:
+        """A registry fault before epoch `last` can undo a commit until its agent has stored it."""
+        key = (operator, state.epoch.number)
+        is_stored = key in self.results and key not in self.unsynced_results
+        return is_stored or state.epoch.history_id == last.history_id

@@ -95,6 +95,8 @@ class SeedRun:
             driver.fails_next_write = False
         self.cluster.leader.fails_next_write = False
         snapshot = self._wait_for_quiescence()
+        if snapshot is not None:
+            snapshot = self._defer_frozen_neighbours(snapshot)
         if snapshot is not None and self.history.epochs[-1].refuted:
             snapshot = self._repeat_audit()
         if snapshot is not None:
@@ -136,6 +138,13 @@ class SeedRun:
             agents = [self.cluster.agents[operator].agent for operator in snapshot.results]
             self.history.explanations.append([agent.get_explanation() for agent in agents])
         return snapshot
+
+    def _defer_frozen_neighbours(self, snapshot: Snapshot) -> Snapshot | None:
+        """Frozen members can wait for each other's votes. Their operators end that with `--defer-offline`."""
+        blocked = [name for name in sorted(snapshot.frozen) if snapshot.results[name].status == "pending"]
+        for operator in blocked:
+            self._clients.confirm_document(snapshot.saved[operator].document, defers_offline=True)
+        return self._wait_for_quiescence() if blocked else snapshot
 
     def _repeat_audit(self) -> Snapshot | None:
         """Each refutation was audited within its attempt. This round has only the stored rows."""

@@ -39,6 +39,8 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     saved = {name: recorder.get_saved_revision(driver) for name, driver in running.items()}
     statuses = {name: driver.agent.get_status() for name, driver in running.items()}
     frozen = frozenset(name for name in running if _is_frozen(history, name, results.get(name)))
+    requests = {name: history.get_save(name, each).request for name, each in saved.items() if each.number}
+    deferring = frozenset(name for name, request in requests.items() if request and request.defers_offline)
     states = {
         name: state
         for name in cluster.agents
@@ -47,7 +49,9 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         and (state := next(history.iterate_states(name, epoch), None))
     }
     audit_state = audit.state if audit else None
-    return Snapshot(results, saved, audit_state, statuses, states, frozen, history.band_plans[-1][1])
+    return Snapshot(
+        results, saved, audit_state, statuses, states, frozen, deferring, history.band_plans[-1][1]
+    )
 
 
 class SnapshotReader:

@@ -101,6 +101,8 @@ def _list_documents_in_force(snapshot: Snapshot, is_strictest: bool = True) -> d
 
 def _list_frozen_peers(snapshot: Snapshot, operator: str) -> set[str]:
     """Return the frozen members whose links to `operator` are not verified."""
+    if operator in snapshot.frozen & snapshot.deferring:
+        return set()
     if operator in snapshot.frozen:
         return list_named_neighbours(snapshot.saved[operator].document) & snapshot.frozen
     status = snapshot.statuses.get(operator)

@@ -44,9 +44,11 @@ def _evaluate_link(document: JsonObject, channels: dict[str, int], other: Operat
 
 
 def _list_told_states(history: History, operator: str, epoch: Epoch) -> list[OperatorState]:
-    """Return the states that `operator` may have in `epoch`, unless a revocation has ended them."""
+    """Return the states that `operator` may have in `epoch`, unless it may have none."""
     states = history.list_current_states(operator, epoch)
-    return [] if states and history.was_revoked(operator, states[-1].epoch.time, epoch.time) else states
+    if not states or history.was_revoked(operator, states[-1].epoch.time, epoch.time):
+        return []
+    return states if history.is_final(operator, states[-1], epoch) else []
 
 
 def _check_told_channels(history: History) -> Iterator[str]:
