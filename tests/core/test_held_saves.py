@@ -120,7 +120,7 @@ def test_whole_revision_commits_once_the_neighbour_makes_room():
 
 
 def test_whole_revision_after_a_variant_defers_an_offline_member():
-    cooperative = create_pair(create_document("c", [9], "a"))
+    cooperative = create_pair(create_document("c", [9]))
     cooperative.stop_agent("c")
     refuted = {"cells": {"x": {"channels": [2]}}, "constraints": {"c": create_separation("x", "c/x")}}
     save_patches(cooperative, "a", refuted, NEW_CELL)
@@ -128,17 +128,19 @@ def test_whole_revision_after_a_variant_defers_an_offline_member():
     result = cooperative.read_latest("a")
     assert (result.assignment, result.unverified, result.held) == ({"x": 2, "y": 7}, ("c",), {})
     cooperative.start_agent("c")
-    cooperative.run_for(10)
+    save_patches(cooperative, "c", {"cells": {"x": {"shared_with": ["a"]}}})
     assert cooperative.read_statuses() == {"solved"}
     cooperative.check_promises()
 
 
 def test_later_save_comes_into_force_beside_a_refuted_deferred_link():
-    cooperative = Cooperative(create_document("a", [1]), create_document("b", [1], "a"))
+    cooperative = Cooperative(create_document("b", [1], "a"))
     cooperative.stop_agent("b")
-    save_patches(cooperative, "a", {"constraints": {"b": create_separation("x", "b/x")}})
+    cooperative.add_member(create_document("a", [1], differs_from="b"))
+    assert cooperative.wait_for_commit("a", 10)
     cooperative.start_agent("b")
-    result = save_patches(cooperative, "a", {}, NEW_CELL)
+    assert cooperative.run_until(lambda: cooperative.list_refuted() == "a", 10)
+    result = save_patches(cooperative, "a", NEW_CELL)
     assert (result.status, result.channels, result.unverified) == ("unsatisfiable", {"x": 1, "y": 7}, ("b",))
     cooperative.check_promises()
 
@@ -205,12 +207,14 @@ def create_hub():
     return Cooperative({"operator": "h", "cells": cells}, create_document("b", [20], "h"))
 
 
-@pytest.mark.parametrize("patches", [(), (CONTRADICTION,)], ids=["alone", "beside a refuted save"])
+@pytest.mark.parametrize(
+    "patches",
+    [(), (CONTRADICTION | {"cells": {name: {"channels": [30]} for name in "pq"}},)],
+    ids=["alone", "beside a refuted save"],
+)
 def test_cell_that_cannot_leave_a_withdrawn_channel_keeps_no_other_on_one(patches):
     cooperative = create_hub()
-    save_patches(
-        cooperative, "h", *({**each, "cells": dict.fromkeys("pq", {"channels": [30]})} for each in patches)
-    )
+    save_patches(cooperative, "h", *patches)
     publish_plan(cooperative, 5)
     result = cooperative.read_latest("h")
     assert (result.status, result.outside_band_plan) == ("unsatisfiable", ("stuck",))

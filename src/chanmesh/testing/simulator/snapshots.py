@@ -52,6 +52,8 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     saved = {name: recorder.get_saved_revision(driver) for name, driver in running.items()}
     statuses = {name: driver.agent.get_status() for name, driver in running.items()}
     frozen = frozenset(name for name in running if _is_frozen(history, name, results.get(name)))
+    requests = {name: history.get_save(name, each).request for name, each in saved.items() if each.number}
+    deferring = frozenset(name for name, request in requests.items() if request and request.defers_offline)
     states = {
         name: state
         for name in cluster.agents
@@ -62,7 +64,9 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     audit_state = audit.state if audit else None
     pending_saves = {name: _list_pending_saves(history, name, each) for name, each in saved.items()}
     withdrawn = history.band_plans[-1][1]
-    return Snapshot(results, saved, audit_state, statuses, states, frozen, withdrawn, pending_saves)
+    return Snapshot(
+        results, saved, audit_state, statuses, states, frozen, deferring, withdrawn, pending_saves
+    )
 
 
 class SnapshotReader:
