@@ -26,12 +26,18 @@ def rebuild_document(
     return rebuilt
 
 
+def _find_entry(document: JsonObject, section: str, name: str) -> JsonObject | None:
+    """Return the entry without its optional fields that are empty."""
+    entry = document.get(section, {}).get(name)
+    return entry and {key: value for key, value in entry.items() if value not in ([], None)}
+
+
 def list_changed_entries(old: JsonObject, new: JsonObject) -> set[str]:
     return {
         f"{section}.{name}"
         for section in SECTIONS
         for name in {*old.get(section, ()), *new.get(section, ())}
-        if old.get(section, {}).get(name) != new.get(section, {}).get(name)
+        if _find_entry(old, section, name) != _find_entry(new, section, name)
     }
 
 

@@ -26,7 +26,7 @@ from chanmesh.testing.workloads.files import read_changes, read_scenario, write_
 _OUTPUT_FILE = click.Path(dir_okay=False, writable=True, path_type=Path)
 _POSITIVE = NumberRange(0, 1e9, min_open=True)
 
-_SEED_MODES = ("faults", "losses", "liveness")
+_SEED_MODES = ("faults", "losses", "held", "liveness")
 
 
 @click.command(context_settings={"show_default": True})
@@ -60,6 +60,7 @@ _SEED_MODES = ("faults", "losses", "liveness")
 @click.option("--seeds", metavar="FIRST..LAST", help="Check the promises on random instances instead.")
 @click.option("--faults", is_flag=True, help="With --seeds: inject crashes, partitions and lost disks.")
 @click.option("--losses", is_flag=True, help="With --seeds: lose disks and the registry beside outages.")
+@click.option("--held", is_flag=True, help="With --seeds: go on editing the documents that are refuted.")
 @click.option("--liveness", is_flag=True, help="With --seeds: keep faults, and time unrelated changes.")
 @click.option(
     "--sweep", is_flag=True, help="With --seeds: run every sequence of up to three losses for each."
@@ -96,7 +97,7 @@ def simulate_command(
     elif seeds is not None:
         _reject_flags(flags.keys() - {*_SEED_MODES, "processes", "trace", "report"}, "--seeds")
         if flags["liveness"]:
-            _reject_flags({"faults", "losses"}, "--liveness")
+            _reject_flags({"faults", "losses", "held"}, "--liveness")
         _run_seeds(parse_seed_range(seeds), options, flags)
 
 
@@ -187,6 +188,7 @@ def _run_seeds(seeds: range, agent_options: AgentOptions, flags: dict[str, Any])
             lambda count: display.update(f"{count} of {len(seeds)} seeds"),
             flags["liveness"],
             flags["losses"],
+            flags["held"],
         )
     _print_report(summary.build_report(), flags["report"])
     if summary.failures:

@@ -26,6 +26,13 @@ def collect_counters(cluster: Cluster, history: History) -> Counter[str]:
     counters["checked.blocked_count"] = sum(
         result.status == "pending" for snapshot in history.settled for result in snapshot.results.values()
     )
+    variants = {(name, each.variant) for epoch in history.epochs for name, each in epoch.in_force.items()}
+    counters["checked.variant_count"] = sum(number > 0 for _, number in variants)
+    counters["checked.held_acceptance_count"] = sum(
+        bool(result.held and result.assignment)
+        for snapshot in history.settled
+        for result in snapshot.results.values()
+    )
     counters["checked.result_count"] = len(history.results)
     counters["checked.explanation_count"] = len(history.explanations)
     saves = [save for each in history.saves.values() for save in each]

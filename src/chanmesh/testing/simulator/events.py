@@ -33,6 +33,7 @@ class EventPlan:
         self._times: list[float] = []
         self._time = 0.0
         self._cancelled: set[str] = set()
+        self._retried: set[str] = set()
         self._has_ended_names = False
 
     def schedule_events(self, faults: FaultInjector | None) -> float:
@@ -99,6 +100,9 @@ class EventPlan:
             if operator in self._cancelled:
                 status = driver.agent.get_status()
                 if driver.is_running and status.state == "cancelled":
+                    self.request_solve(is_cold=False)
+                elif driver.is_running and status.state == "refuted" and operator not in self._retried:
+                    self._retried.add(operator)  # The cancelled attempt may have been at a variant.
                     self.request_solve(is_cold=False)
         if self._recorder.is_awaiting_first_solve:
             self.request_solve(is_cold=True)
@@ -189,3 +193,19 @@ class LossEventPlan(EventPlan):
 
     def _read_soon(self, operator: str) -> None:
         self._cluster.scheduler.call_later(0.0, self._clients.read_latest, operator)
+
+
+class HeldEventPlan(LossEventPlan):
+    """The held mix goes on editing the documents that have a contradiction, and adds bulk acceptances."""
+
+    def _schedule_changes(self) -> None:
+        super()._schedule_changes()
+        plan, generator = self._plan, self._generator
+        for _ in range(plan.randint(1, 2)):
+            edits = generator.create_requests() if plan.random() < 0.4 else generator.create_contradiction()
+            owners = [edit.operator for edit in edits]
+            edits += [generator.create_any_edit(plan.choice(owners)) for _ in range(plan.randint(2, 8))]
+            for edit in edits:
+                self._call_at(self._advance_time(plan.choice([0.02, 2.0, 6.0])), self._apply_edit, edit)
+        if plan.random() < 0.3:
+            self._call_at(self._advance_time(6.0), self._withdraw_channel, plan.choice(generator.channels))

@@ -72,6 +72,32 @@ class InstanceGenerator:
     def create_edit(self, operator: str | None = None) -> Edit:
         return self._record_edit(self.draw_edit(operator))
 
+    def create_any_edit(self, operator: str) -> Edit:
+        """Return a change of `operator` that is drawn without regard to the verdict."""
+        return self._record_edit(self._draw_any_edit(operator))
+
+    def create_requests(self) -> list[Edit]:
+        """Return edits that declare constraints on one operator, and its save that accepts them all."""
+        acceptor, *others = self._random.sample(list(self.documents), len(self.documents))
+        edits, accepted = [], {}
+        for _ in range(self._random.randint(2, 4)):
+            declarer, name = self._random.choice(others), self._create_name("k")
+            own, other = (
+                self._random.choice(list(self.documents[each]["cells"])) for each in (declarer, acceptor)
+            )
+            constraint = self._create_relation([own, f"{acceptor}/{other}"], is_rule=False)
+            if self._random.random() < 0.4:
+                constraint = {
+                    "type": "separation",
+                    "cells": constraint["cells"],
+                    "distance": max(self.channels) + 1,
+                }
+            document = merge_patch(self.documents[declarer], {"constraints": {name: constraint}})
+            edits.append(self._record_edit(Edit("request", declarer, document)))
+            accepted[f"{declarer}/{name}"] = reverse_constraint(declarer, constraint)
+        document = merge_patch(self.documents[acceptor], {"accepted": accepted})
+        return [*edits, self._record_edit(Edit("accept_all", acceptor, document))]
+
     def create_rotation(self) -> list[list[Edit]]:
         """Return edits that pin a ring of new cells, and then edits that are satisfiable only together."""
         count = self._random.randint(2, min(len(self.documents), len(self.channels)))

@@ -15,7 +15,7 @@ from chanmesh.testing.simulator.checkers.completeness import check_snapshot
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.counters import collect_counters
-from chanmesh.testing.simulator.events import EventPlan, LossEventPlan
+from chanmesh.testing.simulator.events import EventPlan, HeldEventPlan, LossEventPlan
 from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
 from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
 from chanmesh.testing.simulator.instances import InstanceGenerator
@@ -33,7 +33,7 @@ from chanmesh.testing.simulator.tuning import draw_options
 
 
 def _is_solved(snapshot: Snapshot) -> bool:
-    return all(result.assignment is not None for result in snapshot.results.values())
+    return all(result.assignment is not None and not result.held for result in snapshot.results.values())
 
 
 class SeedRun:
@@ -44,8 +44,9 @@ class SeedRun:
         agent_options: AgentOptions,
         trace: Trace | None = None,
         has_losses: bool = False,
+        has_held_saves: bool = False,
     ) -> None:
-        """`has_losses` selects the loss mix, whose seeds draw other instances and faults."""
+        """`has_losses` selects the loss mix, and `has_held_saves` the held mix. Each draws other events."""
         mix = "losses" if has_losses else has_faults
         # The plan has its own generator, so that a seed keeps its instance when the protocol changes.
         self._plan = plan = Random(f"{seed} {mix}")
@@ -82,9 +83,8 @@ class SeedRun:
             self._faults = (LossInjector if has_losses else FaultInjector)(
                 self.cluster, self.network, self._clients, self.recorder, fault_random
             )
-        self._events = (LossEventPlan if has_losses else EventPlan)(
-            self.cluster, self._clients, self.recorder, self._generator, plan
-        )
+        plan_type = HeldEventPlan if has_held_saves else LossEventPlan if has_losses else EventPlan
+        self._events = plan_type(self.cluster, self._clients, self.recorder, self._generator, plan)
 
     def run(self) -> None:
         self.recorder.on_epoch = self._events.read_after_decision
@@ -163,7 +163,9 @@ class SeedRun:
         def list_initiators() -> list[tuple[str, ...]]:
             return [each.initiators for each in leader.leader.get_status(leader.read_clock()).attempts]
 
+        # The rest of a refuted revision is retried too while it is blocked.
         blocked = {name for name, result in snapshot.results.items() if result.status == "pending"}
+        blocked.update(name for name, status in snapshot.statuses.items() if status.waiting_for)
         if any(map(blocked.intersection, list_initiators())) and not any(check_snapshot(snapshot)):
             # A rightly blocked change retries periodically, and each retry has to end.
             self._reader.run_for(QUIET_PERIOD_S / 4, lambda: not list_initiators())

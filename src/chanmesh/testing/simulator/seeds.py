@@ -84,9 +84,12 @@ def run_seed(
     trace: Trace | None = None,
     is_liveness: bool = False,
     has_losses: bool = False,
+    has_held_saves: bool = False,
 ) -> Outcome:
     arguments = (seed, has_faults, agent_options, trace)
-    return check_run(LivenessRun(*arguments) if is_liveness else SeedRun(*arguments, has_losses))
+    return check_run(
+        LivenessRun(*arguments) if is_liveness else SeedRun(*arguments, has_losses, has_held_saves)
+    )
 
 
 def check_run(run: Run) -> Outcome:
@@ -124,6 +127,7 @@ def run_seeds(
     on_progress: Callable[[int], None] = lambda seed_count: None,
     is_liveness: bool = False,
     has_losses: bool = False,
+    has_held_saves: bool = False,
 ) -> Summary:
     summary, started_at = Summary(), perf_counter()
     run = partial(
@@ -133,6 +137,7 @@ def run_seeds(
         trace=trace,
         is_liveness=is_liveness,
         has_losses=has_losses,
+        has_held_saves=has_held_saves,
     )
     for seed, outcome in zip(seeds, map_over_processes(run, seeds, process_count), strict=True):
         summary.add_outcome(seed, outcome)
