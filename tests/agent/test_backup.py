@@ -5,12 +5,15 @@ import pytest
 
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.store import Store
+from chanmesh.core.agent import Agent
+from chanmesh.model.document import Cell, Document
 from chanmesh.net import pki
 from tests.support.data_directories import provision_directory, run_command
+from tests.support.hosts import create_first_store
 
 
 def write_value(store, value):
-    store.stage([], {"key": value, f"revision/{int(value):019d}": b"\xc4\x01" + value})
+    store.stage([], {"key": value})
     store.commit()
 
 
@@ -23,9 +26,13 @@ def read_value(path):
 def store(tmp_path):
     """An open store that was backed up to `backup` at value 1, and now holds value 2."""
     directory = provision_directory(tmp_path / "a", "a")
+    create_first_store(directory.path, "a")
     with contextlib.closing(Store(directory.store_path, "a")) as store:
         write_value(store, b"1")
         assert run_command("backup", tmp_path / "backup", "--data-dir", directory.path).exit_code == 0
+        agent = Agent("a", store)
+        agent.save_document(Document("a", {"x": Cell((1,))}))
+        store.stage([], agent.step(0.0).writes)
         write_value(store, b"2")
         yield store
 

@@ -140,7 +140,9 @@ def test_quickstart(shell):
     shell.run_line("chanmesh agent --data-dir birch 2> birch.log &")
     while "frozen" not in shell.run_line("chanmesh status --data-dir birch"):
         time.sleep(0.1)
-    shell.run_line("chanmesh apply birch.toml --data-dir birch --wait")
+    refusal = shell.run_line("chanmesh apply birch.toml --data-dir birch # exit code 2")
+    assert "removes alder from shared_with of 'east'" in refusal  # The file predates `share`.
+    shell.run_line("chanmesh apply birch.toml --data-dir birch --force --wait")
     # The file predates the consent, which the agent takes from its record.
     assert "ridge" in shell.run_line("chanmesh get neighbour-constraints --data-dir birch")
     shell.run_line("chanmesh get --wait")

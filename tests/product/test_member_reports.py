@@ -9,7 +9,7 @@ from tests.support.live import poll_until
 
 def test_member_outside_the_band_plan_is_also_listed_under_the_old_authority(live):
     client = live.cooperative.client
-    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    alder = live.add_operator("alder", cells={"x": {"channels": [1], "shared_with": ["birch"]}})
     live.run_coroutine(client.publish_band_plan(BandPlan(100, (Band(2, 2),)), is_confirmed=True))
     poll_until(lambda: "outside_band_plan" in live.run_coroutine(client.get_status()).conditions)
     alder.stop_agent()

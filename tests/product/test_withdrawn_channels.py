@@ -62,7 +62,11 @@ def test_lost_document_is_replaced_although_it_lists_a_withdrawn_channel(live, o
 
 def test_operator_that_cannot_comply_is_told_why_and_is_seen_by_the_cooperative(live):
     alder = live.add_operator(
-        "alder", cells={"x": {"channels": [9], "current": 9}, "z": {"channels": [3, 9], "current": 3}}
+        "alder",
+        cells={
+            "x": {"channels": [9], "current": 9, "shared_with": ["birch"]},
+            "z": {"channels": [3, 9], "current": 3},
+        },
     )
     live.publish_plan(WITHOUT_NINE)
     poll_until(lambda: alder.get_result().status == "unsatisfiable", 10)

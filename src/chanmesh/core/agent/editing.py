@@ -82,7 +82,7 @@ class DocumentEditor:
         if self.find_repeat(edit.idempotency) is not None or agent.needs_replacement:
             return False
         self._check_preconditions(edit)
-        return guards.depends_on_links(self._diff_document(edit.build_document(agent.document)))
+        return guards.depends_on_links(self._diff_edit(edit.build_document(agent.document)))
 
     def submit_edit(self, edit: Edit, has_current_links: bool) -> WriteReply:
         agent = self._agent
@@ -109,7 +109,7 @@ class DocumentEditor:
         if not (edit.is_replacement and agent.is_frozen):  # A lost document may list withdrawn channels.
             check_document(self._restrictions.plan, document, saved, agent.document_in_force)
         if draft is None:
-            diff = self._diff_document(document)
+            diff = self._diff_edit(document)
             changes = self._find_changes(edit, document, diff, has_current_links)
         else:
             diff = diff_draft(draft.ends, draft.peer_ends, agent.declarations.derive_index(document))
@@ -163,6 +163,12 @@ class DocumentEditor:
     def _diff_document(self, document: Document) -> GrantDiff:
         saved = self._agent.declarations
         return diff_indexes(saved, saved.derive_index(document), self._agent.links)
+
+    def _diff_edit(self, document: Document) -> GrantDiff:
+        """Without any earlier grant no guard applies, so a hub's first save skips the costly diff."""
+        if self._agent.declarations.declarations or not self.withdrawals.is_empty:
+            return self._diff_document(document)
+        return GrantDiff(set(), set(), set())
 
     def _find_changes(
         self, edit: Edit, document: Document, diff: GrantDiff, has_current_links: bool

@@ -14,6 +14,10 @@ class WithdrawalLog:
         """By peer: the sorted (cell, name) of each withdrawn grant."""
 
     @property
+    def is_empty(self) -> bool:
+        return not self._rows
+
+    @property
     def has_acceptance(self) -> bool:
         return any(name for row in self._rows.values() for _, name in row)
 
