@@ -57,6 +57,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A connected agent cannot write, or has lost its data. `chanmesh cooperative status` names it.
+      - alert: ChanmeshUnreportedMembers
+        expr: max(chanmesh_coordinator_unreported_names) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Members have not reported since a cold start, so their neighbours are incomplete. `chanmesh cooperative status` gives the remedy.
+      - alert: ChanmeshReplicaOutdated
+        expr: max(chanmesh_coordinator_outdated_replicas) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica has another protocol version than the leader. `chanmesh cooperative status` names its host.
       - alert: ChanmeshManyOffline
         expr: max(chanmesh_coordinator_offline_members / chanmesh_coordinator_members) > 0.05
         for: 10m
