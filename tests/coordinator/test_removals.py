@@ -6,9 +6,10 @@ import pytest
 
 from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.coordinator.backup import read_backup, restore_backup
-from chanmesh.core.leader import Leader, Removal, StartKind, TermStart
+from chanmesh.core.leader import Leader, Removal
 from tests.support.control_plane import Cooperative, create_token, wait_for_solution, wait_until
 from tests.support.coordinator import PAIRS, RestorableCooperative, request_channel, solve_channels
+from tests.support.scripted_leader import create_term_start
 from tests.support.transport import run_async
 
 
@@ -175,15 +176,7 @@ async def test_restore_keeps_a_removal_that_only_the_replaced_registry_knows(tmp
 
 def test_removal_in_a_later_epoch_starts_a_recovery():
     """Otherwise the next recovery would drop each state that the readmitted member commits meanwhile."""
-    start = TermStart(
-        kind=StartKind.FIRST,
-        minimum_epoch=0,
-        seen_epoch=0,
-        removals={},
-        saved_revisions={},
-        list_member_names=tuple,
-    )
-    leader = Leader({}, 0.0, start)
+    leader = Leader({}, 0.0, create_term_start())
     leader.set_removal("alder", Removal(1_000, is_current=False))
     leader.step(0.0)
     assert leader.epoch >= 1_000
