@@ -8,7 +8,6 @@ from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import AttemptKind
-from tests.core.test_diverged_histories import remove_link_epochs
 from tests.support.cooperative import (
     CONTRADICTION,
     Cooperative,
@@ -16,6 +15,7 @@ from tests.support.cooperative import (
     create_separation,
     wrap_method,
 )
+from tests.support.losses import remove_link_stamps, start_agents
 
 FAULTS = ["offline", "lost disk", "lost disk and registry"]
 
@@ -27,11 +27,11 @@ def fix_member(fault):
         create_document("a", [2], differs_from="bf"),
         create_document("b", [1, 3], "a", "f"),
     )
-    cooperative.stop_agent("f", None if fault == "offline" else {})
+    (cooperative.stop_agent if fault == "offline" else cooperative.lose_disk)("f")
     if fault == "lost disk and registry":
-        cooperative.replace_registry({})
+        cooperative.lose_registry()
     if fault != "offline":
-        cooperative.start_agent("f")
+        start_agents(cooperative, "f")
         cooperative.patch_document("f", CONTRADICTION)
         cooperative.run_for(20)
         assert cooperative.list_refuted() == "f"
@@ -98,14 +98,14 @@ def test_contradictory_states_are_suspended_although_their_repair_meets_an_offli
         create_document("b", [7], (), "a"),
         create_document("f", [3], "a"),
     )
-    old_disk = dict(cooperative.agents["a"].store.rows)
+    old_disk = cooperative.take_backup("a")
     cooperative.set_channels("a", [5])
     add_cells(cooperative, "b", "pq", "a")
     assert cooperative.wait_for_commit("b", 5)
     cooperative.stop_agent("f")
-    cooperative.stop_agent("a", old_disk)
-    remove_link_epochs(cooperative)
-    cooperative.replace_registry({})
+    cooperative.roll_back_store("a", old_disk)
+    remove_link_stamps(cooperative)
+    cooperative.lose_registry()
     cooperative.start_agent("a")
     assert cooperative.run_until(lambda: cooperative.list_refuted() == "a", 30)
     cooperative.check_promises()
@@ -119,16 +119,16 @@ def test_blocked_repair_is_retried_when_a_blocker_returns_that_is_no_neighbour()
         create_document("d", [4], "c", "f"),
         create_document("f", [5], "d"),
     )
-    old_disk = dict(cooperative.agents["a"].store.rows)
+    old_disk = cooperative.take_backup("a")
     for operator, channel in zip("abcdf", (9, 1, 2, 3, 4), strict=True):
         for channels in ([channel], [channel, channel + 1]):
             cooperative.set_channels(operator, channels)
             assert cooperative.wait_for_commit(operator, 5)
     cooperative.read_statuses()
     cooperative.stop_agent("f")
-    cooperative.stop_agent("a", old_disk)
-    remove_link_epochs(cooperative)
-    cooperative.replace_registry({})
+    cooperative.roll_back_store("a", old_disk)
+    remove_link_stamps(cooperative)
+    cooperative.lose_registry()
     cooperative.start_agent("a")
     cooperative.run_for(130)
     assert cooperative.read_latest("a").unverified == ("b",)
@@ -166,21 +166,6 @@ def test_vote_that_cannot_commit_is_not_stored():
     cooperative.run_for(1)
     vote_ids = {vote.vote_id for vote in cooperative.list_messages(Vote) if vote.waiting_for}
     assert vote_ids and vote_ids.isdisjoint(cooperative.agents["a"].agent._committed.candidates)
-
-
-def test_retries_of_a_blocked_join_do_not_evict_a_vote_that_a_lost_epoch_may_have_committed():
-    cooperative = fix_member("offline")
-    cooperative.patch_document("b", {"cells": {"x": {"shared_with": ["a", "n"]}}})
-    cooperative.run_for(1)
-    votes = cooperative.hold_messages("n", message_type=Vote)
-    cooperative.add_member(create_document("n", [5], differs_from="b"))
-    cooperative.run_for(2)
-    cooperative.set_channels("n", [3])
-    cooperative.run_for(15)
-    votes.discard()
-    cooperative.run_for(600)
-    states = cooperative.agents["n"].agent._committed.header.unrecorded_states
-    assert [values for _, values in states] == [{"x": 5}, {"x": 3}]
 
 
 def test_an_hour_of_relaxed_attempts_shows_no_more_channels_than_the_first():

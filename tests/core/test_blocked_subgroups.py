@@ -7,7 +7,6 @@ import pytest
 
 from chanmesh.core.leader.joint import find_cycles, iterate_rotations
 from chanmesh.core.leader.subgroups import SubgroupScheduler, iterate_subgroups
-from tests.core.test_lost_histories import mark_open_bug
 from tests.support.cooperative import Cooperative, create_document, create_separation
 
 HUB_CHANNEL = 100
@@ -75,7 +74,11 @@ def test_rotation_waits_for_no_turn_beside_many_blocked_neighbours(ring, adjacen
     assert rotate_beside_blocked_neighbours(ring, ring[:adjacent_count], channels)
 
 
-@mark_open_bug("the leader cannot tell the members of the rotation from those neighbours")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the leader cannot tell the members of the rotation from those neighbours",
+)
 def test_rotation_commits_beside_blocked_searches_that_reach_two_of_its_members():
     assert rotate_beside_blocked_neighbours("xyz", "xy", [70, HUB_CHANNEL])
 

@@ -3,9 +3,9 @@
 import pytest
 
 from chanmesh.core.agent.storage import superseded_log
-from tests.core.test_lost_entries import commit_patch, get_status, restore_backups
-from tests.core.test_retained_terms import CORRECTION
 from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
+from tests.support.losses import commit_patch, start_agents
+from tests.support.terms import CORRECTION
 
 NAMES = [f"k{index}" for index in range(5)]
 ACCEPTANCE = {"accepted": {f"a/{name}": create_separation("x", "a/x", 3) for name in NAMES}}
@@ -15,6 +15,10 @@ ACCEPTANCE = {"accepted": {f"a/{name}": create_separation("x", "a/x", 3) for nam
 def cooperative(monkeypatch):
     monkeypatch.setattr(superseded_log, "MAX_UNACCEPTED_COUNT", 2)
     return Cooperative(create_document("a", [1]) | build_edit(3), create_document("b", [5]))
+
+
+def get_status(cooperative):
+    return cooperative.agents["a"].agent.get_status()
 
 
 def build_edit(distance):
@@ -55,7 +59,8 @@ def test_previous_terms_bind_if_an_offline_neighbour_has_accepted_them(cooperati
     assert set(get_status(cooperative).earlier_terms) == set(NAMES[1:])
 
 
-def test_edit_on_a_lost_link_keeps_the_accepted_terms(cooperative):
+@pytest.mark.parametrize("has_key", [False, True])
+def test_edit_on_a_lost_link_keeps_the_accepted_terms(cooperative, has_key):
     commit_patch(cooperative, "b", ACCEPTANCE)
     for distance in (2, 1):
         commit_patch(cooperative, "a", build_edit(distance))
@@ -63,7 +68,8 @@ def test_edit_on_a_lost_link_keeps_the_accepted_terms(cooperative):
     commit_patch(cooperative, "a", {"constraints": {"c": create_separation("x", "c/x")}})
     cooperative.stop_agent("c")
     cooperative.documents["a"]["constraints"]["c"]["distance"] = 2  # It waits for c.
-    restore_backups(cooperative, {})
+    cooperative.lose_disk("a", has_key)
+    start_agents(cooperative, "a")
     for distance in (4, 2):
         cooperative.patch_document("a", build_edit(distance))
         cooperative.run_for(10)

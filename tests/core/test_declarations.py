@@ -44,7 +44,7 @@ def test_incremental_index_matches_the_definition():
             shared = standing | {entry.cells[0] for _, entry in (*declared, *consents)}
             declaration = sharing.get_declaration(peer)
             assert declaration.restricted == tuple(sorted(shared - standing))
-            assert (declaration.accepted, declaration.refusals) == (consents, refusals)
+            assert (declaration.accepted, declaration.declined) == (consents, refusals)
             assert (declaration.cells, declaration.constraints) == (tuple(sorted(shared)), tuple(declared))
             assert (peer in sharing.declarations) == bool(shared)
             assert (peer in sharing.find_changed_peers(base)) == (declaration != base.get_declaration(peer))

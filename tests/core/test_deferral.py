@@ -2,7 +2,6 @@
 
 import pytest
 
-from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Presence, Vote
 from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 
@@ -117,7 +116,7 @@ def test_refuted_owner_stops_listing_a_deferred_member_that_is_revoked():
 def test_revoked_member_is_not_listed_while_the_repair_of_another_link_cannot_finish():
     cooperative = declare_on_an_offline_member([1, 2, 3])
     cooperative.stop_agent("a")
-    cooperative.replace_registry({RESTORED_KEY: b""})
+    cooperative.lose_registry()
     cooperative.run_for(10)
     cooperative.misreport_presence("h", "a", Presence.ONLINE)
     cooperative.cluster.remove_agent("m")

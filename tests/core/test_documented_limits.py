@@ -1,35 +1,32 @@
-"""Promises that a caveat in the docs excepts. Each test has a passing case without the trigger."""
+"""What the product does at the limits that the docs state."""
 
 import pytest
 
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import Frame
-from tests.core.test_lost_entries import commit_patch, create_backups
-from tests.core.test_lost_histories import mark_open_bug
-from tests.core.test_silent_rollback import create_cooperative
 from tests.support.cooperative import Cooperative, create_document, create_separation
+from tests.support.losses import commit_patch, create_neighbours, start_agents
 
 
-def parametrize_trigger(name, reason):
-    return pytest.mark.parametrize(name, [False, pytest.param(True, marks=mark_open_bug(reason))])
-
-
-@parametrize_trigger("is_neighbour_lost", "no remaining disk has the later channel")
-def test_channel_stays_protected_if_both_ends_roll_back_with_the_registry(is_neighbour_lost):
-    """m was told to use channel 3, and `other` knows that epoch."""
-    cooperative = create_cooperative()
+@pytest.mark.parametrize("is_neighbour_old", [False, True])
+def test_silent_rollback_with_the_registry_is_noticed_only_if_a_neighbour_has_the_later_end(is_neighbour_old):
+    """m was told to use channel 3. With an old neighbour too, no disk has that channel (exclusion E2)."""
+    cooperative = create_neighbours()
     cooperative.read_statuses()
-    registry = dict(cooperative.cluster.registry)
-    disks = {name: dict(cooperative.agents[name].store.rows) for name in "mn"}
+    registry, disks = (
+        cooperative.take_registry_backup(),
+        {name: cooperative.take_backup(name) for name in "mn"},
+    )
     commit_patch(cooperative, "m", {"cells": {"x": {"channels": [3]}}})
-    cooperative.stop_agent("m", disks["m"])
-    cooperative.stop_agent("n", disks["n"] if is_neighbour_lost else None)
-    cooperative.replace_registry(registry)
-    for name in "mn":
-        cooperative.start_agent(name)
-    cooperative.run_for(30)
-    result = cooperative.read_latest("m")
-    assert result is None or result.status != "solved" or result.channels == {"x": 3}
+    cooperative.stop_agent("n")
+    for name in "mn" if is_neighbour_old else "m":
+        cooperative.roll_back_store(name, disks[name])
+    cooperative.roll_back_registry(registry)
+    start_agents(cooperative, "mn")
+    assert cooperative.is_frozen("m") != is_neighbour_old
+    assert getattr(cooperative.read_latest("m"), "assignment", None) == (
+        {"x": 1} if is_neighbour_old else None
+    )
 
 
 @pytest.mark.parametrize("has_crash", [False, True])
@@ -51,13 +48,17 @@ def test_disclosure_counts_the_latest_value_of_an_attempt(has_crash):
     assert cooperative.agents["b"].agent.get_disclosure() == {"x": {"a": 2}}
 
 
-@parametrize_trigger("keeps_acceptance", "accepted terms could bind on unknown channels")
-def test_standing_consent_ends_beside_an_acceptance_on_an_unverified_link(keeps_acceptance):
+@pytest.mark.parametrize("keeps_acceptance", [False, True])
+def test_end_of_standing_consent_beside_an_acceptance_waits_for_an_unverified_link(keeps_acceptance):
+    """The accepted terms would bind in place of the declared ones, on channels that a does not know."""
     document = create_document("a", [1], "b") | {"accepted": {"b/a": create_separation("x", "b/x")}}
     cooperative = Cooperative(document, create_document("b", [2], differs_from="a"))
     cooperative.stop_agent("b")
-    cooperative.replace_registry(create_backups(cooperative)[1])
+    cooperative.restore_registry(cooperative.take_registry_backup())
     cooperative.run_for(10)
     accepted = {} if keeps_acceptance else {"b/a": None}
     cooperative.patch_document("a", {"cells": {"x": {"shared_with": []}}, "accepted": accepted})
-    assert cooperative.wait_for_commit("a", 60)
+    assert cooperative.wait_for_commit("a", 60) != keeps_acceptance
+    cooperative.start_agent("b")
+    assert cooperative.wait_for_commit("a", 10)
+    cooperative.check_promises()

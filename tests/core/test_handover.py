@@ -1,4 +1,4 @@
-"""Which members list an unconfirmed neighbour after a change of leader in which nothing was lost."""
+"""Which members list a neighbour after a change of leader in which nothing was lost."""
 
 import pytest
 
@@ -6,14 +6,14 @@ from chanmesh.wire.control import Sync, Vote
 from tests.support.cooperative import LEADER, Cooperative, create_document, create_pair
 
 
-def deliver_read_to_the_next_leader(cooperative, operator):
+def deliver_read_to_the_next_leader(cooperative, operator, has_continuity=True):
     """A follower relays a delayed sync to whichever replica leads when it arrives."""
     hold = cooperative.hold_messages(operator, LEADER, Sync)
     cooperative.clients.read_latest(operator, lambda _: None)
     assert cooperative.run_until(lambda: hold.deliveries, 1)
     sync = cooperative.list_messages(Sync)[-1]
     hold.discard()
-    cooperative.replace_leader()
+    cooperative.replace_leader(has_continuity)
     cooperative.cluster.leader.leader.receive(operator, sync)
     cooperative.cluster.leader.request_step()
     cooperative.run_for(10)
@@ -27,19 +27,17 @@ def test_running_member_stays_solved_if_its_read_reaches_the_next_leader():
     cooperative.check_promises()
 
 
-def test_voter_lists_its_neighbour_if_its_read_reaches_the_next_leader():
+@pytest.mark.parametrize("has_continuity", [False, True])
+def test_voter_whose_read_reaches_the_next_leader_lists_its_neighbour_only_after_a_cold_start(has_continuity):
     cooperative = create_pair()
     cooperative.stop_agent("b")
     cooperative.hold_messages("a", LEADER, Vote)
     cooperative.set_channels("a", [3])
     cooperative.run_for(0.5)
-    deliver_read_to_the_next_leader(cooperative, "a")
-    assert cooperative.read_latest("a").unverified == ("b",)
+    deliver_read_to_the_next_leader(cooperative, "a", has_continuity)
+    assert cooperative.read_latest("a").unverified == (() if has_continuity else ("b",))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restart of both looks like a rollback past the name's join"
-)
 def test_member_that_shares_a_cell_with_a_non_member_is_solved_after_a_restart():
     cooperative = Cooperative(create_document("a", [1], ["future"]))
     cooperative.stop_agent("a")
@@ -78,6 +76,6 @@ def test_voter_lists_a_name_without_a_link_if_a_lost_epoch_may_have_linked_it():
     cooperative.add_member(create_document("future", [2], differs_from="a"))
     cooperative.run_for(0.5)
     cooperative.stop_agent("future")
-    cooperative.replace_leader()
+    cooperative.replace_leader(has_continuity=False)
     cooperative.run_for(10)
     assert cooperative.read_latest("a").unverified == ("future",)

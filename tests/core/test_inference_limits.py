@@ -1,19 +1,18 @@
 """What a neighbour, another member or the coordinator can still infer, and what it can forge."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_declarations
-from chanmesh.core.consent.declarations import DeclarationIndex
-from chanmesh.core.leader.rows import MemberRecord
-from chanmesh.model.parsing import parse_document
+from chanmesh.core.agent.storage.marks import read_recovery_key
+from chanmesh.core.recovery import record
+from chanmesh.model.consent import ConsentChangeError
 from chanmesh.model.rules import Separation
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.peer import CopyReply
-from tests.core.test_lost_consent import NAMING_DOCUMENT, replace_disk
-from tests.core.test_recovery_key import get_key
 from tests.support.cooperative import Cooperative, create_document, create_separation, create_star
 from tests.support.correlation import Observer
 from tests.support.search_network import SearchNetwork
@@ -94,32 +93,36 @@ def test_registry_does_not_hold_the_neighbours_of_a_member():
     assert msgpack.encode(["a", "b", "c"]) not in create_star().cluster.registry.values()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all neighbours hold the fingerprint's one key")
-def test_key_of_a_neighbour_confirms_no_channel_that_is_shared_only_with_another():
+def test_neighbour_gets_nothing_that_opens_the_record():
     document = create_document("a", [7], differs_from="b")
     document["cells"]["y"] = {"channels": [40], "shared_with": ["c"]}
     cooperative = Cooperative(document, create_document("b", [2], "a"), create_document("c", [3]))
-    key = get_key(cooperative, "c")
-    declarations = DeclarationIndex(parse_document(document), b"").declarations
-    digest = hash_declarations(key, declarations.items())
-    record = msgpack.decode(cooperative.cluster.registry["member/a"], type=MemberRecord)
-    guesses = {compute_fingerprint(key, digest, ["x", "y"], {"x": each, "y": 40}): each for each in range(32)}
-    assert guesses.get(record.fingerprint) != 7
+    key = read_recovery_key(cooperative.agents["a"].store)
+    secrets = (key, record._derive_record_key(key))
+    payloads = [payload for _, _, payload in cooperative.network.sent]
+    assert not [secret for secret in secrets if any(secret in payload for payload in payloads)]
 
 
-def test_altered_copy_adds_no_consent_after_a_lost_disk(monkeypatch):
-    cooperative = Cooperative(NAMING_DOCUMENT, create_document("b", [1], differs_from="a"))
-    send = cooperative.network.send
+@pytest.mark.parametrize("has_key", [False, True])
+def test_altered_copy_adds_no_consent_unasked_after_a_lost_disk(monkeypatch, has_key):
+    document = create_document("a", [1]) | {"cells": {"x": {"channels": [1]}, "y": {"channels": [5]}}}
+    document["cells"]["y"]["shared_with"] = ["b"]
+    cooperative = Cooperative(document, create_document("b", [1], differs_from="a"))
+    send, altered = cooperative.network.send, []
 
     def add_acceptance(sender, receiver, deliver, *arguments):
         *others, payload = arguments
         message = decode_message(sender, receiver, payload)
-        if isinstance(message, CopyReply) and message.declaration:
+        if isinstance(message, CopyReply) and message.receiver_end:
             accepted = (("a", Separation(("x", "b/x"), 1)),)
-            own = replace(message.declaration, cells=("x", "y"), restricted=("x",), accepted=accepted)
-            payload = msgpack.encode(replace(message, declaration=own, values=(1, 5)))
+            own = replace(message.receiver_end[0], cells=("x", "y"), restricted=("x",), accepted=accepted)
+            altered.append(payload := msgpack.encode(replace(message, receiver_end=(own, (1, 5)))))
         send(sender, receiver, deliver, *others, payload)
 
     monkeypatch.setattr(cooperative.network, "send", add_acceptance)
-    replace_disk(cooperative, NAMING_DOCUMENT)
-    assert not cooperative.agents["a"].agent.document_in_force.accepted
+    cooperative.lose_disk("a", has_key)
+    cooperative.start_agent("a")
+    assert altered
+    with nullcontext() if has_key else pytest.raises(ConsentChangeError):
+        cooperative.submit_document("a", document)
+    assert not cooperative.agents["a"].agent.document.accepted

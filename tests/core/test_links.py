@@ -1,8 +1,5 @@
-"""Encodings that are frozen, because neighbours on other releases and the registry hold their results."""
+"""Encodings that only a new protocol version may change, because both ends of a link compute them."""
 
-from msgspec.structs import replace
-
-from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.state import LinkEnd, compute_link_digest, derive_literal_key
 from chanmesh.model.rules import Allowed, Forbidden, Offset, Separation
 from chanmesh.wire.declaration import Declaration
@@ -31,14 +28,5 @@ def test_link_digest_is_frozen():
     assert compute_link_digest("a", "b", *ENDS, TAG).hex() == "b899cc7cff2c966d4cf5018583945168"
 
 
-def test_fingerprint_is_frozen_and_independent_of_nonces_and_order():
-    total = hash_declarations(TAG, [("b", FIRST), ("a", SECOND)])
-    assert hash_declarations(TAG, [("a", SECOND), ("b", replace(FIRST, nonce=TAG))]) == total
-    fingerprint = compute_fingerprint(TAG, total, "yx", {"x": 1, "y": 4, "private": 9})
-    assert fingerprint == compute_fingerprint(TAG, total, "xy", {"y": 4, "x": 1})
-    assert fingerprint.hex() == "3523303fe400d2f4ee4c0c87454d1959"
-
-
 def test_derived_keys_are_frozen():
-    assert derive_recovery_key(bytes(range(32))).hex() == "4708c054df650eeb6b21179d2de2e7ee"
     assert derive_literal_key(SECOND, FIRST)[:16].hex() == "4aa51c6f163d7b449b7a83c91de8a0d2"

@@ -4,7 +4,6 @@ from functools import partial
 from math import inf
 
 import pytest
-from msgspec.msgpack import decode, encode
 
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.core.leader import merges
@@ -189,7 +188,7 @@ def test_blocked_joint_attempt_is_bisected(create_cooperative, has_lost_disk):
     assert cooperative.wait_for_commit("z", 5)
     cooperative.set_channels("z", [3, 4])
     assert cooperative.wait_for_commit("z", 5)
-    cooperative.stop_agent("z", {} if has_lost_disk else None)
+    (cooperative.lose_disk if has_lost_disk else cooperative.stop_agent)("z")
     if has_lost_disk:
         cooperative.start_agent("z")
         cooperative.patch_document("z", CONTRADICTION)
@@ -211,7 +210,7 @@ def test_bisected_attempts_merge_with_the_change_of_their_blocker(create_coopera
     assert cooperative.wait_for_commit("z", 45)
     cooperative.patch_document("z", {"constraints": {"a": create_separation("x", "h/a")}})
     assert cooperative.wait_for_commit("z", 5)
-    cooperative.stop_agent("z", {})
+    cooperative.lose_disk("z")
     cooperative.start_agent("z")
     save_until_yielded(cooperative, "abcdefgi")
     assert cooperative.run_until(lambda: {"abcd", "efgi"} <= set(list_initiators(cooperative)), 60)
@@ -264,9 +263,3 @@ def test_hubs_do_not_merge_their_towns():
     assert [[each.id.initiators[0] for each in group] for group in groups] == [
         [f"{prefix}0", f"{prefix}1"] for prefix in ("hub", *"abc")
     ]
-
-
-@pytest.mark.parametrize("is_merged", [False, True])
-def test_attempt_id_that_0_4_0_stored_is_decoded(is_merged):
-    attempt = decode(encode([1, 2, AttemptKind.CHANGE, ["a", "b"], 3, is_merged]), type=AttemptId)
-    assert (attempt.number, attempt.initiators, attempt.retry_count) == (2, ("a", "b"), 3)

@@ -5,7 +5,6 @@ from random import Random
 import pytest
 
 from tests.core.test_declarer_moves_first import create_network, give_consent
-from tests.core.test_missed_epochs import revoke_and_enrol
 from tests.support.cooperative import Cooperative, create_document, create_separation
 
 MOVED = {"x": 9, "y": 9, "z": 9}
@@ -51,7 +50,7 @@ def test_shared_cell_regains_its_channel_after_a_lost_disk(seed, has_outdated_cu
     cooperative = Cooperative(document, create_document("b", [2 + seed % 2], "a"))
     cooperative.set_channels("b", [5])
     expected = cooperative.read_latest("a").assignment
-    cooperative.stop_agent("a", {})
+    cooperative.lose_disk("a")
     cooperative.start_agent("a")
     outdated = {name: {"current": 5 - expected[name]} for name in names[1:] if has_outdated_current}
     cooperative.patch_document("a", {"cells": outdated})
@@ -66,7 +65,13 @@ def test_readmitted_member_starts_from_current_or_else_from_its_last_channels():
     }
     cooperative = Cooperative(document)
     cooperative.patch_document("a", {"cells": {"x": {"current": 3}, "y": {"channels": [1, 2]}}})
-    revoke_and_enrol(cooperative, "a", None)
+    cooperative.stop_agent("a")
+    cooperative.cluster.revoke_member("a")
+    cooperative.run_for(1)
+    cooperative.replace_leader()
+    cooperative.run_for(5)
+    cooperative.cluster.enrol_member("a")
+    cooperative.start_agent("a")
     assert cooperative.wait_for_commit("a", 30)
     assert cooperative.read_latest("a").assignment == {"x": 3, "y": 2}
 

@@ -1,12 +1,12 @@
 """An old disk that lacks no revision cannot know what later disks have disclosed."""
 
 import pytest
+from tests.core.test_lost_entries import commit_patch
 
 from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE, collect_disclosure_rows
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.core.transaction import MemoryRows
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
-from tests.core.test_lost_entries import commit_patch
 from tests.support.cooperative import Cooperative, create_document
 
 

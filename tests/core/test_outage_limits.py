@@ -99,7 +99,6 @@ def test_restart_of_a_participant_does_not_repeat_a_refutation():
         assert cooperative.sum_counters()["failed_audit_count"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new leader waits for every member")
 def test_offline_member_delays_no_unrelated_change_in_a_failover():
     cooperative = create_pair(create_document("unrelated", [1]))
     cooperative.stop_agent("unrelated")

@@ -2,7 +2,6 @@
 
 import pytest
 
-from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.support.cooperative import Cooperative, create_document, create_separation
 
 
@@ -13,7 +12,7 @@ def test_private_change_commits_beside_an_unverified_link(cell):
         {"operator": "b", "cells": {cell: {"channels": [2], "shared_with": ["a"]}}},
     )
     cooperative.stop_agent("b")
-    cooperative.replace_registry({RESTORED_KEY: b""})
+    cooperative.lose_registry()
     cooperative.run_for(60)
     assert cooperative.agents["a"].agent.links["b"].state
     cooperative.patch_document("a", {"cells": {"private": {"channels": [9]}}})

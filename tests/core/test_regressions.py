@@ -45,7 +45,7 @@ def test_attempt_is_retried_when_a_bypassed_neighbour_turns_out_to_be_removed():
 def test_two_neighbours_rejoin_after_both_lost_their_disks():
     cooperative = create_pair()
     for operator in "ab":
-        cooperative.stop_agent(operator, rows={})
+        cooperative.lose_disk(operator)
     for operator in "ab":
         cooperative.start_agent(operator)
         cooperative.clients.supply_lost_document(operator)
@@ -87,12 +87,12 @@ def test_old_disk_with_the_covered_revision_reports_a_partial_epoch():
         create_document("c", [1], differs_from="d"),
         create_document("d", [2], "c"),
     )
-    backup = dict(cooperative.agents["b"].store.rows)
+    backup = cooperative.take_backup("b")
     cooperative.set_channels("a", [3])
     cooperative.run_for(5)
     cooperative.set_channels("c", [2])
     cooperative.run_for(5)
-    cooperative.stop_agent("b", backup)
+    cooperative.roll_back_store("b", backup)
     cooperative.check_promises()
     result = cooperative.read_latest("b")
     assert (result.status, result.refuted_count) == ("solved", 1)
@@ -102,7 +102,7 @@ def test_rejoining_initiator_is_not_blocked_by_a_refutation_that_it_took_part_in
     cooperative = create_pair()
     cooperative.set_channels("a", [2])
     cooperative.run_for(5)
-    cooperative.stop_agent("b", rows={})
+    cooperative.lose_disk("b")
     cooperative.start_agent("b")
     cooperative.set_channels("b", [3])
     cooperative.run_for(20)
@@ -112,17 +112,17 @@ def test_rejoining_initiator_is_not_blocked_by_a_refutation_that_it_took_part_in
 
 def test_old_disk_of_a_rejoining_agent_reports_a_partial_epoch():
     cooperative = create_pair(create_document("c", [1], differs_from="d"), create_document("d", [2], "c"))
-    first_backup = dict(cooperative.agents["b"].store.rows)
+    first_backup = cooperative.take_backup("b")
     for operator, channel in (("a", 3), ("c", 2)):
         cooperative.set_channels(operator, [channel])
         cooperative.run_for(5)
-    cooperative.stop_agent("b", first_backup)
+    cooperative.roll_back_store("b", first_backup)
     cooperative.start_agent("b")
-    second_backup = dict(cooperative.agents["b"].store.rows)
+    second_backup = cooperative.take_backup("b")
     for channel in (1, 2):
         cooperative.set_channels("c", [channel])
         cooperative.run_for(10)
-    cooperative.stop_agent("b", second_backup)
+    cooperative.roll_back_store("b", second_backup)
     cooperative.check_promises()
     result = cooperative.read_latest("b")
     assert (result.status, result.refuted_count) == ("solved", 1)
@@ -137,7 +137,7 @@ def test_member_that_enrols_again_has_no_result_for_the_epochs_of_its_absence():
     cooperative.run_for(5)
     cooperative.set_channels("a", [2])
     cooperative.run_for(5)
-    cooperative.cluster.removed_operators.remove("c")
+    cooperative.cluster.enrol_member("c")
     cooperative.check_promises()
     assert [list(epoch.refuted) for epoch in cooperative.history.epochs[:4]] == [[], ["c"], [], ["a"]]
     assert ("c", 4) not in cooperative.history.results
@@ -148,7 +148,7 @@ def test_rejoining_operator_and_its_neighbour_are_retried_together_when_presence
     cooperative.set_channels("a", [1, 3])
     cooperative.run_for(2)
     cooperative.cluster.timing = replace(cooperative.cluster.timing, lookup_s=0.2)
-    cooperative.stop_agent("a", rows={})
+    cooperative.lose_disk("a")
     cooperative.start_agent("a")
     cooperative.cluster.leader.pause()
     cooperative.set_channels("b", [1])

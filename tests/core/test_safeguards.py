@@ -1,7 +1,6 @@
 """Each safeguard of the epoch protocol has a race that passes with it and fails without it."""
 
 from functools import partial
-from unittest.mock import ANY
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +12,6 @@ from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
 from chanmesh.core.agent.audit import exclusions
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.core.agent.leader_session import LeaderSession
-from chanmesh.core.agent.link import copies
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.state_machine import Agent
 from chanmesh.core.agent.storage.committed import CommittedState
@@ -273,21 +271,21 @@ def ignore_truncation(receive_control, self, update):
 @register_race("truncation check", wrap_method(Agent, "receive_control", ignore_truncation), "P1")
 def old_disk_lacks_a_truncated_link_update(_):
     cooperative = create_star()
-    backup = dict(cooperative.agents["h"].store.rows)
+    backup = cooperative.take_backup("h")
     move_beside_the_offline_hub(cooperative)
     cooperative.run_for(15)
-    cooperative.stop_agent("h", backup)
+    cooperative.roll_back_store("h", backup)
     cooperative.start_agent("h")
     check_that_the_hub_cannot_move(cooperative)
 
 
-@register_race("unknown vote check", replace_result(StoreRecovery, "on_gap", None), "lacks the vote|P1|P2")
+@register_race("unknown vote check", replace_result(StoreRecovery, "open_gap", None), "lacks the vote|P1|P2")
 def old_disk_lacks_a_vote(_):
     cooperative = create_star()
-    backup = dict(cooperative.agents["h"].store.rows)
+    backup = cooperative.take_backup("h")
     cooperative.set_channels("a", [2])
     cooperative.run_for(1)
-    cooperative.stop_agent("h", backup)
+    cooperative.roll_back_store("h", backup)
     cooperative.check_promises()
     assert cooperative.read_latest("h").assignment == {"a": 3, "b": 2, "c": 2}, "h still lacks the vote"
 
@@ -495,20 +493,19 @@ def rejoin_with_an_offline_neighbour(patch):
     cooperative.set_channels("h", [2, 3])
     cooperative.run_for(1)
     cooperative.stop_agent("c")
-    cooperative.stop_agent("h", rows={})
+    cooperative.lose_disk("h")
     cooperative.start_agent("h")
     cooperative.patch_document("h", patch)
     cooperative.run_for(5)
     return cooperative
 
 
-def confirm_every_guess(monkeypatch):
-    """A wrong guess defers the link, which the other end would otherwise list."""
-    replace_result(copies, "compute_fingerprint", ANY)(monkeypatch)
-    replace_result(RegistryState, "_update_deferrers", None)(monkeypatch)
+def take_every_end_for_the_recorded_one(monkeypatch):
+    replace_result(vote_builder, "has_same_effect", True)(monkeypatch)
+    replace_result(CommittedState, "list_unverified", ())(monkeypatch)
 
 
-@register_race("fingerprint", confirm_every_guess, "P1")
+@register_race("recorded end", take_every_end_for_the_recorded_one, "P1")
 def replacement_consents_to_more_than_the_lost_document(_):
     cooperative = rejoin_with_an_offline_neighbour({"cells": {"x": {"shared_with": ["a", "c"]}}})
     cooperative.check_promises()
@@ -560,12 +557,12 @@ def deposed_leader_is_asked_for_a_read_index(_):
 def old_registry_decides_before_the_member_that_knows_better_returns(_):
     cooperative = create_pair()
     cooperative.stop_agent("b")
-    backup = dict(cooperative.cluster.registry)
+    backup = cooperative.take_registry_backup()
     cooperative.set_channels("a", [3])
     cooperative.run_for(1)
     cooperative.agents["a"].store.sync()
     cooperative.stop_agent("a")
-    cooperative.replace_registry(backup)
+    cooperative.roll_back_registry(backup)
     cooperative.start_agent("b")
     cooperative.set_channels("b", [4])
     assert cooperative.wait_for_commit("b", 10)

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.storage.marks import build_join_rows
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.store import SimulatedStore
@@ -13,7 +14,10 @@ from tests.support.cooperative import Cooperative, create_document, create_separ
 
 
 def test_only_the_last_1000_idempotency_keys_are_kept_across_restarts():
-    store, document = SimulatedStore(), parse_document(create_document("a", [1]))
+    store, document = (
+        SimulatedStore(build_join_rows(bytes(32), is_first=True)),
+        parse_document(create_document("a", [1])),
+    )
     for revisions in (range(1, 1003), range(1003, 1006)):
         agent = Agent("a", store)
         for revision in revisions:

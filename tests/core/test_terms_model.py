@@ -4,12 +4,11 @@ from random import Random
 
 import pytest
 
-from tests.core.test_retained_terms import CORRECTION
-from tests.core.test_superseded_terms import create_cooperative
 from tests.support.cooperative import CONTRADICTION, create_separation
+from tests.support.terms import CORRECTION, create_accepted_constraint
 
 DISTANCES = (1, 2, 3, 4)
-"""The channels of `create_cooperative` satisfy each."""
+"""The channels of `create_accepted_constraint` satisfy each."""
 
 
 class Model:
@@ -37,7 +36,7 @@ class Model:
 
 class Run:
     def __init__(self, seed, has_double_losses):
-        self.random, self.model, self.cooperative = Random(seed), Model(), create_cooperative()
+        self.random, self.model, self.cooperative = Random(seed), Model(), create_accepted_constraint()
         self.disk_losses = ("a", "b", "ab", "ba") if has_double_losses else ("a", "b")
 
     def edit_constraint(self):
@@ -74,10 +73,10 @@ class Run:
 
     def replace_disks(self):
         operators = self.random.choice(self.disk_losses)
-        if len(operators) == 2 and (model := self.model).declared:
-            model.saved &= {model.declared, model.accepted}
+        # With both copies of the link gone, only the record of a has the earlier terms.
+        keyless = self.random.choice(("", "b") if len(operators) == 2 else ("", operators))
         for operator in operators:
-            self.cooperative.stop_agent(operator, {})
+            self.cooperative.lose_disk(operator, has_key=operator != keyless)
         for operator in operators:
             self.cooperative.start_agent(operator)
             self.cooperative.clients.supply_lost_document(operator)

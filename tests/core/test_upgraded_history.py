@@ -19,7 +19,8 @@ def test_refuted_result_gains_its_lists_only_in_a_new_epoch():
         key: encode(decode(row)[:ENTRY_FIELD_COUNT_0_5_0]) if key.startswith("history/") else row
         for key, row in driver.store.scan("")
     }
-    cooperative.stop_agent("a", rows)
+    cooperative.stop_agent("a")
+    driver.store.rows.update(rows)
     cooperative.set_channels("c", [2])
     cooperative.run_for(5)
     cooperative.start_agent("a")

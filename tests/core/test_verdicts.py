@@ -69,7 +69,7 @@ def test_one_of_two_revisions_that_only_conflict_with_each_other_commits():
 
 def test_member_that_lost_its_store_keeps_its_channels_beside_a_contradictory_change():
     cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2], "a"))
-    cooperative.stop_agent("b", rows={})
+    cooperative.lose_disk("b")
     cooperative.start_agent("b")
     save_during_a_partition(cooperative, {"a": {"cells": {"x": {"channels": [2]}}}, "b": {}}, is_joint=False)
     assert cooperative.list_refuted() == "a"
@@ -130,7 +130,7 @@ def test_refutation_is_not_extended_with_the_exclusions_of_an_earlier_revision()
     documents = (create_document(name, [channel], "b") for name, channel in (("a", 1), ("c", 3)))
     cooperative = Cooperative(create_document("b", [2], "ac"), *documents)
     cooperative.stop_agent("c")
-    cooperative.stop_agent("b", rows={})
+    cooperative.lose_disk("b")
     cooperative.start_agent("b")
     cooperative.patch_document("b", CONTRADICTION | {"constraints": {"old": create_separation("x", "a/x")}})
     cooperative.run_for(10)
@@ -285,7 +285,7 @@ def test_refuted_owner_seals_again_once_a_link_has_the_new_nonce_of_a_replaced_s
     cooperative.patch_document("b", CONTRADICTION | {"constraints": {"new": create_separation("p", "a/x")}})
     cooperative.run_for(5)
     cooperative.hold_messages(message_type=NonceMessage)
-    cooperative.stop_agent("a", rows={})
+    cooperative.lose_disk("a")
     cooperative.start_agent("a")
     cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["b"]}}})
     cooperative.run_for(8)

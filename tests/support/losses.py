@@ -1,5 +1,7 @@
 """Documents, faults and steps that the tests of recovery share."""
 
+from msgspec.structs import replace
+
 from tests.support.cooperative import Cooperative, create_document, create_separation
 
 FLEXIBLE_DOCUMENT = {"operator": "a", "cells": {"x": {"channels": [1, 2], "current": 1}}}
@@ -100,3 +102,13 @@ def fill_disk(cooperative, operator):
     driver.agent._context.transaction.put("padding", b"")
     driver.request_step()
     assert cooperative.run_until(lambda: driver.epoch_on_full_disk is not None, 5)
+
+
+def remove_link_stamps(cooperative):
+    """Leave the links as a migration does, so that no copy reveals an old disk."""
+    for driver in [each for each in cooperative.agents.values() if each.is_running]:
+        for peer, link in list(driver.agent.links.items()):
+            driver.agent.links.put(peer, replace(link, peer_stamp=b""))
+        driver.request_step()
+        cooperative.run_for(0.1)
+        driver.store.sync()
