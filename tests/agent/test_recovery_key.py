@@ -72,3 +72,9 @@ def test_join_keeps_the_key_of_an_existing_store(directory):
     assert select_join_key(directory, "a", None) == select_join_key(directory, "a", KEY) == KEY
     with pytest.raises(InputError, match="another recovery key"):
         select_join_key(directory, "a", OTHER_KEY)
+
+
+def test_join_names_the_owner_of_another_operators_directory(directory):
+    complete_join(directory, "a", KEY, is_first=False)
+    with pytest.raises(InputError, match="belongs to 'a'"):
+        select_join_key(directory, "b", None)

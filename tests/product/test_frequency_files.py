@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.product.test_spreadsheets import read_document, run_validate, write_workbook
+from tests.support.validation import read_document, run_validate, write_workbook
 
 VHF = "--band-plan vhf.toml"
 CELLS = [["cell", "channels (MHz)"], ["out", "438-439"], ["in", "433-440"]]

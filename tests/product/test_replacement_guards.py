@@ -166,6 +166,7 @@ def test_confirmation_lists_every_effect_and_a_refused_prompt_saves_nothing(live
     monkeypatch.setattr(changes, "is_interactive", lambda: True)
     output = a.run_command("apply a.json", exit_code=2, stdin="n\n")
     assert all(f"removes b from shared_with of {name!r}" in output for name in names)
+    a.run_command("apply a.json --unshare", exit_code=2, stdin="n\n")
     assert a.read_json("status")["needs_replacement"]
     assert "Saved revision 2" in a.run_command("apply a.json --wait", stdin="y\n")
 

@@ -2,21 +2,17 @@
 
 # ruff: noqa: RUF001
 import csv
-import json
-import shlex
 import shutil
 import zipfile
 from datetime import date
 from pathlib import Path
 
-import openpyxl
 import pytest
-from click.testing import CliRunner
 
 from chanmesh import limits
-from chanmesh.cli.main import main
 from tests.product.test_journey import ROOT, shell  # noqa: F401
 from tests.support.live import poll_until
+from tests.support.validation import read_document, run_validate, write_workbook
 
 PLAN_OPTION = "--band-plan band-plan.toml"
 PLANNER_OPTIONS = (
@@ -28,26 +24,6 @@ PLANNER_HEADER = ["站点", "小区名称", "可用频率（MHz）", "经度", "
 @pytest.fixture(autouse=True)
 def enter_table_directory(tmp_path, monkeypatch):
     monkeypatch.chdir(shutil.copytree(Path(__file__).parent / "tables", tmp_path / "tables"))
-
-
-def run_validate(arguments, exit_code=0):
-    result = CliRunner().invoke(main, ["validate", *shlex.split(arguments)], catch_exceptions=False)
-    assert result.exit_code == exit_code, result.output
-    return result
-
-
-def read_document(arguments):
-    return json.loads(run_validate(f"{arguments} --json").stdout)
-
-
-def write_workbook(path, **sheets):
-    workbook = openpyxl.Workbook()
-    for title, rows in sheets.items():
-        sheet = workbook.create_sheet(title)
-        for row in rows:
-            sheet.append(row)
-    workbook.save(path)
-    return workbook
 
 
 @pytest.mark.parametrize(

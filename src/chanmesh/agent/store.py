@@ -20,7 +20,7 @@ from chanmesh.files import FileIdentity, sync_path
 
 APPLICATION_ID = 0x43484D41
 STORE_VERSION = 2
-"""Version 1 has the same tables. The core converts its rows, after which older releases must refuse it."""
+"""Version 1 has the same tables. `migration.store` converts its rows."""
 
 MAX_STATEMENT_ROW_COUNT = 333
 """A row has three parameters, and SQLite before 3.32 allows 999."""
@@ -330,7 +330,7 @@ class Store:
         self._resources.close()
 
     def _upgrade_file(self) -> None:
-        """Write what a store of an earlier release lacks. On a full disk, the next commit repeats it."""
+        """Write the cooperative and `STORE_VERSION` if missing. After a failure, the next commit does."""
         bind_cooperative(self._connection, self.path, self._cooperative_id)
         if self._connection.execute("PRAGMA user_version").fetchone()[0] != STORE_VERSION:
             self._connection.execute(f"PRAGMA user_version = {STORE_VERSION}")

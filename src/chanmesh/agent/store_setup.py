@@ -11,7 +11,7 @@ from chanmesh.agent.recovery_key import load_key_file, save_key_file
 from chanmesh.agent.store import DatabaseReader, StorageError, Store, open_existing
 from chanmesh.core.agent.storage.marks import build_join_rows, create_recovery_key, read_recovery_key
 from chanmesh.core.io import StoreReader
-from chanmesh.errors import InputError
+from chanmesh.errors import ChanmeshError, InputError
 from chanmesh.migration.store import ConvertedStore
 from chanmesh.net import pki
 
@@ -50,6 +50,11 @@ def open_store(directory: OperatorDirectory, operator: str, is_first: bool = Fal
 
 def select_join_key(directory: OperatorDirectory, operator: str, given_key: bytes | None) -> bytes:
     """Return the recovery key for a `join` into `directory`. It changes nothing."""
+    owner = operator
+    with contextlib.suppress(ChanmeshError):  # The enrolment reports damaged credentials.
+        owner = directory.read_operator() if directory.is_enrolled else operator
+    if owner != operator:
+        raise InputError(f"{directory.path} belongs to {owner!r}, but the token is for {operator!r}")
     stored_key = find_stored_key(directory)
     if given_key is not None and stored_key not in (None, given_key):
         raise InputError(

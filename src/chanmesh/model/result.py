@@ -87,7 +87,7 @@ class Retuning(Struct, frozen=True):
 
     epoch: int
     time: float | None
-    """When the agent applied the epoch, in seconds since 1970. None for epochs from before 0.3.0."""
+    """When the agent applied the epoch, in seconds since 1970. None if it was not recorded."""
     cell: str
     previous_channel: int
     channel: int

@@ -277,12 +277,10 @@ async def _save_change(
             "PATCH", "document", change.patch, change.revision, is_forced=is_forced
         )
 
-    is_recovery = False
     if change.is_replacement:
         status = await client.get_status()
-        is_recovery = (await read_settled_status(client) if status.is_restored else status).needs_replacement
-    if is_recovery:
-        print_line(describe_recovery(change.new), is_error=True)
+        if (await read_settled_status(client) if status.is_restored else status).needs_replacement:
+            print_line(describe_recovery(change.new), is_error=True)
     may_contradict = any(any(change.patch.get(section, {}).values()) for section in ("cells", "rules"))
     reason = describe_contradiction(change.new) if may_contradict and not options.is_forced else None
     if reason and _is_only_locking(change) and describe_contradiction(change.old):
@@ -294,7 +292,10 @@ async def _save_change(
         try:
             return await write_change(options.is_forced)
         except ConsentChangeError as error:
-            unconfirmed = [item for item in error.changes if item.kind not in confirmed and item not in shown]
+            # The agent may have become frozen during the write. No option but --force confirms a recovery.
+            is_recovery = change.is_replacement and (await client.get_status()).needs_replacement
+            kinds = () if is_recovery else confirmed
+            unconfirmed = [item for item in error.changes if item.kind not in kinds and item not in shown]
         if all(item.kind == "drop" for item in unconfirmed):
             return await write_change(is_forced=True)
         if is_recovery:  # The confirmation is final, so no effect is left out.
