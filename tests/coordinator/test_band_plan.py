@@ -47,7 +47,7 @@ async def test_join_delivers_the_plan_and_an_old_registry_does_not_replace_it(tm
         assert read_band_plan(tmp_path / "alder") == WIDE_PLAN
         await cooperative.stop_replica()
         shutil.copy(tmp_path / "old", cooperative.directories[0].registry_path)
-        cooperative.directories[0].band_plan_path.unlink()
+        cooperative.directories[0].state_path.unlink()
         await cooperative.start_replica()
         host = await cooperative.connect_host(cooperative.provision("alder"))
         assert host.client.policy.band_plan.plan == NARROW_PLAN

@@ -15,6 +15,7 @@ from tests.support.control_plane import Cooperative, create_token, wait_for_solu
 from tests.support.coordinator import (
     PAIRS,
     RestorableCooperative,
+    confirm_document,
     request_channel,
     shift_clock,
     solve_channels,
@@ -127,8 +128,7 @@ async def test_only_a_copied_directory_needs_a_confirmation_of_its_first_start(t
         await asyncio.sleep(0.02)  # Change times have the resolution of the kernel's tick.
         shutil.copytree(source, directory.path)
     async with cooperative:
-        cooperative.provision("alder")
-        alder = await cooperative.restart_agent("alder")
+        alder = await cooperative.start_new_agent("alder")
         cells = {"north": {"channels": [1], "shared_with": ["cedar"]}}
         await alder.replace_document(parse_document({"operator": "alder", "cells": cells}))
         result = await wait_until(lambda: alder.read_assignment(revision=1))
@@ -138,7 +138,9 @@ async def test_only_a_copied_directory_needs_a_confirmation_of_its_first_start(t
 
 
 @run_async
-async def test_late_start_of_the_offline_copy_is_a_recovery(tmp_path, monkeypatch):
+async def test_replacement_beside_the_offline_copy_of_the_directory_waits_for_an_offline_neighbour(
+    tmp_path, monkeypatch
+):
     with monkeypatch.context() as patch:
         shift_clock(patch, -2 * pki.DAY_S)
         cooperative = RestorableCooperative(tmp_path)
@@ -151,9 +153,9 @@ async def test_late_start_of_the_offline_copy_is_a_recovery(tmp_path, monkeypatc
         cooperative.provision("alder")
         alder = await cooperative.restart_agent("alder")
         cells = {"north": {"channels": [2], "shared_with": ["birch"]}}  # birch/north is on channel 2.
-        await alder.replace_document(parse_document({"operator": "alder", "cells": cells}))
-        result = await wait_until(lambda: alder.read_assignment(revision=1))
-        assert (result.status, result.unverified) == ("incomplete", ("birch",))
+        await confirm_document(alder, parse_document({"operator": "alder", "cells": cells}))
+        await wait_until(lambda: alder.get_status().state == "blocked")
+        assert (alder.get_status().waiting_for, alder.get_status().solved_revision) == (("birch",), 0)
 
 
 @pytest.mark.parametrize("fault", ["none", "older_copy", "lost_file"])

@@ -2,8 +2,8 @@
 
 import pytest
 
-from chanmesh.agent.api.backend import Edit
 from chanmesh.control_client.client import ControlClient
+from chanmesh.core.agent.editing import Edit
 from chanmesh.wire.control import Sync
 from tests.support.control_plane import create_document, wait_until
 from tests.support.coordinator import RestorableCooperative

@@ -294,8 +294,6 @@ async def test_old_disk_relearns_a_revocation_from_a_member(tmp_path, is_token_r
         await join_cooperative(token, tmp_path / "cedar")
         await cooperative.client.revoke_member("cedar")
         await (await cooperative.connect_host(cooperative.provision("alder"))).client.close()
-        if is_token_reused:  # Only a rollback that goes unnoticed keeps the invitation.
-            (tmp_path / "disk-copy" / "last-epoch").unlink()
         await cooperative.restore_disk()
         if is_token_reused:
             await join_cooperative(token, tmp_path / "cedar")

@@ -7,12 +7,19 @@ from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.relay_service import RelayService
 from chanmesh.core.leader.rows import CORE_PREFIX
-from chanmesh.errors import ConflictError, InputError
+from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
 from tests.support.control_plane import Cooperative, wait_for_solution, wait_until
-from tests.support.coordinator import PAIRS, RestorableCooperative, run_solve, solve_channels
+from tests.support.coordinator import (
+    PAIRS,
+    RestorableCooperative,
+    confirm_document,
+    run_solve,
+    solve_channels,
+    wait_until_frozen,
+)
 from tests.support.transport import run_async
 
 
@@ -81,8 +88,7 @@ async def test_mistyped_name_is_told_from_an_offline_member_after_a_restore(tmp_
 @run_async
 async def test_member_without_a_document_is_available_after_a_restore(tmp_path):
     async with RestorableCooperative(tmp_path) as cooperative:
-        cooperative.provision("birch")
-        birch = await cooperative.restart_agent("birch")
+        birch = await cooperative.start_new_agent("birch")
         await wait_until(lambda: birch.is_ready)
         await cooperative.save_backup()
         await cooperative.stop_agent("birch")
@@ -100,9 +106,9 @@ async def start_member(cooperative, operator):
     await solve_channels(service, "y", [2])
 
 
-@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("has_restart", [False, True])
 @run_async
-async def test_restored_member_lists_an_offline_member_that_joined_after_both_backups(tmp_path, has_failover):
+async def test_restored_member_gives_no_result_until_its_document_is_confirmed(tmp_path, has_restart):
     async with RestorableCooperative(tmp_path) as cooperative:
         await start_member(cooperative, "alder")
         await cooperative.stop_agent("alder")
@@ -111,50 +117,31 @@ async def test_restored_member_lists_an_offline_member_that_joined_after_both_ba
         await cooperative.save_backup()
         await start_member(cooperative, "birch")
         await cooperative.stop_agent("birch")
-        for operator in ("cedar", "dogwood"):
-            await cooperative.join_operator(operator)
         agent_backup.restore_backup(tmp_path / "alder.backup", directory, is_forced=True)
         await cooperative.restart_after_loss("registry")
         alder = await cooperative.restart_agent("alder")
-        await wait_until(alder.read_assignment)
-        assert (await solve_channels(alder, "y", [3])).unverified == ("birch", "cedar", "dogwood")
-        if has_failover:
-            await cooperative.stop_replica()
-            await cooperative.start_replica()
-        for operator in ("birch", "cedar"):
-            await cooperative.restart_agent(operator)
-        await cooperative.client.revoke_member("dogwood")
-
-        async def is_solved():
-            return (await alder.read_assignment()).status == "solved"
-
-        await wait_until(is_solved)
+        await wait_until_frozen(alder)
+        if has_restart:
+            await cooperative.restart_cold()
+        with pytest.raises(UndecidedError):
+            await alder.read_assignment(timeout_s=1)
+        assert "alder" in (await cooperative.client.get_status()).unreported
+        document = parse_document({"operator": "alder", "cells": {"x": {"channels": [1]}}})
+        revision = await confirm_document(alder, document)
+        assert (await wait_until(lambda: alder.read_assignment(revision=revision))).status == "solved"
 
 
-@pytest.mark.parametrize("is_relay_late", [False, True])
 @run_async
-async def test_restored_member_is_solved_beside_a_dedicated_relay(tmp_path, is_relay_late):
+async def test_nightly_run_after_a_restore_awaits_no_dedicated_relay(tmp_path):
     async with RestorableCooperative(tmp_path) as cooperative:
         await start_member(cooperative, "alder")
-        await cooperative.stop_agent("alder")
         await cooperative.join_operator("relay")
-        directory = OperatorDirectory(tmp_path / "alder")
-        agent_backup.create_backup(directory, tmp_path / "alder.backup")
+        await cooperative.client.change_settings({"relays": ["relay"]})
         await cooperative.save_backup()
-        agent_backup.restore_backup(tmp_path / "alder.backup", directory, is_forced=True)
         await cooperative.restart_after_loss("registry")
-        if is_relay_late:
-            alder = await cooperative.restart_agent("alder")
-            assert (await wait_until(alder.read_assignment)).unverified == ("relay",)
         await cooperative.enter_async_context(RelayService(tmp_path / "relay", "127.0.0.1:0"))
-        if not is_relay_late:
-            alder = await cooperative.restart_agent("alder")
-
-        async def is_solved():
-            return (await alder.read_assignment()).status == "solved"
-
-        await wait_until(is_solved)
         assert (await run_solve(cooperative, "nightly")).unanswered == ()
+        assert (await cooperative.client.get_status()).unreported == ()
 
 
 @run_async

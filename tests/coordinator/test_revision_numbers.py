@@ -4,10 +4,15 @@ import shutil
 
 import pytest
 
-from chanmesh.agent.api.backend import Edit
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from tests.support.control_plane import create_document, wait_for_solution, wait_until
-from tests.support.coordinator import RestorableCooperative, request_channel, solve_channels
+from tests.support.coordinator import (
+    RestorableCooperative,
+    confirm_document,
+    request_channel,
+    solve_channels,
+    wait_until_frozen,
+)
 from tests.support.transport import run_async
 
 
@@ -41,11 +46,9 @@ async def test_revision_numbers_continue_after_a_restore_and_a_lost_disk(tmp_pat
             await cooperative.restart_after_loss("nothing")
         await cooperative.join_operator("alder", is_replacement=True)
         alder = await cooperative.restart_agent("alder")
-        await wait_until(lambda: alder.get_status().epoch)
+        await wait_until_frozen(alder)
         assert alder.get_status().lost_revisions == (1, number)
-        # Until its report is answered, the agent does not know that birch held this consent.
-        edit = Edit(lambda _: create_document("alder", "birch"), is_replacement=True, confirmed=("reshare",))
-        assert (await alder.edit_document(edit)).revision == number + 1
+        assert await confirm_document(alder, create_document("alder", "birch")) == number + 1
         result = await wait_until(lambda: alder.read_assignment(revision=number + 1))
         assert result.channels == {"north": 1}
 
@@ -99,7 +102,7 @@ async def test_restore_keeps_a_revision_that_was_reported_after_the_backup(tmp_p
         await cooperative.restart_after_loss("nothing")
         await cooperative.join_operator("alder", is_replacement=True)
         alder = await cooperative.restart_agent("alder")
-        await wait_until(lambda: alder.get_status().epoch)
+        await wait_until_frozen(alder)
         assert alder.get_status().lost_revisions == (1, number)
 
 
@@ -107,7 +110,7 @@ async def start_on_empty_disk(cooperative):
     shutil.rmtree(cooperative.path / "alder")
     await cooperative.join_operator("alder", is_replacement=True)
     alder = await cooperative.restart_agent("alder")
-    await wait_until(lambda: alder.get_status().epoch)
+    await wait_until_frozen(alder)
     return alder
 
 
@@ -124,8 +127,7 @@ async def test_revision_numbers_continue_from_the_copy_of_a_replica(tmp_path, ha
             await cooperative.restart_after_loss("registry")
         alder = await start_on_empty_disk(cooperative)
         assert alder.get_status().lost_revisions == (1, number)
-        edit = Edit(lambda _: create_document("alder", "birch"), is_replacement=True, confirmed=("reshare",))
-        assert (await alder.edit_document(edit)).revision == number + 1
+        assert await confirm_document(alder, create_document("alder", "birch")) == number + 1
         result = await wait_until(lambda: alder.read_assignment(revision=number + 1))
         assert result.channels == {"north": 1}
 

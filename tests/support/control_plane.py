@@ -5,7 +5,9 @@ import contextlib
 import inspect
 import shutil
 
+from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host, HostSettings
+from chanmesh.agent.store_setup import open_store
 from chanmesh.control_client.client import ControlClient, ControlListener
 from chanmesh.control_client.enrolment import Token
 from chanmesh.control_protocol import wire
@@ -162,10 +164,18 @@ class Cooperative(contextlib.AsyncExitStack):
         await wait_until(lambda: len({operator for operator, _ in host.messages}) == len(credentials))
         return host
 
+    def create_first_store(self, operator):
+        """Write the store of a first `join`. The agent takes a missing one for a lost disk."""
+        open_store(OperatorDirectory(self.path / operator), operator, is_first=True)[0].close()
+
+    async def start_new_agent(self, operator, coordinators=()):
+        self.provision(operator)
+        self.create_first_store(operator)
+        return await self.restart_agent(operator, coordinators)
+
     async def start_agent(self, operator, neighbour, coordinators=()):
         """Return the service of a real agent that has saved its document."""
-        self.provision(operator)
-        service = await self.restart_agent(operator, coordinators)
+        service = await self.start_new_agent(operator, coordinators)
         await service.replace_document(create_document(operator, neighbour), None, None)
         return service
 

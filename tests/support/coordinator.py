@@ -6,6 +6,8 @@ import time
 
 from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.coordinator.backup import read_backup, restore_backup
+from chanmesh.core.agent.editing import create_replacement
+from chanmesh.model.consent import CHANGE_KINDS
 from chanmesh.net import pki
 from tests.support.control_plane import Cooperative, create_token, wait_for_solution, wait_until
 
@@ -59,6 +61,8 @@ class RestorableCooperative(Cooperative):
     async def join_operator(self, operator, is_replacement=False):
         token = await create_token(self, operator, is_replacement=is_replacement)
         await join_cooperative(token, self.path / operator)
+        if token.is_first:
+            self.create_first_store(operator)
         return token
 
 
@@ -126,3 +130,14 @@ async def wait_for_result(service, status, unverified=()):
         return result if (result.status, result.unverified) == (status, unverified) else None
 
     return await wait_until(find_result)
+
+
+async def wait_until_frozen(service):
+    await wait_until(lambda: service.get_status().state == "frozen")
+    return service.get_status()
+
+
+async def confirm_document(service, document):
+    """Replace a frozen member's document as `apply --force` does. Return the new revision."""
+    await wait_until_frozen(service)
+    return (await service.edit_document(create_replacement(document, (), CHANGE_KINDS))).revision

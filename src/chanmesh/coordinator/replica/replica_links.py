@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
+from itertools import cycle
 from typing import NamedTuple, Self
 
 import msgspec
@@ -100,7 +101,7 @@ def serve_follower(connection: Connection, leadership: Leadership, on_close: Cal
 async def follow_leader(
     leader: LeaderAddress,
     own_address: str,
-    context: TlsContext,
+    contexts: Sequence[TlsContext],
     router: Router,
     log_warning: Callable[[str, Exception], None],
     on_leader_exit: Callable[[], Awaitable[None]],
@@ -108,6 +109,7 @@ async def follow_leader(
 ) -> None:
     """Keep `router` connected to `leader` until cancelled.
 
+    The attempts use `contexts` in turn, because during a rotation the leader may trust only one authority.
     `on_leader_exit` is called if the leader has answered and its port then refuses connections.
     `on_tls_error` is called if its certificate is not trusted.
     """
@@ -116,7 +118,7 @@ async def follow_leader(
         router.publish(uplink.publication_decoder.decode(data))
 
     has_answered = False
-    while True:
+    for context in cycle(contexts):
         try:
             connection = await _connect_to_leader(leader, context, log_warning)
         except (OSError, ChanmeshError) as error:

@@ -224,7 +224,7 @@ class Replica:
         await follow_leader(
             LeaderAddress.decode(lease_value),
             self.address,
-            self._uplink_context,
+            (self._uplink_context, self.endpoints.tls_context),
             self.router,
             self._log_warning,
             lambda: self._depose_leader(lease_value),
