@@ -39,6 +39,7 @@ async def test_old_directory_takes_no_channel_from_an_offline_member(tmp_path, i
         await wait_for_solution([alder, birch])
         await cooperative.stop_agent("birch")
         await cooperative.copy_disk()
+        await cooperative.client.confirm_registry()
         await solve_channels(alder, "north", [9])
         await cooperative.stop_agent("alder")
         if is_incremental:

@@ -89,22 +89,18 @@ async def test_failover_lists_no_offline_neighbour_and_pins_no_link(tmp_path, et
 
 @run_async
 async def test_failover_after_an_outage_of_the_registry_is_a_cold_start(tmp_path, etcd, monkeypatch):
-    failed_at = []
-
-    async def fail_election(registry, address):
-        failed_at.append(time.monotonic())
+    async def fail_call(*arguments):
         raise RegistryError("no route")
 
     async with RestorableCooperative(tmp_path, 2, etcd) as cooperative:
         alder, _ = await cooperative.start_pair()
         await cooperative.stop_agent("birch")
         leader = await cooperative.find_leader()
-        await wait_until(cooperative.replicas[1 - leader].router.has_leader.is_set)
+        follower = cooperative.replicas[1 - leader]
         with monkeypatch.context() as patch:
-            patch.setattr(EtcdRegistry, "elect_leader", fail_election)
+            patch.setattr(follower._registry.gateway, "call", fail_call)
             await cooperative.stop_replica(leader)
-            failed_at.clear()
-            await wait_until(lambda: failed_at and failed_at[-1] - failed_at[0] > continuity.MAX_GAP_S)
+            await wait_until(lambda: not follower._continuity.is_intact)
         await wait_for_result(alder, "incomplete", ("birch",))
         assert (await cooperative.client.get_status()).registry == "unconfirmed"
 
@@ -116,6 +112,10 @@ def test_pause_of_the_process_or_its_machine_ends_continuity(monkeypatch, clock)
     tracker.on_registry_reached()
     assert tracker.is_intact
     monkeypatch.setattr(time, clock, lambda: read_clock() + continuity.MAX_GAP_S + 1)
-    for _ in range(2):
-        tracker.on_registry_reached()
-        assert not tracker.is_intact
+    assert not tracker.is_intact
+    tracker.on_registry_reached()
+    tracker.on_fenced_step()  # Its frame may have waited in a socket since before the pause.
+    assert not tracker.is_intact
+    tracker.on_election_polled()
+    tracker.on_fenced_step()
+    assert tracker.is_intact

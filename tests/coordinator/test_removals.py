@@ -214,3 +214,30 @@ async def test_restore_keeps_an_offline_member_whose_key_was_replaced_since(tmp_
         await registry.close()
         await cooperative.start_replica()
         assert (await cooperative.get_member_states())["alder"] == "offline"
+
+
+@pytest.mark.parametrize("is_started", [False, True])
+@run_async
+async def test_second_readmission_drops_no_link_of_a_lost_one(tmp_path, is_started):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        _, birch = await cooperative.start_pair()
+        await cooperative.save_backup()
+        await cooperative.client.revoke_member("alder")
+        cedar = cooperative.provision("cedar")
+        await (await cooperative.connect_host(cedar)).client.close()
+        await cooperative.stop_agent("alder")
+        await cooperative.join_operator("alder", is_replacement=True)
+        await wait_for_solution([await cooperative.restart_agent("alder"), birch])
+        for operator in ("alder", "birch"):
+            await cooperative.stop_agent(operator)
+        (tmp_path / "birch" / "revocations.json").unlink()
+        await cooperative.restart_after_loss("disk")
+        await (await cooperative.connect_host(cedar)).client.close()
+        shutil.rmtree(tmp_path / "alder")
+        await cooperative.join_operator("alder", is_replacement=True)
+        if is_started:
+            alder = await cooperative.restart_agent("alder")
+            await wait_until(lambda: alder.get_status().state not in ("connecting", "recovering"))
+        birch = await cooperative.restart_agent("birch")
+        await wait_until(birch.read_assignment)
+        assert (await request_channel(birch, 1)).waiting_for == ("alder",)

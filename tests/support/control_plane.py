@@ -109,6 +109,8 @@ class Cooperative(contextlib.AsyncExitStack):
     async def __aenter__(self):
         for index in range(len(self.addresses)):
             await self.start_replica(index)
+        if len(self.replicas) > 1:  # A replica that has followed no leader would make a cold start.
+            await wait_until(lambda: all(each.router.has_leader.is_set() for each in self.replicas.values()))
         return self
 
     @property

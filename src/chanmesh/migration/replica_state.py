@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Raw
 
 from chanmesh.errors import InputError
+from chanmesh.wire.control import Revision
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +58,9 @@ def read_old_files(directory: Path) -> dict[str, JsonRows]:
         tables["epoch"] = [
             ("latest", b"%d" % int(each)) for each in _read_file(directory / "last-epoch").split()[:1]
         ]
-        tables["revision"] = _split_object(_read_file(directory / "revisions.json"))
+        content = _read_file(directory / "revisions.json")
+        revisions = msgspec.json.decode(content or b"{}", type=dict[str, tuple[Revision, int]])
+        tables["revision"] = [(name, msgspec.json.encode(row)) for name, row in revisions.items()]
     except (OSError, ValueError, msgspec.DecodeError) as error:
         logger.error("cannot read the last epoch or the revision numbers", extra={"error": str(error)})
     return tables

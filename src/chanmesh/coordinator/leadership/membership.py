@@ -83,8 +83,8 @@ class MembershipChanges:
     """Members whose key was replaced, so their session must end."""
     removed: list[str] = field(default_factory=list)
     removals: dict[str, RemovalRecord] = field(default_factory=dict)
-    unapplied_removals: dict[str, None] = field(default_factory=dict)
-    """The names in `removals` that the core has yet to get."""
+    unapplied_removals: dict[str, bool] = field(default_factory=dict)
+    """The names in `removals` that the core has yet to get, each with whether a lost history changed it."""
     member_names: list[str] = field(default_factory=list)
 
 
@@ -210,6 +210,7 @@ class Membership:
             is_epoch_unknown = self._is_removed(operator) and not self.removals[operator].epoch
             epoch = self.get_next_epoch() if is_epoch_unknown else 0
             self._retire_key(operator, generation, removal_epoch=epoch)
+            self.changes.unapplied_removals[operator] = False
         self.add_member_names([operator])
         self.members[operator] = Member(
             request.public_key,
@@ -351,7 +352,7 @@ class Membership:
         epoch = max(epoch, self.removals.get(operator, NO_REMOVAL).epoch)
         removal = RemovalRecord(self.revocations[operator], epoch, has_valid_key)
         self.removals[operator] = self.changes.removals[operator] = removal
-        self.changes.unapplied_removals[operator] = None
+        self.changes.unapplied_removals[operator] = True
 
     def _retire_key(
         self, operator: str, generation: int, has_valid_key: bool = True, removal_epoch: int = 0
@@ -376,6 +377,7 @@ class Membership:
         self._retire_key(operator, generation | 1, has_valid_key=False, removal_epoch=self.get_next_epoch())
         self._unused_names.pop(operator, None)
         self.changes.removed.append(operator)
+        self.changes.unapplied_removals[operator] = False
 
     def _delete_invitation(self, operator: str) -> None:
         if operator in self._invitations:

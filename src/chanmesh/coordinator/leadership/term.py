@@ -371,8 +371,8 @@ class Leadership:
     def _apply_removals(self) -> None:
         unapplied = self._membership.changes.unapplied_removals
         while unapplied:
-            operator, _ = unapplied.popitem()
-            self._core.set_removal(operator, self._membership.get_removal(operator))
+            operator, is_copy = unapplied.popitem()
+            self._core.set_removal(operator, self._membership.get_removal(operator), is_copy)
 
     def _remove_link(self, link: ReplicaLink) -> None:
         if link in self._links:

@@ -24,14 +24,14 @@ import contextlib
 import logging
 from base64 import b64decode
 from collections import OrderedDict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway, EtcdRefusalError
-from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Lease, RegistryError
+from chanmesh.coordinator.registry.interface import FORMAT_VERSION, WATCH_INTERVAL_S, Lease, RegistryError
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +48,7 @@ _PAGE_KEY_COUNT = 64
 _MIN_PAGE_KEY_COUNT = 7
 """So many chunks fit in 4 MiB, the largest reply that the gateway of some etcd 3.4 releases relays."""
 _RENEWAL_INTERVAL_S = 0.5
+_WATCH_RETRY_INTERVAL_S = 0.1
 _REQUEST_DEADLINE_S = 6.0
 """Outlasts an election in etcd, and ends the term of a leader that is cut off from it."""
 _MIN_UPLOAD_BYTES_PER_S = 8 * 2**10
@@ -101,6 +102,14 @@ class EtcdRegistry:
                 # etcd refuses the request if another replica has revoked the lease meanwhile.
                 with contextlib.suppress(EtcdRefusalError):
                     await self.gateway.call("lease/revoke", {"ID": pair["lease"]}, 1.0)
+
+    async def watch_reachability(self, on_reached: Callable[[], None]) -> None:
+        while True:
+            with contextlib.suppress(RegistryError):
+                await self.gateway.call("kv/range", {"key": self._prefix + b"leader"}, 1.0)
+                on_reached()
+                await asyncio.sleep(WATCH_INTERVAL_S - _WATCH_RETRY_INTERVAL_S)
+            await asyncio.sleep(_WATCH_RETRY_INTERVAL_S)
 
     async def report_leaderless(self, address: str, operator_count: int) -> None:
         grant = await self.gateway.call("lease/grant", {"TTL": DEFAULT_LEASE_TTL_S}, 1.0)

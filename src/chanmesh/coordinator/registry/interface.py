@@ -1,11 +1,12 @@
 """What a coordinator replica needs from a registry."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Protocol
 
 from chanmesh.errors import ChanmeshError
 
 FORMAT_VERSION = 1
+WATCH_INTERVAL_S = 0.5
 
 
 class RegistryError(ChanmeshError):
@@ -47,6 +48,9 @@ class Registry(Protocol):
 
         This is safe even if that replica still runs, because the fence does not depend on time.
         """
+
+    async def watch_reachability(self, on_reached: Callable[[], None]) -> None:
+        """Call `on_reached`, from any thread, every `WATCH_INTERVAL_S` while the registry answers."""
 
     async def report_leaderless(self, address: str, operator_count: int) -> None:
         """Record for a few seconds that the replica at `address` reaches no leader."""

@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from chanmesh.coordinator.registry.interface import (
     FORMAT_VERSION,
+    WATCH_INTERVAL_S,
     DetachedRegistryError,
     Lease,
     RegistryError,
@@ -70,6 +71,12 @@ class SqliteRegistry:
 
     async def depose_leader(self, address: str) -> None:
         """The file lock ends with its holder's process."""
+
+    async def watch_reachability(self, on_reached: Callable[[], None]) -> None:
+        """No other process can change the file while this one holds its lock."""
+        while True:
+            on_reached()
+            await asyncio.sleep(WATCH_INTERVAL_S)
 
     async def report_leaderless(self, address: str, operator_count: int) -> None:
         """There is no other replica to tell."""

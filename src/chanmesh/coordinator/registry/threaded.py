@@ -63,6 +63,9 @@ class ThreadedRegistry:
     async def depose_leader(self, address: str) -> None:
         await self._thread.run(self._registry.depose_leader(address))
 
+    async def watch_reachability(self, on_reached: Callable[[], None]) -> None:
+        await self._thread.run(self._registry.watch_reachability(on_reached))
+
     async def report_leaderless(self, address: str, operator_count: int) -> None:
         await self._thread.run(self._registry.report_leaderless(address, operator_count))
 

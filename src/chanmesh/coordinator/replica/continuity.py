@@ -12,22 +12,32 @@ MAX_GAP_S = DEFAULT_LEASE_TTL_S
 
 
 class Continuity:
+    """`on_registry_reached` runs in the registry's thread, so that a busy event loop causes no gap."""
+
     def __init__(self) -> None:
-        self.is_intact = False
-        self._contact_times = _read_clocks()
+        self._contacts = (0, _read_clocks())
+        """The number of gaps so far, and the times of the last contact."""
+        self._polled_gap_count = 0
+        self._covered_gap_count: int | None = None
+
+    @property
+    def is_intact(self) -> bool:
+        return self._covered_gap_count == self._count_gaps()
+
+    def on_registry_reached(self) -> None:
+        self._contacts = (self._count_gaps(), _read_clocks())
+
+    def on_election_polled(self) -> None:
+        """The event loop has handled the frames that a leader sent before the gaps so far."""
+        self._polled_gap_count = self._contacts[0]
 
     def on_fenced_step(self) -> None:
         """This process has led, or followed a leader through, a step that checked the registry's head."""
-        self.is_intact, self._contact_times = True, _read_clocks()
+        self._covered_gap_count = self._polled_gap_count
 
-    def on_registry_reached(self) -> None:
-        previous, self._contact_times = self._contact_times, _read_clocks()
-        if any(now - before > MAX_GAP_S for before, now in zip(previous, self._contact_times, strict=True)):
-            self.is_intact = False
-
-    def on_term_ended(self, has_registry_failed: bool) -> None:
-        """The renewals of the lease have reached the registry until now, unless it has failed."""
-        self.is_intact, self._contact_times = self.is_intact and not has_registry_failed, _read_clocks()
+    def _count_gaps(self) -> int:
+        count, times = self._contacts
+        return count + any(now - last > MAX_GAP_S for last, now in zip(times, _read_clocks(), strict=True))
 
 
 def _read_clocks() -> tuple[float, float]:

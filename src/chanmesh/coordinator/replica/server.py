@@ -86,6 +86,7 @@ class Replica:
         )
         self.address, self._lease_value = own.address, own.encode()
         coroutines = (
+            self._registry.watch_reachability(self._continuity.on_registry_reached),
             self._run_elections(),
             self.endpoints.hosts.verify_registrations(),
             self._maintain_certificates(),
@@ -151,7 +152,7 @@ class Replica:
                 self.counters["registry_errors"] += 1
                 self._log_warning("the registry is unreachable", error)
             else:
-                self._continuity.on_registry_reached()
+                self._continuity.on_election_polled()
                 if not isinstance(outcome, str):
                     await self._lead_term(outcome)
                 elif self._following is None or self._following[0] != outcome or self._following[1].done():
@@ -172,7 +173,7 @@ class Replica:
 
     async def _lead_term(self, lease: Lease) -> None:
         self.counters["elections"] += 1
-        election_delay_s, has_registry_failed = 2 * _ELECTION_INTERVAL_S, False
+        election_delay_s = 2 * _ELECTION_INTERVAL_S
         start_kind = self._get_start_kind()
         try:
             await self._stop_following()
@@ -200,7 +201,7 @@ class Replica:
                 await leadership.run()
         except ExceptionGroup as group:
             error = group.exceptions[0]
-            if has_registry_failed := isinstance(error, RegistryError):
+            if isinstance(error, RegistryError):
                 self.counters["registry_errors"] += 1
                 logger.warning("stepping down", extra={"error": str(error)})
             elif isinstance(error, isolation.IsolatedLeaderError):
@@ -213,7 +214,6 @@ class Replica:
                 logger.error("stepping down after an internal error", exc_info=error)
         finally:
             self.leadership = None
-            self._continuity.on_term_ended(has_registry_failed)
             self.router.close_uplink()
             self.endpoints.disconnect_followers()
             await lease.release()

@@ -153,6 +153,12 @@ class RegistryRecovery:
         if self._registry.is_certain(operator):
             self._end_listings(operator)
 
+    def readmit_member(self, operator: str) -> None:
+        """A name that counts as absent only because of its removal stays absent until it commits a state."""
+        registry = self._registry
+        if operator in registry.removed and registry.get_reset_epoch(operator) < registry.certainty_epoch:
+            registry.update_record(operator)
+
     def set_removal(self, operator: str, epoch: int, is_current: bool) -> None:
         """Drop the record of `operator` if the removal has outdated it. That record must be uncertain."""
         registry, record = self._registry, self._registry.get_record(operator)

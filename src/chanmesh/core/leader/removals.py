@@ -32,13 +32,17 @@ def is_readmitted(registry: RegistryState, operator: str, linked_epoch: int) -> 
 def record_linked_member(registry: RegistryState, operator: str, held_epoch: int) -> bool:
     """A neighbour held a link to `operator` in `held_epoch`, so a lost history may have had it in force.
 
-    Return whether that gave `operator` a record, which reserves its name and protects its channels.
+    Return whether that wrote an uncertain record, which reserves the name and protects its channels.
     """
     linked_epoch = 0 if registry.has_decided(held_epoch) else held_epoch
     if (record := registry.records.get(operator)) is not None:
-        if linked_epoch > record.linked_epoch and not registry.is_certain(operator):
-            registry.update_record(operator, linked_epoch=linked_epoch)
-        return False
+        # A name that was readmitted in this history may have been readmitted in the lost one too.
+        was_removed = bool(registry.removal_epochs.get(operator)) and not record.held_epoch
+        is_doubted = was_removed and is_readmitted(registry, operator, linked_epoch)
+        if linked_epoch <= record.linked_epoch or (registry.is_certain(operator) and not is_doubted):
+            return False
+        registry.update_record(operator, certain_epoch=0, linked_epoch=linked_epoch)
+        return True
     is_removed = operator in registry.removed and not is_readmitted(registry, operator, linked_epoch)
     if is_removed or registry.get_reset_epoch(operator) >= registry.certainty_epoch:
         return False
