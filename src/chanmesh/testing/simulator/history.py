@@ -283,24 +283,24 @@ class History:
         return any(each.channels is not None and peer not in each.unverified for each in answers)
 
     def list_documents(self, epoch: Epoch) -> dict[str, JsonObject]:
-        """Return the documents in force, without the links that no answer vouches for after a registry fault.
+        """Return the documents in force, without the links whose ends can be of different histories.
 
-        The two ends of such a link can be of different histories.
+        After a registry fault, a link counts if both members have reported, and an answer vouches for it.
         """
         documents = {name: revision.document for name, revision in epoch.in_force.items()}
         if not epoch.history_id:
             return documents
+        states = {name: next(self.iterate_states(name, epoch), None) for name in documents}
+        reported = {
+            name for name, state in states.items() if state and state.epoch.history_id == epoch.history_id
+        }
+
+        def is_vouched(name: str, peer: str) -> bool:
+            is_verified = self.is_link_verified(epoch, name, peer) or self.is_link_verified(epoch, peer, name)
+            return is_verified and reported.issuperset((name, peer))
+
         return {
-            name: remove_neighbours(
-                document,
-                [
-                    peer
-                    for peer in documents
-                    if not (
-                        self.is_link_verified(epoch, name, peer) or self.is_link_verified(epoch, peer, name)
-                    )
-                ],
-            )
+            name: remove_neighbours(document, [peer for peer in documents if not is_vouched(name, peer)])
             for name, document in documents.items()
         }
 

@@ -1,13 +1,19 @@
 """P1: the channels in force satisfy the revisions in force, and each status says what is left out."""
 
 from collections.abc import Hashable, Iterator
+from itertools import islice, product
 from math import inf
+from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
+from chanmesh.testing.simulator.fault_model import has_undetectable_fault
 from chanmesh.testing.simulator.history import Epoch, History
+
+_MAX_VIEW_COUNT = 64
+"""Further combinations of lost commits are not tried, so an answer that needs one is reported."""
 
 
 def check_validity(history: History) -> Iterator[str]:
@@ -31,9 +37,51 @@ def _find_channels(history: History, operator: str, epoch: Epoch) -> dict[str, i
     return state.channels if state and is_known else None
 
 
+class _View(NamedTuple):
+    """The problem of an epoch's revisions in force, and that with the refuted ones in their place."""
+
+    in_force: Problem
+    whole: Problem
+
+
+def _list_views(history: History, epoch: Epoch) -> list[_View]:
+    """Return each problem that the answers for `epoch` may be about.
+
+    After a registry fault, a member that has yet to report has the state that it stored, and not that of
+    its record. After a lost disk, some earlier terms may bind or not.
+    """
+    outdated = {
+        name: states
+        for name in (history.saves if epoch.history_id else ())
+        if (states := history.list_current_states(name, epoch))
+        and states[0].epoch.history_id < epoch.history_id
+    }
+    is_record_possible = {
+        name: not history.is_final(name, states[-1], epoch)
+        or history.was_revoked(name, states[-1].epoch.time, epoch.time)
+        or has_undetectable_fault(history, name, states[-1].epoch.time, inf)
+        for name, states in outdated.items()
+    }
+    options = [
+        [state.revision for state in states] + [epoch.in_force.get(name)] * is_record_possible[name]
+        for name, states in outdated.items()
+    ]
+    views = []
+    for choice in islice(product(*options), _MAX_VIEW_COUNT):
+        chosen = epoch.in_force | dict(zip(outdated, choice, strict=True))
+        in_force = {name: each for name, each in chosen.items() if each is not None}
+        sections = (in_force.values(), (in_force | epoch.refuted).values())
+        views.append(_View(*(build_problem(each.document for each in revisions) for revisions in sections)))
+        if any(each.document != each.strictest for revisions in sections for each in revisions):
+            views.append(
+                _View(*(build_problem(each.strictest for each in revisions) for revisions in sections))
+            )
+    return views
+
+
 def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
     problem = build_problem(revision.document for revision in epoch.in_force.values())
-    whole = build_problem(each.document for each in (epoch.in_force | epoch.refuted).values())
+    views = _list_views(history, epoch)
     assignments = {operator: _find_channels(history, operator, epoch) for operator in epoch.in_force}
     for operator, revision in epoch.in_force.items():
         if (assignment := assignments[operator]) is not None and (
@@ -46,7 +94,7 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
                 if not _may_list(history, epoch, operator, peer):
                     yield f"{operator} has an unverified link to {peer}, but no state was lost"
             if operator not in epoch.refuted:
-                yield from _check_status(history, epoch, result, problem, whole)
+                yield from min((list(_check_status(history, epoch, result, each)) for each in views), key=len)
     channels = [(assignments[operator] or {}).get(cell) for operator, cell in problem.cells]
     for (operator, cell), domain, channel in zip(problem.cells, problem.domains, channels, strict=True):
         if channel is not None and channel not in domain:
@@ -88,9 +136,7 @@ def _may_list(history: History, epoch: Epoch, operator: str, peer: str) -> bool:
     )
 
 
-def _check_status(
-    history: History, epoch: Epoch, result: Result, problem: Problem, whole: Problem
-) -> Iterator[str]:
+def _check_status(history: History, epoch: Epoch, result: Result, view: _View) -> Iterator[str]:
     operator = result.operator
     revision = epoch.in_force[operator]
     declared = history.get_save(operator, revision).revision.document.get("constraints", {})
@@ -99,7 +145,7 @@ def _check_status(
         yield f"{result} does not list the deferred {revision.deferred} and their constraints"
     reported, expected = (
         sorted(name for name in names if get_neighbour(declared[name]) not in result.unverified)
-        for names in (result.unbound, problem.unbound.get(operator, ()))
+        for names in (result.unbound, view.in_force.unbound.get(operator, ()))
     )
     if reported != expected:
         yield f"{operator} reports unbound {reported}, expected {expected}"
@@ -110,23 +156,13 @@ def _check_status(
         for name in result.excluded
         if (name.split("/")[0] if "/" in name else get_neighbour(declared[name])) not in inexact
     )
-    expected = _list_excluded(operator, problem, whole, inexact)
-    if reported != expected:  # After a lost disk, some earlier terms may bind or not.
-        problems = (
-            build_problem(each.strictest for each in revisions.values())
-            for revisions in (epoch.in_force, epoch.in_force | epoch.refuted)
-        )
-        expected = _list_excluded(operator, next(problems), next(problems), inexact)
+    left_out = _list_constraints(view.whole, operator) - _list_constraints(view.in_force, operator)
+    expected = sorted(name for peer, name, _ in left_out if peer not in inexact)
     if reported != expected or not all(_may_leave_out(epoch, operator, peer) for peer in unnamed):
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
     is_incomplete = result.unbound or result.excluded or result.unverified or result.outside_band_plan
     if result.status != ("incomplete" if is_incomplete else "solved"):
         yield f"the status of {result} contradicts its lists"
-
-
-def _list_excluded(operator: str, problem: Problem, whole: Problem, inexact: set[str]) -> list[str]:
-    left_out = _list_constraints(whole, operator) - _list_constraints(problem, operator)
-    return sorted(name for peer, name, _ in left_out if peer not in inexact)
 
 
 def _may_leave_out(epoch: Epoch, operator: str, owner: str) -> bool:

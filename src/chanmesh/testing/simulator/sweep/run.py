@@ -29,6 +29,8 @@ from chanmesh.testing.simulator.sweep.scripts import (
 
 SETTLE_S = 7.0
 """Exceeds the wait of a cold start for reports, and the repair that follows it."""
+_MIN_STEP_S = 0.0015
+"""The times of the history then give the order of backups and faults."""
 _READ_TIMEOUT_S = 1.0
 _MAX_DELAY_S = 0.015
 
@@ -68,7 +70,7 @@ class ScriptRun:
             if step.delay_s is None:
                 self._settle()
             else:
-                self._reader.run_for(step.delay_s)
+                self._reader.run_for(max(step.delay_s, _MIN_STEP_S))
         self._heal()
 
     def _settle(self) -> None:
