@@ -2,7 +2,7 @@
 
 import pytest
 
-from chanmesh.core.leader import StartKind, mark_restored
+from chanmesh.core.leader import StartKind, mark_restored, recovery
 from chanmesh.errors import ConflictError
 from chanmesh.wire.control import UNSEALED_UPDATE, LinkVote, Presence, RecoveryState, ReportKind, SkipReason
 from tests.support.scripted_leader import DIGEST, ScriptedLeader
@@ -145,3 +145,14 @@ def test_lost_epoch_after_a_false_confirmation_makes_every_record_uncertain_agai
     assert script.send_sync("b").is_certain
     script.send_sync("a")
     assert not script.send_sync("b").is_certain and script.leader.get_status(script.now).registry == "behind"
+
+
+def test_backlog_of_reports_at_the_timeout_lists_no_member_that_has_reported(script, monkeypatch):
+    monkeypatch.setattr(recovery, "MAX_STEP_MEMBER_COUNT", 1)
+    monkeypatch.setattr(recovery, "BATCH_INTERVAL_S", TIMEOUT_S)
+    script.start_term(StartKind.COLD)
+    for operator in "abc":
+        script.send_report(operator)
+    script.run_for(TIMEOUT_S)
+    for operator in "abc":
+        assert script.find_answer(operator) and not any(each.unreported for each in script.entries[operator])

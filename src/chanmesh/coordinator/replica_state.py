@@ -127,7 +127,8 @@ class ReplicaState:
     async def save_regularly(self) -> None:
         while True:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._is_save_due.wait(), SAVE_INTERVAL_S)
+                async with asyncio.timeout(SAVE_INTERVAL_S):
+                    await self._is_save_due.wait()
             self._is_save_due.clear()
             await asyncio.shield(self.save_changes())
 

@@ -28,6 +28,10 @@ class LinkComparison:
         self._unmatched: defaultdict[str, set[str]] = defaultdict(set)
         """For each name, the members whose unverified links to it did not match at the last comparison."""
 
+    def forget_all(self) -> None:
+        for table in (self._reports, self._unverified, self._holders, self._unmatched):
+            table.clear()
+
     def forget_member(self, operator: str) -> None:
         self._reports.pop(operator, None)
         self._unverified.pop(operator, None)
@@ -64,7 +68,7 @@ class LinkComparison:
             digests[intern(peer)] = other_digest if other_digest == digest else digest
             if other_digest is None:
                 self._holders[peer].add(operator)
-            if other_digest != digest:
+            if other_digest != digest and (peer in self._reports or not self._registry.is_in_force(peer)):
                 differing.append(peer)
         for peer in sorted(self._holders.pop(operator, set()).union(previous.digests).difference(digests)):
             if operator in self._reports.get(peer, _NO_REPORT).digests:
@@ -114,8 +118,9 @@ class LinkComparison:
     # Unverified links
 
     def set_unverified(self, operator: str, sync: Sync) -> None:
-        if sync.link_digests:
-            self._unverified[operator] = LinkReport(sync.applied_epoch, dict(sync.link_digests))
+        report = LinkReport(sync.applied_epoch, dict(sync.link_digests))
+        if report.digests and self._is_recent(operator, report):
+            self._unverified[operator] = report
         else:
             self._unverified.pop(operator, None)
 
@@ -152,6 +157,7 @@ class LinkComparison:
     # Digests
 
     def _is_recent(self, operator: str, report: LinkReport) -> bool:
+        """Only such reports are kept, and only while the record of `operator` stays certain."""
         registry, epoch = self._registry, report.applied_epoch
         return (
             epoch >= registry.certainty_epoch
@@ -165,16 +171,15 @@ class LinkComparison:
         epoch = max(
             self._rule.get_link_epoch(operator, peer), get_reset_epoch(operator), get_reset_epoch(peer)
         )
-        return report.applied_epoch >= epoch and self._is_recent(operator, report)
+        return report.applied_epoch >= epoch
 
     def _is_unverified(self, operator: str, peer: str) -> bool:
         report = self._unverified.get(operator, _NO_REPORT)
         return peer in report.digests and self._is_current(operator, report, peer)
 
     def _find_verified_digest(self, operator: str, peer: str) -> bytes:
-        if self._registry.is_absent(operator):
-            return _NO_LINK
-        report = self._reports.get(operator, _NO_REPORT)
+        if (report := self._reports.get(operator)) is None:
+            return _NO_LINK if self._registry.is_absent(operator) else _UNKNOWN
         if self._is_unverified(operator, peer) or not self._is_current(operator, report, peer):
             return _UNKNOWN
         return report.digests.get(peer, _NO_LINK)

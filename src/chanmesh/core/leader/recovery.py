@@ -11,9 +11,9 @@ timeout. A restart at which every member is online therefore lists nobody. `mode
 rules.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Mapping
-from itertools import filterfalse, islice
+from itertools import filterfalse
 from math import inf
 
 from chanmesh.core.leader.commit import CommitRule, is_joint_link
@@ -32,7 +32,7 @@ from chanmesh.wire.control import RecoveryState, Report, ReportAnswer, ReportKin
 
 BATCH_INTERVAL_S = 0.25
 """Each batch is an epoch, and changes the result of every hub whose neighbours it holds."""
-MAX_BATCH_SIZE = 1_000
+MAX_STEP_MEMBER_COUNT = 1_000
 """Bounds the duration of one step. The next step continues a larger batch."""
 
 
@@ -46,13 +46,17 @@ class RegistryRecovery:
         self._listings = ListingTable(self._registry)
         self._pending: dict[str, None] = {}
         """The members whose last sync has a report or digests that a batch has yet to handle."""
+        self._batch: deque[str] = deque()
+        """The pending members of the running batch. Its answers follow all its reports."""
         self._accepted: dict[str, Report] = {}
         """The reports that await their answers."""
+        self._due: deque[str] = deque()
+        """The members whose answers may no longer have to wait."""
         self._awaited: defaultdict[str, dict[str, None]] = defaultdict(dict)
         """For each name, the members whose answers wait for its report."""
         self._unanswered: set[str] = set()
         """The members that had a record at this term's last cold start, and have had no answer since."""
-        self._batch_at = -inf
+        self._batch_at, self._is_answering = -inf, False
 
     # Cold starts
 
@@ -61,6 +65,7 @@ class RegistryRecovery:
         self._registry.announce_cold_start(highest_epoch)
         self._sessions.await_reports(now)
         self._accepted.clear()
+        self.links.forget_all()
         self._unanswered = set(self._registry.records)
         self._sessions.add_recipients(self._sessions.sessions, is_broadcast=True)
 
@@ -109,7 +114,8 @@ class RegistryRecovery:
         for lister in self._listings.remove_name(operator):
             if lister not in joint:
                 self.links.check_end(lister, operator)
-        self._schedule_members((*self.links.take_unmatched(operator), *self._awaited.pop(operator, ())))
+        self._schedule_members(self.links.take_unmatched(operator))
+        self._due += self._awaited.pop(operator, ())
         self._sessions.republish((operator,))
 
     def _start_listings(self, operator: str) -> None:
@@ -199,25 +205,28 @@ class RegistryRecovery:
     def _end_report_timeout(self) -> None:
         self._sessions.stop_awaiting_reports()
         self._awaited.clear()
-        self._schedule_members(self._accepted)
+        self._due += self._accepted
 
     def step(self, now: float) -> float:
         """Handle the reports and digests of the pending members. Return when to step again."""
         sessions = self._sessions
-        if (deadline := sessions.report_deadline) is not None:
+        is_busy = self._batch or (self._is_answering and self._due)
+        if self._pending and now >= self._batch_at and not is_busy:
+            self._batch, self._pending, self._batch_at = deque(self._pending), {}, now + BATCH_INTERVAL_S
+        if (deadline := sessions.report_deadline) is not None and not self._pending:
             has_unknown_members = self._registry.certainty == "behind" or not self._registry.records
             if now >= deadline or not (self._unanswered or has_unknown_members):
                 self._end_report_timeout()
+        for operator in _take_share(self._batch):
+            if self._handle_sync(operator):
+                self._due.append(operator)
         # A member that has yet to connect may know a later epoch, if the clock has gone back.
-        batch_at = max(self._batch_at, sessions.answer_deadline)
-        if self._pending and now >= batch_at:
-            batch = list(islice(self._pending, MAX_BATCH_SIZE))
-            self._pending = dict.fromkeys(islice(self._pending, MAX_BATCH_SIZE, None))
-            batch_at = self._batch_at = now if self._pending else now + BATCH_INTERVAL_S
-            for operator in [name for name in batch if self._handle_sync(name)]:
-                self._pending.pop(operator, None)
-                self._answer_if_due(operator)
-        return min(batch_at if self._pending else inf, sessions.report_deadline or inf)
+        answer_at = now if self._batch else max(now, sessions.answer_deadline)
+        self._is_answering = not self._batch and answer_at == now
+        for operator in _take_share(self._due) if self._is_answering else ():
+            self._answer_if_due(operator)
+        batch_at = max(now, self._batch_at) if self._pending else sessions.report_deadline or inf
+        return min(batch_at, answer_at if self._batch or self._due else inf)
 
     def finish_step(self) -> None:
         self._listings.write_lists()
@@ -237,11 +246,7 @@ class RegistryRecovery:
             if self._holds_record(operator, sync) and sync.state_epoch == record.state_epoch:
                 self._handle_current_sync(operator, sync)
             return False
-        is_repeated = accepted is not None and (accepted.gap_id, accepted.kind) == (
-            report.gap_id,
-            report.kind,
-        )
-        if not is_repeated and not self._accept_report(operator, sync, report):
+        if not _is_repeated(accepted, report) and not self._accept_report(operator, sync, report):
             return False
         self._accepted[operator] = report
         if report.kind in (ReportKind.HELD, ReportKind.ADOPTED):
@@ -285,7 +290,7 @@ class RegistryRecovery:
         registry.update_record(operator, is_lost=not (is_held or registry.is_absent(operator)))
         if is_held and sync.link_report is not None and not was_certain:
             self._record_links(operator, sync.link_report.digests | sync.link_digests, report.held_epoch)
-        self._schedule_members(self._awaited.pop(operator, ()))
+        self._due += self._awaited.pop(operator, ())
         return True
 
     def _has_same_state(self, operator: str, report: Report) -> bool:
@@ -330,7 +335,10 @@ class RegistryRecovery:
                     self._start_listings(peer)
 
     def _answer_if_due(self, operator: str) -> None:
-        registry, sync = self._registry, self._sessions.sessions[operator].sync
+        registry, session = self._registry, self._sessions.sessions.get(operator)
+        if session is None or not _is_repeated(self._accepted.get(operator), session.sync.report):
+            return  # A later batch handles the member's next sync.
+        sync = session.sync
         neighbours = registry.find_neighbours(operator) or ()
         linked = tuple(sync.link_report.digests) if sync.link_report else ()
         if self._sessions.report_deadline is not None:
@@ -404,3 +412,14 @@ class RegistryRecovery:
 
 def _is_whole(summary: StateSummary) -> bool:
     return summary.record is not None and summary.neighbours is not None
+
+
+def _is_repeated(accepted: Report | None, report: Report | None) -> bool:
+    if accepted is None or report is None:
+        return False
+    return (accepted.gap_id, accepted.kind) == (report.gap_id, report.kind)
+
+
+def _take_share(members: deque[str]) -> list[str]:
+    """Remove and return the members that one step handles."""
+    return [members.popleft() for _ in range(min(len(members), MAX_STEP_MEMBER_COUNT))]
