@@ -2,7 +2,7 @@
 
 import pytest
 
-from chanmesh.core.leader import StartKind, mark_restored, recovery
+from chanmesh.core.leader import Removal, StartKind, mark_restored, recovery
 from chanmesh.errors import ConflictError
 from chanmesh.wire.control import UNSEALED_UPDATE, LinkVote, Presence, RecoveryState, ReportKind, SkipReason
 from tests.support.scripted_leader import DIGEST, ScriptedLeader
@@ -156,3 +156,12 @@ def test_backlog_of_reports_at_the_timeout_lists_no_member_that_has_reported(scr
     script.run_for(TIMEOUT_S)
     for operator in "abc":
         assert script.find_answer(operator) and not any(each.unreported for each in script.entries[operator])
+
+
+def test_earlier_key_replacement_adds_no_listing_to_a_restart(script):
+    script.start_term(StartKind.COLD)
+    script.leader.set_removal("a", Removal(0, is_current=False), is_copy=True)
+    for operator in "abc":
+        script.send_report(operator)
+    script.run_for(TIMEOUT_S)
+    assert not any(each.unreported or each.differing_links for each in script.entries["b"])

@@ -177,10 +177,8 @@ class RegistryRecovery:
             self.remove_member(operator, is_announced=False)
             if is_linked:
                 record_linked_member(registry, operator, record.linked_epoch)
-        if not registry.is_certain(operator):
-            self._start_listings(operator)
-        elif not was_certain:
-            self._end_listings(operator)
+        if was_certain != registry.is_certain(operator):
+            (self._start_listings if was_certain else self._end_listings)(operator)
 
     # Reports
 
