@@ -6,6 +6,8 @@ import pytest
 from click.testing import CliRunner
 
 from chanmesh.cli.main import main
+from chanmesh.core.recovery.stamps import StampLog
+from chanmesh.testing.simulator.sweep import cases
 from chanmesh.testing.workloads.files import Change, read_results, write_changes, write_scenario
 from chanmesh.testing.workloads.generate import generate_scenario
 
@@ -71,10 +73,30 @@ def test_seeds_give_the_same_report_on_one_process_and_on_two():
     assert (reports[0]["seed_count"], reports[0]["failure_count"]) == (10, 0)
 
 
+def test_failed_sweep_prints_a_script_that_reproduces_the_violation(monkeypatch):
+    few_cases = [case for case in cases.iterate_cases(range(1), 1) if case.faults[0].action == "rollback"][
+        ::32
+    ]
+    monkeypatch.setattr(cases, "iterate_cases", lambda seeds: few_cases)
+    arguments = ("--seeds", "1", "--sweep", "--processes", 1)
+    assert json.loads(run_simulate(*arguments).stdout)["failure_count"] == 0
+    monkeypatch.setattr(StampLog, "is_foreign", lambda *_: False)
+    outcome = run_simulate(*arguments)
+    script, violation = next(iter(json.loads(outcome.stdout)["failures"].items()))
+    assert outcome.exit_code == 1
+    repeated = run_simulate("--script", script)
+    assert (repeated.exit_code, json.loads(repeated.stdout)["violations"][0]) == (1, violation)
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [
         ([], "either SCENARIO or --seeds"),
+        (["--script", "a.lose", "--seeds", "1"], "or else --script"),
+        (["--script", "a.explode"], "the action is 'explode'"),
+        (["--script", "a.claim"], "claim needs another member"),
+        (["--script", "a.lose", "--faults"], "--faults does not apply with --script"),
+        (["--seeds", "1", "--sweep", "--losses"], "--losses does not apply with --sweep"),
         (["--seeds", "9..1"], "--seeds is '9..1'"),
         (["--seeds", "1", "--nightly"], "--nightly does not apply"),
         (["--seeds", "1", "--search-option", "max_levl=1"], "did you mean 'max_level'"),

@@ -10,7 +10,7 @@ from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.fault_model import has_undetectable_fault
-from chanmesh.testing.simulator.history import Epoch, History
+from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 
 _MAX_VIEW_COUNT = 64
 """Further combinations of lost commits are not tried, so an answer that needs one is reported."""
@@ -62,8 +62,8 @@ def _list_views(history: History, epoch: Epoch) -> list[_View]:
         or has_undetectable_fault(history, name, states[-1].epoch.time, inf)
         for name, states in outdated.items()
     }
-    options = [
-        [state.revision for state in states] + [epoch.in_force.get(name)] * is_record_possible[name]
+    options: list[list[SavedRevision | None]] = [
+        [*(state.revision for state in states), *[epoch.in_force.get(name)] * is_record_possible[name]]
         for name, states in outdated.items()
     ]
     views = []
