@@ -6,9 +6,10 @@ import pytest
 
 from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.coordinator.backup import read_backup, restore_backup
-from chanmesh.core.leader import Leader, Removal, StartKind, TermStart
+from chanmesh.core.leader import Leader, Removal
 from tests.support.control_plane import Cooperative, create_token, wait_for_solution, wait_until
 from tests.support.coordinator import PAIRS, RestorableCooperative, request_channel, solve_channels
+from tests.support.scripted_leader import create_term_start
 from tests.support.transport import run_async
 
 
@@ -175,15 +176,7 @@ async def test_restore_keeps_a_removal_that_only_the_replaced_registry_knows(tmp
 
 def test_removal_in_a_later_epoch_starts_a_recovery():
     """Otherwise the next recovery would drop each state that the readmitted member commits meanwhile."""
-    start = TermStart(
-        kind=StartKind.FIRST,
-        minimum_epoch=0,
-        seen_epoch=0,
-        removals={},
-        saved_revisions={},
-        list_member_names=tuple,
-    )
-    leader = Leader({}, 0.0, start)
+    leader = Leader({}, 0.0, create_term_start())
     leader.set_removal("alder", Removal(1_000, is_current=False))
     leader.step(0.0)
     assert leader.epoch >= 1_000
@@ -221,3 +214,30 @@ async def test_restore_keeps_an_offline_member_whose_key_was_replaced_since(tmp_
         await registry.close()
         await cooperative.start_replica()
         assert (await cooperative.get_member_states())["alder"] == "offline"
+
+
+@pytest.mark.parametrize("is_started", [False, True])
+@run_async
+async def test_second_readmission_drops_no_link_of_a_lost_one(tmp_path, is_started):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        _, birch = await cooperative.start_pair()
+        await cooperative.save_backup()
+        await cooperative.client.revoke_member("alder")
+        cedar = cooperative.provision("cedar")
+        await (await cooperative.connect_host(cedar)).client.close()
+        await cooperative.stop_agent("alder")
+        await cooperative.join_operator("alder", is_replacement=True)
+        await wait_for_solution([await cooperative.restart_agent("alder"), birch])
+        for operator in ("alder", "birch"):
+            await cooperative.stop_agent(operator)
+        (tmp_path / "birch" / "revocations.json").unlink()
+        await cooperative.restart_after_loss("disk")
+        await (await cooperative.connect_host(cedar)).client.close()
+        shutil.rmtree(tmp_path / "alder")
+        await cooperative.join_operator("alder", is_replacement=True)
+        if is_started:
+            alder = await cooperative.restart_agent("alder")
+            await wait_until(lambda: alder.get_status().state not in ("connecting", "recovering"))
+        birch = await cooperative.restart_agent("birch")
+        await wait_until(birch.read_assignment)
+        assert (await request_channel(birch, 1)).waiting_for == ("alder",)
