@@ -118,7 +118,7 @@ class VariantSelector:
         has_released_unit = len(keys) < sum(len(unit.keys) for unit in units)
         if not (has_released_unit or needs_shared_move(committed, kept_cells)):
             return None
-        revision = store_variant(self._context, revision, self._build_variant(keys, kept_cells))
+        revision = store_variant(self._context, revision, self._build_variant(keys, kept_cells), True)
         named = committed.get_index(revision.completed).declarations
         return revision.include_peers(peer for peer in revision.deferred if peer not in named)
 

@@ -73,13 +73,18 @@ def build_trial_index(context: AgentContext, revision: Revision, variant: Varian
     return DeclarationIndex(document, committed.header.secret, base, revision.suspended, superseded)
 
 
-def store_variant(context: AgentContext, revision: Revision, variant: Variant) -> Revision:
-    """Return the name of `variant`, with the deferred members of `revision`. Equal variants share one."""
+def store_variant(
+    context: AgentContext, revision: Revision, variant: Variant, is_move: bool = False
+) -> Revision:
+    """Return the name of `variant`, with the deferred members of `revision`. Equal variants share one.
+
+    With `is_move`, it is not the name in force, under which every cell may stay on a withdrawn channel.
+    """
     rows, in_force = context.revisions.variants, context.committed.header.in_force
     first = in_force.variant if in_force.number == revision.number else 0
     if not (variant.is_partial or first):
         return replace(revision, variant=0)
-    number = next((each for each, row in rows.items() if each >= first and row == variant), 0)
+    number = next((each for each, row in rows.items() if each >= first + is_move and row == variant), 0)
     if not number:
         # The step is random, so that two copies of a store do not give one number to different variants.
         number = max([first, *rows]) + 1 + int.from_bytes(context.random_bytes(4))
