@@ -12,6 +12,7 @@ import gc
 import json
 import logging
 import multiprocessing
+import os
 import signal
 import subprocess
 import sys
@@ -31,6 +32,7 @@ from chanmesh.coordinator.admin import CooperativeStatus
 from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.storage.marks import build_join_rows, create_recovery_key
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
@@ -51,7 +53,7 @@ class SingleAgentHost(ControlListener):
         self._change_log = change_log
         self._open_changes: dict[int, float] = {}
         self._operator = credentials.operator
-        self._store = SimulatedStore()
+        self._store = SimulatedStore(build_join_rows(create_recovery_key(os.urandom), is_first=True))
         self._agent = Agent(self._operator, self._store)
         self._timer: asyncio.TimerHandle | None = None
         self.client = ControlClient([credentials], self)

@@ -104,6 +104,7 @@ async def measure_restart(cluster: HubCluster) -> Report:
 async def observe_stage(cluster: HubCluster, stage: Stage) -> Report:
     """Read open loop, in turn the latest epoch, which needs the registry, and an epoch by number."""
     client = cluster.driver.get_agent_client(HUB)
+    solved_epoch = (await client.get_status()).epoch
 
     async def time_read(due_at: float, epoch: int | None) -> float:
         await client.get_assignment(epoch=epoch)
@@ -121,7 +122,7 @@ async def observe_stage(cluster: HubCluster, stage: Stage) -> Report:
     sampling, reads, due_at = asyncio.create_task(sample_metrics()), [], time.monotonic()
     while (due_at := due_at + API_PROBE_INTERVAL_S) < stage.ends_at:
         await asyncio.sleep(max(due_at - time.monotonic(), 0))
-        reads.append(asyncio.create_task(time_read(due_at, 1 if len(reads) % 2 else None)))
+        reads.append(asyncio.create_task(time_read(due_at, solved_epoch if len(reads) % 2 else None)))
     latencies_s, samples = await asyncio.gather(*reads), await sampling
     (first_at, first), (last_at, last) = samples[0], samples[-1]
 

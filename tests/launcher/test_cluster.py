@@ -1,6 +1,7 @@
 import asyncio
 import json
 import os
+import re
 import subprocess
 import sys
 import tarfile
@@ -39,12 +40,12 @@ def test_addition_refutation_and_retraction(tmp_path, monkeypatch):
     monkeypatch.setattr(keys, "OPERATORS_PER_BATCH", 20)
 
     async def check_cluster(cluster, session):
-        (change,) = session.generate_changes(1)
+        (change,), first_epoch = session.generate_changes(1), (await cluster.driver.get_leader_status()).epoch
         await session.apply_changes([change])
         with monkeypatch.context() as patch:
             patch.setattr(polling, "POLLS_PER_WORKER", 20)
             results = {result.operator: result for result in await session.verify_solution()}
-        assert {result.epoch for result in results.values()} == {2}
+        assert {result.epoch for result in results.values()} == {first_epoch + 1}
         assert change.patch["cells"].keys() <= results[change.operator].assignment.keys()
 
         client = cluster.driver.get_agent_client(change.operator)
@@ -75,7 +76,7 @@ def test_solve_reports_its_own_epoch_after_that_of_a_change(tmp_path, monkeypatc
         outcome = await cluster.driver.solve("nightly")
         history = (await cluster.driver.get_leader_status()).history
         assert [summary.kind for summary in history] == ["cold", "change", "nightly"]
-        assert {result.epoch for result in outcome.results} == {3}
+        assert {result.epoch for result in outcome.results} == {history[0].epoch + 2}
 
     run_on_cluster(tmp_path, ClusterOptions(process_count=1), check_cluster)
 
@@ -99,7 +100,9 @@ def test_replicated_cluster_decides_after_each_kind_of_process_fails(tmp_path):
 def test_cluster_resumes_after_down(tmp_path, monkeypatch):
     directory = ("--data-dir", tmp_path / "cluster")
     try:
-        assert "Epoch 1 is solved" in run_chanmesh("cluster", "up", VALLEY, *directory).stdout
+        first_epoch = int(
+            re.findall(r"Epoch (\d+) is solved", run_chanmesh("cluster", "up", VALLEY, *directory).stdout)[0]
+        )
         assert "already holds" in run_chanmesh("cluster", "up", VALLEY, *directory, expected_code=2).stderr
         run_chanmesh("cluster", "env", "oak", *directory, expected_code=2)
         run_chanmesh("cluster", "down", *directory)
@@ -111,7 +114,11 @@ def test_cluster_resumes_after_down(tmp_path, monkeypatch):
         output = run_chanmesh("cluster", "solve", "--cold", *directory).stdout
         status = json.loads(run_chanmesh("cluster", "status", "--json", *directory).stdout)
         assert f"Epoch {status['epoch']} is solved" in output
-        assert (status["epoch"] > 1, status["verdict"], status["online_count"]) == (True, "solved", 5)
+        assert (status["epoch"] > first_epoch, status["verdict"], status["online_count"]) == (
+            True,
+            "solved",
+            5,
+        )
         setting = run_chanmesh("cluster", "env", *directory).stdout.removeprefix("export ").strip()
         monkeypatch.setenv(*setting.split("=", 1))
         assert json.loads(run_chanmesh("cooperative", "status", "--json").stdout)["epoch"] == status["epoch"]
@@ -148,7 +155,8 @@ def test_demo(tmp_path):
     completed = subprocess.run(["bash", script], capture_output=True, text=True, env=environment)
     assert completed.returncode == 0, completed.stderr
     assert "harbour" in completed.stdout
-    assert "Epoch 2: solved" in completed.stdout
+    first_epoch = int(re.findall(r"Epoch (\d+) is solved", completed.stdout)[0])
+    assert f"Epoch {first_epoch + 1}: solved" in completed.stdout
     assert list_processes(tmp_path) == []
 
 

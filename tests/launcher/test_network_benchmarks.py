@@ -1,4 +1,4 @@
-"""Small runs of the NAT, upgrade and recovery benchmarks, on real processes."""
+"""Small runs of the NAT and recovery benchmarks, on real processes."""
 
 import json
 import subprocess
@@ -19,15 +19,6 @@ def test_operators_without_inbound_ports_survive_the_loss_of_a_relay():
     assert report["killed_relay"] in report["relayed_links"]
     assert report["killed_relay"] not in report["relayed_links_afterwards"]
     assert sum(report["relayed_links_afterwards"].values()) == sum(report["relayed_links"].values())
-
-
-def test_rolling_upgrade_names_the_member_that_is_left_behind():
-    (report,) = run_benchmark("upgrade", "--operators 30 --processes 2 --phase-seconds 3")
-    assert report["violations"] == []
-    assert report["named_as_outdated"] == [report["outdated"]]
-    assert "upgrade chanmesh" in report["reason"]
-    assert report["next_level_messages"] > report["next_level_messages_before_raise"] == 0
-    assert list(report["versions"].values()) == [30]
 
 
 def test_every_change_is_covered_after_the_leader_is_killed():

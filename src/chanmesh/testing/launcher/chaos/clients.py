@@ -34,6 +34,8 @@ MAX_CONCURRENT_READ_COUNT = 500
 MAX_FOLLOWER_COUNT = 20
 BLOCKED_WAIT_FRACTION = 0.75
 """After this share of the recovery timeout, a change that is still blocked is left to the checker."""
+DEFERRAL_DELAY_S = 8.0
+"""After the last repair, a replacement gets this long for its neighbours' votes."""
 LISTING_COUNT = 300
 NEIGHBOUR_READ_COUNT = 8
 """How many neighbours are asked for the epoch that covered a change, so that its links can be checked."""
@@ -54,6 +56,8 @@ class _Writer:
     revision: int = 1
     backlog: deque[tuple[JsonObject, ChangeTiming]] = field(default_factory=deque)
     needs_replacement: bool = False
+    defers_offline: bool = False
+    """Its replacement has waited for another frozen member, so the operator applies it without that vote."""
     is_suspended: bool = False
     """While its disk is replaced, so that no second task starts."""
     task: asyncio.Task[None] | None = None
@@ -85,7 +89,7 @@ class ClientLoad:
         self._failure: BaseException | None = None
         self._followed: set[str] = set()
         self._stream_ended = asyncio.Event()
-        self._blocked_after = math.inf
+        self._healed_at = self._blocked_after = math.inf
         for change in earlier_changes:
             writer = self._get_writer(change.operator)
             writer.document, writer.revision = merge_patch(writer.document, change.patch), writer.revision + 1
@@ -142,6 +146,7 @@ class ClientLoad:
         tasks = [writer.task for writer in writers if writer.task is not None]
         for writer in writers:
             writer.needs_replacement = writer.is_suspended = True
+            writer.defers_offline = False
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
@@ -165,7 +170,8 @@ class ClientLoad:
     ) -> None:
         """Call once every fault is repaired. A missed `timeout_s` is for the checker to report."""
         self._recorder.record_healing(timeout_s)
-        deadline = self._recorder.get_time() + timeout_s
+        self._healed_at = self._recorder.get_time()
+        deadline = self._healed_at + timeout_s
         self._blocked_after = self._recorder.get_time() + BLOCKED_WAIT_FRACTION * timeout_s
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
@@ -223,7 +229,7 @@ class ClientLoad:
                 await self._wait_for_session(operator)
                 change_count = len(writer.backlog)
                 write = await self._recorder.write_document(
-                    operator, "PUT", {"accepted": {}, "declined": {}} | writer.document
+                    operator, "PUT", {"accepted": {}, "declined": {}} | writer.document, writer.defers_offline
                 )
             else:
                 change_count = 1
@@ -240,7 +246,8 @@ class ClientLoad:
         """Wait until the agent is frozen, or has resumed and gives a result without the operator's help."""
         while True:
             status = await self._recorder.read_status(operator)
-            if status is not None and (status.state == "frozen" or await self._read_assignment(operator)):
+            is_compared = status is not None and status.state not in ("connecting", "recovering")
+            if status and is_compared and (status.state == "frozen" or await self._read_assignment(operator)):
                 return
             await asyncio.sleep(RETRY_INTERVAL_S)
 
@@ -262,6 +269,8 @@ class ClientLoad:
             is_decided = result is not None and result.status != "pending"
             if result and is_decided and result.revision >= revision and result.epoch > query.get("after", 0):
                 return result
+            if result and result.channels is None:
+                await self._defer_frozen_neighbours(operator)
             if (
                 result
                 and result.epoch > query.get("after", 0)
@@ -270,6 +279,18 @@ class ClientLoad:
             ):
                 return result
             await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _defer_frozen_neighbours(self, operator: str) -> None:
+        """Frozen members can wait for each other's votes. Their operators end that with `--defer-offline`."""
+        writer = self._writers.get(operator)
+        if writer is None or self._recorder.get_time() < self._healed_at + DEFERRAL_DELAY_S:
+            return
+        status = await self._recorder.read_status(operator)
+        is_idle = not writer.defers_offline and (writer.task is None or writer.task.done())
+        if is_idle and status is not None and status.state == "blocked":
+            writer.needs_replacement = writer.defers_offline = True
+            writer.task = self._start_task(self._write_backlog(operator, writer))
+            await asyncio.wait([writer.task])
 
     async def _wait_for_coverage(self, operator: str) -> Result:
         return await self._wait_for_result(

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable, Iterable, Mapping
+from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -141,10 +142,16 @@ class Recorder:
         )
         return True
 
-    async def write_document(self, operator: str, method: Literal["PUT", "PATCH"], body: JsonObject) -> Write:
+    async def write_document(
+        self, operator: str, method: Literal["PUT", "PATCH"], body: JsonObject, defers_offline: bool = False
+    ) -> Write:
         """Repeat the write under one idempotency key until it is acknowledged or refused."""
         client, key = self.clients[operator], f"history-{self._started_at}-{next(self._serials)}"
-        send = client.replace_document if method == "PUT" else client.patch_document
+        send = (
+            partial(client.replace_document, defer_offline=defers_offline)
+            if method == "PUT"
+            else client.patch_document
+        )
         while True:
             write = Write(**self._start_request(operator), method=method, key=key, body=body)
             try:
