@@ -126,7 +126,8 @@ def test_dead_replicas_stay_listed_until_the_addresses_leave_them_out(browser, t
         for index in (follower, leader):
             wait_for_text(browser, "#replicas", f"{cooperative.addresses[index]}\ndown since")
         assert "2 of 3 down" in run_command(live, "status")
-        wait_for_text(browser, "#history", "recovery")
+        wait_for_text(browser, "#history", "change")
+        assert "recovery" not in read_text(browser, "#history")  # The survivor had followed the leader.
         assert "None yet." in read_text(browser, "#runs")
 
         live.run_coroutine(cooperative.start_replica(follower))

@@ -39,6 +39,8 @@ class Shell:
             "CHANMESH_API_LISTEN": "127.0.0.1:0",
         }
         self.jobs = {}
+        self.epochs = {}
+        """The documented number of an epoch to that of this run."""
         self.substitutions = {":7410": f":{coordinator_port}", ":7402": ":0", ":7403": ":0"}
 
     def start_process(self, arguments, **options):
@@ -62,6 +64,7 @@ class Shell:
     def run_line(self, line):
         for old, new in self.substitutions.items():
             line = line.replace(old, new)
+        line = re.sub(r"(?<=diff )\d+", lambda match: self.epochs[match[0]], line)
         program, *arguments = shlex.split(line, comments=True)
         if program == "export":
             self.environment.update(argument.split("=") for argument in arguments)
@@ -105,7 +108,7 @@ def test_quickstart(shell):
         for documented, actual in zip(
             *(re.findall(r"Epoch (\d+),", text) for text in (step, output)), strict=False
         ):
-            shell.substitutions[f"diff {documented}"] = f"diff {actual}"
+            shell.epochs.setdefault(documented, actual)
 
     with (shell.directory / "channels.csv").open(encoding="utf-8-sig", newline="") as file:
         rows = list(csv.DictReader(file))
