@@ -25,7 +25,9 @@ from chanmesh.coordinator import backup as registry_backup
 from chanmesh.coordinator.leadership.rotation import Rotation
 from chanmesh.coordinator.leadership.tables import CORE_PREFIX, Table
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
+from chanmesh.core.agent.editing import create_replacement
 from chanmesh.errors import InputError
+from chanmesh.model.consent import CHANGE_KINDS
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.result import Result
@@ -107,6 +109,8 @@ class StoredCooperative(Cooperative):
             # An upgrade keeps the directory, but its change time would show the extracted one to be a copy.
             marker_path.write_bytes(marker_path.read_bytes().split()[0])
         super().__init__(path)
+        self.confirms_registry = False
+        """The upgrade's step `confirm-registry` precedes the start of the agents."""
         self.has_open_attempt = name.startswith("open-")
         self.expected = json.loads((path / "expected.json").read_text())
         self.documents, self.revisions = self.expected["documents"], self.expected["revisions"]
@@ -116,6 +120,8 @@ class StoredCooperative(Cooperative):
 
     async def __aenter__(self):
         await super().__aenter__()
+        if self.confirms_registry:
+            await self.client.confirm_registry()
         settings = HostSettings(self.path / "agents")
         self.host = await self.enter_async_context(Host(settings))
         self.services = self.host.services
@@ -193,7 +199,15 @@ class StoredCooperative(Cooperative):
         assert not {name: metrics[name] for name in RECOVERY_METRICS if metrics.get(name)}
         assert not self.replicas[0].counters["leader_failures"]
 
+    async def confirm_document(self, operator):
+        """Apply the latest document of the frozen `operator`."""
+        service = self.services[operator]
+        await wait_until(lambda: service.get_status().state == "frozen")
+        edit = create_replacement(parse_document(self.documents[operator]), confirmed=CHANGE_KINDS)
+        self.revisions[operator] = (await service.edit_document(edit)).revision
+
     def restore_operator_backup(self):
+        self.confirms_registry = True
         directory = OperatorDirectory(self.path / "agents" / "a")
         directory.create_token()
         with contextlib.closing(sqlite3.connect(self.path / "a.backup", isolation_level=None)) as backup:
@@ -418,14 +432,19 @@ async def test_backup_of_unfinished_work_is_restored(tmp_path, release, name, is
         await cooperative.solve_change("a", [7])
 
 
-@parametrize_fixtures("lost-document", "open-rejoin", "lost-link", "open-rebuild", "remembered-link")
+@parametrize_fixtures(
+    "lost-document", "open-rejoin", "lost-link", "open-rebuild", "remembered-link", "old-store"
+)
 @run_async
 async def test_unfinished_recovery_is_finished(tmp_path, release, name):
     async with StoredCooperative(tmp_path, release, name) as cooperative:
         services = cooperative.services
-        if name == "lost-document":
-            document = parse_document(cooperative.documents["c"])
-            cooperative.revisions["c"] = await services["c"].replace_document(document)
+        frozen = [
+            operator for operator, service in services.items() if service.get_status().state == "frozen"
+        ]
+        print("FROZEN", release, name, frozen, file=open("/tmp/store/frozen", "a"))
+        for operator in frozen:
+            await cooperative.confirm_document(operator)
 
         async def is_solved():
             return {(await service.read_assignment()).status for service in services.values()} == {"solved"}

@@ -71,9 +71,11 @@ def test_change_that_needs_the_fixed_member_to_move_stays_blocked(fault, channel
     assert 1 <= len(relaxed) <= cooperative.cluster.leader.leader.counters["blocked_count"]
     assert not cooperative.get_leader_status().attempts
     assert cooperative.read_latest("b").assignment == {"x": 3}
-    cooperative.set_channels("a", [1, 4])  # The reused engine has its link to f again.
+    is_pinned = fault == "lost disk and registry"  # Nobody knows the channel of f.
+    channel = 2 if is_pinned else 4
+    cooperative.set_channels("a", [1, channel])  # The reused engine has its link to f again.
     assert cooperative.wait_for_commit("a", 1)
-    assert cooperative.read_latest("a").assignment == {"x": 4}
+    assert cooperative.read_latest("a").assignment == {"x": channel}
     cooperative.check_promises()
 
 

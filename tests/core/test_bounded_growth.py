@@ -18,7 +18,6 @@ def test_logs_of_offline_members_are_bounded_together():
     cooperative.run_for(5)
     for name in "abc":
         cooperative.stop_agent(name)
-        cooperative.clients.forget_saves(name)  # For the checkers, the deleted entries are lost state.
     for channel in range(10, 40):
         cooperative.patch_document("h", {"cells": {name: {"channels": [channel]} for name in "abc"}})
         assert cooperative.wait_for_commit("h", 1)

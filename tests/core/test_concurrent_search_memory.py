@@ -6,7 +6,7 @@ from itertools import combinations
 from chanmesh.agent import memory
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import parse_document
-from chanmesh.testing.simulator import recorder
+from chanmesh.testing.simulator import attempt_recorder
 from chanmesh.wire.control import Vote
 from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation
 
@@ -30,9 +30,12 @@ def test_concurrent_searches_stay_within_the_memory_estimate_of_the_document(mon
     agent = cooperative.agents["h"].agent
     agent.load.get_max_engine_count = memory.EngineLimit(lambda: [agent.document]).get_max_count
     # The recorder would copy the hub's document for each vote, which no real agent does.
-    convert_document, converted = recorder.convert_document, recorder.convert_document(agent.document)
+    convert_document, converted = (
+        attempt_recorder.convert_document,
+        attempt_recorder.convert_document(agent.document),
+    )
     monkeypatch.setattr(
-        recorder,
+        attempt_recorder,
         "convert_document",
         lambda each: converted if each == agent.document else convert_document(each),
     )

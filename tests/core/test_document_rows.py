@@ -10,6 +10,7 @@ from chanmesh.errors import InputError
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.parsing import apply_patch, parse_document
 from chanmesh.model.patched_section import estimate_json_bytes
+from chanmesh.wire.control import Revision
 
 
 class MemoryStore(MemoryRows):
@@ -61,15 +62,15 @@ def test_patched_documents_have_exact_differences_and_sizes(constraint_count):
 def test_retained_revisions_reload_with_their_entries_in_order(constraint_count):
     generator, store = random.Random(constraint_count), MemoryStore()
     transaction = Transaction(store)
-    log, retained = RevisionLog("own", transaction, generator.randbytes), {}
+    log, retained = RevisionLog("own", transaction), {}
     for number, document in enumerate(generate_revisions(generator, constraint_count, 500), 1):
-        log.save(document, number, None)
+        log.save(document, Revision(number, number.to_bytes(8)), None)
         retained = {key: row for key, row in retained.items() if generator.random() < 0.7}
         retained[log.saved] = msgspec.json.encode(document)
         numbers = {revision.number for revision in retained}
         log.prune(min(numbers), numbers)
         store.commit_writes(transaction)
-        reloaded = RevisionLog("own", transaction, generator.randbytes)
+        reloaded = RevisionLog("own", transaction)
         assert {key: msgspec.json.encode(reloaded.find_document(key)) for key in retained} == retained
         assert len(store.scan("d")) <= 2 * len(retained)
         log = reloaded if generator.random() < 0.1 else log
@@ -77,11 +78,11 @@ def test_retained_revisions_reload_with_their_entries_in_order(constraint_count)
 
 def test_small_patches_of_a_large_document_write_little():
     store, document = MemoryStore(), create_document(5000)
-    log = RevisionLog("own", transaction := Transaction(store), random.Random(1).randbytes)
+    log = RevisionLog("own", transaction := Transaction(store))
     byte_count = 0
     for number in range(1, 201):
         document = apply_patch(document, {"constraints": {f"new{number}": create_constraint("c")}})
-        log.save(document, number, None)
+        log.save(document, Revision(number, number.to_bytes(8)), None)
         log.prune(number, ())
         byte_count += store.commit_writes(transaction)
     assert byte_count < 10 * len(msgspec.msgpack.encode(document))

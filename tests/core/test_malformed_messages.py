@@ -7,11 +7,12 @@ from msgspec import ValidationError, msgpack
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt import vote_builder
-from chanmesh.core.leader import Leader
+from chanmesh.core.leader import Leader, StartKind
 from chanmesh.wire.control import Abort, AgentMessage, AuditResult, ProofReport, Revision, Sync
 from chanmesh.wire.peer import AttemptId, AttemptKind, PeerMessage
 from tests.support.cooperative import LEADER, create_document, create_pair, create_star, wrap_method
 from tests.support.mutation import Mutator
+from tests.support.scripted_leader import create_term_start
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -62,7 +63,9 @@ def test_new_leader_keeps_the_accepted_proof_of_an_attempt_whose_audit_ends_agai
     rows = {}
 
     def run_term(root, later_member):
-        leader = Leader(dict(rows), 0.0, bytes)
+        leader = Leader(
+            dict(rows), 0.0, create_term_start(StartKind.CONTINUED if rows else StartKind.FIRST), bytes
+        )
         attempt = AttemptId(1, 7, AttemptKind.CHANGE, ("a", "b"))
         saved = Revision(1, b"r")
         report = ProofReport(7, (saved,), True, AuditResult(1, bytes(16), 1, False))

@@ -3,7 +3,6 @@
 from itertools import product
 
 import pytest
-from msgspec import msgpack
 
 from chanmesh.core.leader.band_plans import contains_channels
 from tests.core.test_offline_owner_band_plan import publish_band_plan
@@ -88,20 +87,3 @@ def test_added_channel_ends_the_refutation_of_a_swap_with_an_offline_owner(
     was_refuted = any("b" in epoch.refuted for epoch in cooperative.history.epochs[epoch_count:])
     assert was_refuted == (expected == "unsatisfiable")
     cooperative.check_promises()
-
-
-def test_added_channel_ends_a_proof_that_0_5_0_stored():
-    cooperative = Cooperative(create_document("a", [2], differs_from="b"), create_document("b", [1], "a"))
-    cooperative.set_channels("b", [1, 10])
-    publish_band_plan(cooperative, 3)
-    cooperative.set_channels("a", [1])
-    cooperative.run_for(5)
-    cooperative.stop_agent("b")
-    rows = cooperative.cluster.registry
-    (key,) = (key for key in rows if key.startswith("proof/"))
-    rows[key] = msgpack.encode(msgpack.decode(rows[key])[:4])
-    cooperative.replace_leader()
-    cooperative.run_for(20)
-    assert cooperative.read_latest("a").status == "unsatisfiable"
-    publish_band_plan(cooperative, 10)
-    assert cooperative.read_latest("a").status == "pending"

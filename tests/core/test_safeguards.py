@@ -1,5 +1,6 @@
 """Each safeguard of the epoch protocol has a race that passes with it and fails without it."""
 
+import dataclasses
 from functools import partial
 
 import pytest
@@ -311,15 +312,14 @@ def hub_loses_power_after_applying_its_log(_):
 # Votes
 
 
-def add_candidate_without_sync(add_candidate, self, *arguments):
-    needs_sync = self._transaction.needs_sync
-    add_candidate(self, *arguments)
-    self._transaction.needs_sync = needs_sync
+def cast_vote_without_sync(cast_vote, self, *arguments):
+    transaction = self._context.transaction
+    needs_sync, vote = transaction.needs_sync, cast_vote(self, *arguments)
+    transaction.needs_sync = needs_sync
+    return vote
 
 
-@register_race(
-    "durable vote", wrap_method(CommittedState, "add_candidate", add_candidate_without_sync), "behind"
-)
+@register_race("durable vote", wrap_method(VoteBuilder, "cast_vote", cast_vote_without_sync), "behind|P")
 def voter_loses_power(_):
     cooperative = create_star()
     updates = cooperative.hold_messages(LEADER, "h")
@@ -548,12 +548,17 @@ def deposed_leader_is_asked_for_a_read_index(_):
     cooperative.check_promises()
 
 
-@register_race(
-    "registry check", replace_result(RegistryRecovery, "is_registry_behind", False), "did not recover"
-)
-@register_race(
-    "minimum epoch", wrap_method(RegistryState, "__init__", lambda call, *rest: call(*rest[:-1], 0)), "P2"
-)
+def remove_clock_floor(monkeypatch):
+    initialize = Leader.__init__
+
+    def start_leader(self, stored, now, start, *arguments, **options):
+        initialize(self, stored, now, dataclasses.replace(start, minimum_epoch=0), *arguments, **options)
+
+    monkeypatch.setattr(Leader, "__init__", start_leader)
+
+
+@register_race("cold start", replace_result(RegistryRecovery, "start_cold", None), "P|did not recover")
+@register_race("minimum epoch", remove_clock_floor, "P2")
 def old_registry_decides_before_the_member_that_knows_better_returns(_):
     cooperative = create_pair()
     cooperative.stop_agent("b")
@@ -564,12 +569,12 @@ def old_registry_decides_before_the_member_that_knows_better_returns(_):
     cooperative.stop_agent("a")
     cooperative.roll_back_registry(backup)
     cooperative.start_agent("b")
-    cooperative.set_channels("b", [4])
+    cooperative.patch_document("b", {"cells": {"private": {"channels": [4]}}})
     assert cooperative.wait_for_commit("b", 10)
     earlier_count = len(cooperative.list_messages(Vote))
     cooperative.check_promises()
     assignments = [getattr(cooperative.read_latest(operator), "assignment", None) for operator in "ab"]
-    assert assignments == [{"x": 3}, {"x": 4}], "the registry did not recover"
+    assert assignments == [{"x": 3}, {"x": 2, "private": 4}], "the registry did not recover"
     new_states = [vote for vote in cooperative.list_messages(Vote)[earlier_count:] if vote.summary]
     assert not new_states, "the registry did not recover the state of a, which had to search again"
 

@@ -59,7 +59,6 @@ def test_log_of_a_member_is_bounded_and_only_a_member_that_missed_an_entry_rejoi
     cooperative.cluster.leader_options = replace(cooperative.cluster.leader_options, max_log_bytes=2_000)
     if is_offline:
         cooperative.stop_agent("h")
-        cooperative.clients.forget_saves("h")  # For the checkers, the deleted entries are lost state.
     for channel in range(10, 40):
         if channel % 10 == 0:
             cooperative.replace_leader()
