@@ -1,13 +1,13 @@
 """An old disk that lacks no revision cannot know what later disks have disclosed."""
 
 import pytest
-from tests.core.test_lost_entries import commit_patch
 
 from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE, collect_disclosure_rows
-from chanmesh.core.agent.storage.rows import RESTORED_KEY
+from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.core.transaction import MemoryRows
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from tests.support.cooperative import Cooperative, create_document
+from tests.support.losses import commit_patch
 
 
 def create_cooperative():
@@ -25,13 +25,14 @@ def is_lower_bound(cooperative):
 @pytest.mark.parametrize("is_leader_replaced", [False, True])
 def test_old_disk_without_a_lost_revision_gives_a_lower_bound(is_acknowledged, is_leader_replaced):
     cooperative = create_cooperative()
-    snapshot = dict(cooperative.agents["a"].store.rows)
+    backup = cooperative.take_backup("a")
     cooperative.set_channels("b", [2])
     assert cooperative.wait_for_commit("b", 10)
     if is_acknowledged:
         commit_patch(cooperative, "b", {"cells": {"x": {"channels": [1]}}})
     assert not is_lower_bound(cooperative)
-    cooperative.stop_agent("a", snapshot)
+    cooperative.stop_agent("a")
+    cooperative.roll_back_store("a", backup)
     if is_leader_replaced:
         cooperative.replace_leader()
     cooperative.start_agent("a")
@@ -56,13 +57,12 @@ def test_overflow_of_the_log_keeps_exact_counts(limit):
     assert not is_lower_bound(cooperative)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a what-if leaves no trace in the registry")
-def test_old_disk_that_lacks_only_what_ifs_keeps_the_budget():
+def create_offset_cooperative():
+    """Each what-if of b moves a/x, whose budget is two of its eight channels."""
     document = create_document("b", [1])
     document["constraints"] = {"a": {"type": "offset", "cells": ["x", "a/x"], "distance": 0}}
     cooperative = Cooperative(create_document("a", list(range(1, 9)), "b"), document)
     cooperative.read_statuses()
-    snapshot = dict(cooperative.agents["a"].store.rows)
 
     def count_confirmed(*channels):
         statuses = []
@@ -72,11 +72,45 @@ def test_old_disk_that_lacks_only_what_ifs_keeps_the_budget():
             statuses += [each.status for each in results]
         return statuses.count("retunes_neighbours")
 
-    if count_confirmed(2, 3, 4) != 2:
-        pytest.fail("the budget is not a quarter of the channels")
-    cooperative.stop_agent("a", snapshot)
+    return cooperative, count_confirmed
+
+
+@pytest.mark.parametrize("rollback_count", [1, 2])
+@pytest.mark.parametrize("is_leader_replaced", [False, True])
+def test_old_disk_that_lacks_only_what_ifs_keeps_the_budget(is_leader_replaced, rollback_count):
+    cooperative, count_confirmed = create_offset_cooperative()
+    assert count_confirmed(2) == 1
+    backup = cooperative.take_backup("a")
+    assert count_confirmed(3, 4) == 1
+    for _ in range(rollback_count):
+        cooperative.stop_agent("a")
+        cooperative.roll_back_store("a", backup)
+        if is_leader_replaced:
+            cooperative.replace_leader()
+        cooperative.start_agent("a")
+        cooperative.run_for(10)
+        assert count_confirmed(5, 6) == 0
+        assert is_lower_bound(cooperative)
+    assert cooperative.read_latest("a").status == "solved"
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_store_with_every_what_if_keeps_the_remaining_budget(is_restored):
+    cooperative, count_confirmed = create_offset_cooperative()
+    backup = dict(cooperative.agents["a"].store.rows)
+    assert count_confirmed(2) == 1
+    cooperative.stop_agent("a")
+    if is_restored:
+        restore_with_disclosure(cooperative, dict(cooperative.agents["a"].store.rows), backup)
     cooperative.start_agent("a")
-    assert count_confirmed(5, 6) == 0
+    cooperative.run_for(10)
+    assert count_confirmed(3, 4) == 1
+    assert not is_lower_bound(cooperative)
+
+
+def restore_with_disclosure(cooperative, disk, backup):
+    kept = collect_disclosure_rows(MemoryRows(disk), MemoryRows(backup))
+    cooperative.agents["a"].store.rows = backup | kept | {MARK_KEY: RESTORED_WITH_DISCLOSURE}
 
 
 @pytest.mark.parametrize("is_old_disk", [False, True])
@@ -86,8 +120,8 @@ def test_restore_over_a_disk_that_lacks_a_vote_gives_a_lower_bound(is_old_disk):
     cooperative.set_channels("b", [2])
     assert cooperative.wait_for_commit("b", 10)
     disk = backup if is_old_disk else dict(cooperative.agents["a"].store.rows)
-    kept = collect_disclosure_rows(MemoryRows(disk), MemoryRows(backup))
-    cooperative.stop_agent("a", backup | kept | {RESTORED_KEY: RESTORED_WITH_DISCLOSURE})
+    cooperative.stop_agent("a")
+    restore_with_disclosure(cooperative, disk, backup)
     cooperative.start_agent("a")
     cooperative.run_for(10)
     assert is_lower_bound(cooperative) is is_old_disk

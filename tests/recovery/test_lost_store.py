@@ -299,7 +299,7 @@ def withdraw_even_channels(cooperative):
         ({"channels": [2, 4], "current": 4, "shared_with": ["b"]}, "restore beside an offline neighbour"),
     ],
 )
-def test_member_that_the_band_plan_refutes_moves_for_a_neighbour(cell, fault):
+def test_member_outside_the_band_plan_moves_for_a_neighbour(cell, fault):
     document = create_document("a", [1, 3], "b")
     document["cells"]["y"] = cell
     cooperative = Cooperative(document, create_document("b", [3], differs_from="a"))
@@ -307,7 +307,8 @@ def test_member_that_the_band_plan_refutes_moves_for_a_neighbour(cell, fault):
     store = cooperative.take_backup("a")
     commit_patch(cooperative, "b", {"cells": {"x": {"channels": [1]}}})
     withdraw_even_channels(cooperative)
-    assert cooperative.list_refuted() == "a"
+    is_shared = "shared_with" in cell  # The coordinator learns nothing about a private cell.
+    assert cooperative.list_refuted() == ("a" if is_shared else "")
     if fault == "restore":
         cooperative.restore_backup("a", store)
         start_agents(cooperative, "a")
@@ -319,7 +320,8 @@ def test_member_that_the_band_plan_refutes_moves_for_a_neighbour(cell, fault):
     cooperative.set_channels("b", [3])
     assert cooperative.wait_for_commit("b", 600), cooperative.agents["b"].agent.get_status()
     result = cooperative.read_latest("a")
-    assert (result.status, result.channels) == ("unsatisfiable", {"x": 1, "y": channel})
+    assert result.status == ("unsatisfiable" if is_shared else "incomplete")
+    assert (result.channels, result.outside_band_plan) == ({"x": 1, "y": channel}, ("y",))
     cooperative.check_promises()
 
 

@@ -9,7 +9,7 @@ from chanmesh.core.agent.attempt.search_pool import SearchPool
 from chanmesh.core.agent.peers import PeerDirectory
 from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.committed import CommittedState
-from chanmesh.core.agent.storage.disclosure import DisclosureLog
+from chanmesh.core.agent.storage.disclosure import BudgetStamp, DisclosureLog
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.io import AgentOutput, StoreReader
@@ -39,6 +39,7 @@ class AgentContext:
         self.stamps = StampLog(transaction, random_bytes)
         self.revisions = RevisionLog(operator, transaction)
         self.disclosure = DisclosureLog(transaction)
+        self.budget_stamp = BudgetStamp(transaction, self.stamps)
         self.committed = CommittedState(
             transaction, self.revisions, self.disclosure, self.stamps, random_bytes
         )

@@ -59,7 +59,8 @@ class StoreRecovery:
         if is_suspect := tracker.check_update(update):
             self.open_gap(header.applied_epoch + 1)
         is_origin_latest = self._disclosure_origin is not None and self._disclosure_origin.is_latest(update)
-        if (is_suspect or (was_marked and has_history)) and not is_origin_latest:
+        lacks_budget = self._context.budget_stamp.check_stamp(update.budget_stamp)
+        if lacks_budget or ((is_suspect or (was_marked and has_history)) and not is_origin_latest):
             self._record_disclosure_loss()
         self._is_checked, self._disclosure_origin = True, None
         self._registry_stamp = update.stamp if update.has_record else None

@@ -62,6 +62,7 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     """The member may have reported epochs that it could not store, so a removal keeps its log."""
     linked_epoch: int = 0
     """While the record is uncertain: the last lost epoch in which a neighbour held a link to the member."""
+    budget_stamp: bytes = b""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

@@ -61,6 +61,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             naming_peers=tuple(registry.list_members_naming(operator))
             if session.sync.requests_naming_peers
             else None,
+            budget_stamp=record.budget_stamp,
         )
         session.closures, session.stale_votes = [], []
         yield operator, update

@@ -173,6 +173,7 @@ class SearchRun:
         is_allowed = budget.try_charge(index.document, cells, shown, answer_count, wall_time)
         if (shown or answer_count) and encode(budget) != previous:
             context.disclosure.save_budget(asker, budget)
+            context.budget_stamp.on_budget_charged(self._attempt.number)
         return is_allowed
 
     def write_due_rows(self, revision: Revision, now: float) -> float:

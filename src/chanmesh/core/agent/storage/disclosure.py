@@ -15,6 +15,7 @@ from chanmesh.core.agent.storage.rows import (
     Header,
 )
 from chanmesh.core.io import StoreReader
+from chanmesh.core.recovery.stamps import StampLog
 from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.what_if import BUDGET_WINDOW_S, WhatIfBudget
@@ -23,7 +24,7 @@ from chanmesh.wire.control import Update
 RESTORED_WITH_DISCLOSURE = b"disclosure"
 """The value of `MARK_KEY` if the store has the rows of `collect_disclosure_rows`."""
 _CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY = "disclosure/", "what-if/", "disclosure-loss"
-_ORIGIN_KEY = "disclosure-origin"
+_ORIGIN_KEY, _STAMP_KEY = "disclosure-origin", "what-if-stamp"
 _UNKNOWN_ANSWER_COUNT = 1 << 40
 """Above every limit."""
 
@@ -75,13 +76,44 @@ def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str
     is_successor = new and old and new.secret == old.secret and new.applied_epoch >= old.applied_epoch
     if not is_successor or store.get(MARK_KEY) not in (None, RESTORED_WITH_DISCLOSURE):
         return None
-    rows = dict(row for prefix in (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY) for row in store.scan(prefix))
+    prefixes = (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY, _STAMP_KEY)
+    rows = dict(row for prefix in prefixes for row in store.scan(prefix))
     return rows | transaction.take_disclosure_writes() | {_ORIGIN_KEY: encode(origin)}
 
 
 def build_loss_rows(wall_time: float) -> dict[str, bytes]:
     """Return the rows that mark the counts of a restored store as lower bounds from its first start."""
     return {_LOSS_KEY: encode(wall_time)}
+
+
+class BudgetStamp:
+    """A what-if commits nothing, so the registry keeps this stamp to reveal a store that lacks its charge."""
+
+    def __init__(self, transaction: Transaction, stamps: StampLog) -> None:
+        self._transaction, self._stamps = transaction, stamps
+        self.value = transaction.load(_STAMP_KEY, bytes) or b""
+        self._checked = self.value
+        """The registry's last stamp. A restore may have kept `value` from a store that issued it."""
+        self._attempt_number: int | None = None
+
+    def on_budget_charged(self, attempt_number: int) -> None:
+        """Issue one stamp for each attempt, so that the registry does not learn the number of answers."""
+        if attempt_number != self._attempt_number:
+            self._attempt_number = attempt_number
+            self._issue_stamp()
+
+    def check_stamp(self, stamp: bytes) -> bool:
+        """Return whether the registry's `stamp` is of a charge that this store lacks. Each counts once."""
+        is_foreign = stamp != self._checked and not self._stamps.contains(stamp)
+        self._checked = stamp
+        if is_foreign:
+            self._issue_stamp()  # Otherwise the next sync would put an old stamp into the registry.
+        return is_foreign
+
+    def _issue_stamp(self) -> None:
+        self.value = self._stamps.issue()
+        self._transaction.put(_STAMP_KEY, self.value)
+        self._transaction.require_sync(delays_report=True)
 
 
 class DisclosureLog:
