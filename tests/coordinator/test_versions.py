@@ -3,8 +3,10 @@
 import asyncio
 
 import pytest
+from msgspec.msgpack import encode
 
 from chanmesh.coordinator.api.metrics import render_metrics
+from chanmesh.errors import IncompatibleReplicaError
 from chanmesh.net import connection, pki
 from chanmesh.net.tls import TlsContext
 from chanmesh.versions import Build, get_build
@@ -77,3 +79,14 @@ async def test_agent_says_which_end_has_to_upgrade(tmp_path, monkeypatch, offset
         reason = client.get_state("alder")[1]
         assert other.describe() in reason and get_build().describe() in reason and remedy in reason
         await wait_until(lambda: client.get_state("alder")[0] == "connected")
+
+
+@run_async
+async def test_replica_stops_on_a_registry_of_a_later_format(tmp_path):
+    cooperative = Cooperative(tmp_path)
+    registry = cooperative.open_registry()
+    await registry.commit({"core/header": encode({"format_version": 99})})
+    await registry.close()
+    async with cooperative:
+        with pytest.raises(IncompatibleReplicaError, match=r"has format 99.*upgrade this replica"):
+            await asyncio.wait_for(cooperative.replicas[0].wait_for_failure(), 60)

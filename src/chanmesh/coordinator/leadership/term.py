@@ -30,7 +30,7 @@ from chanmesh.coordinator.replica_state import LATEST, ReplicaList, ReplicaState
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import DatedRevision, Leader, StartKind, TermStart
 from chanmesh.core.leader.rows import CORE_PREFIX
-from chanmesh.errors import ConflictError, InputError
+from chanmesh.errors import ChanmeshError, ConflictError, IncompatibleReplicaError, InputError
 from chanmesh.migration.registry import convert_registry, read_stored_epoch
 from chanmesh.net.pki import Authority
 from chanmesh.versions import Build
@@ -76,7 +76,10 @@ class Leadership:
         self._address = address
         self._is_nightly_enabled = is_nightly_enabled
         self._counters = counters
-        self._writes = convert_registry(stored)
+        try:
+            self._writes = convert_registry(stored)
+        except ChanmeshError as error:
+            raise IncompatibleReplicaError(f"{error}; upgrade this replica") from error
         stored = apply_writes(stored, self._writes)
         self._administration = administration = Administration(stored, self._writes, authority)
         self._membership, self._schedule = administration.membership, administration.schedule
