@@ -3,13 +3,12 @@
 from collections import Counter
 from unittest.mock import Mock
 
-from chanmesh.control_protocol.policy_copies import ReplicaPolicy
-from chanmesh.coordinator.replica.replica_revocations import ReplicaRevocations
-
 from chanmesh.control_protocol import wire
 from chanmesh.coordinator import uplink
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.replica.router import Host, Router
+from chanmesh.coordinator.replica.signed_revocations import SignedRevocations
+from chanmesh.coordinator.replica_state import ReplicaState
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
 from chanmesh.net import pki
 from chanmesh.net.connection import ConnectionOptions
@@ -18,9 +17,7 @@ from chanmesh.wire.control import LogEntry, Update
 
 
 def test_full_logs_of_co_hosted_members_are_sent_in_frames_within_the_limit(tmp_path):
-    authority = pki.Authority.create()
-    revocations = ReplicaRevocations(tmp_path / "revocations", authority)
-    router = Router(revocations, ReplicaPolicy(CooperativeDirectory(tmp_path), authority), Counter())
+    router = Router(ReplicaState(CooperativeDirectory(tmp_path)), pki.Authority.create(), Counter())
     router.open_uplink("replica", lambda event: None)
     connection = Mock(is_closed=False, buffered_bytes=0, max_frame_bytes=ConnectionOptions().max_frame_bytes)
     host = Host(connection, Mock(), sessions=set("abcde"))
@@ -36,7 +33,7 @@ def test_full_logs_of_co_hosted_members_are_sent_in_frames_within_the_limit(tmp_
 
 def test_replica_verifies_few_of_a_members_invalid_revocations(tmp_path):
     authority = Mock(wraps=pki.Authority.create())
-    revocations = ReplicaRevocations(tmp_path / "revocations", authority)
+    revocations = SignedRevocations(ReplicaState(CooperativeDirectory(tmp_path)), authority)
     entries = {f"op{index}": Revocation(3, bytes(64)) for index in range(2_000)}
     entries["op50"] = Revocation(3, authority.sign(encode_statement("op50", 3)))
     assert revocations.verify_new_entries(entries) == {"op50": 3}
