@@ -66,6 +66,15 @@ def continue_the_terms_of_the_old_store(monkeypatch):
     wrap_method(SupersededLog, "add_revision", add_revision)(monkeypatch)
 
 
+def forget_the_replacement_at_a_start(monkeypatch):
+    def initialize(self, *arguments, **keywords):
+        original(self, *arguments, **keywords)
+        self.record_replacement(0)
+
+    original = tracker.StoreTracker.__init__
+    monkeypatch.setattr(tracker.StoreTracker, "__init__", initialize)
+
+
 def list_only_deferred_members(monkeypatch):
     monkeypatch.setattr(CommittedState, "list_unverified", lambda self: self.header.in_force.deferred)
 
@@ -86,6 +95,11 @@ SEEDED_BUGS = {
         "freeze: .* with its last saved revision and a certain record",
     ),
     "R2 no stamp is foreign": (ignore_stamps, "b.backup:1 b.typo b.rollback:1", "P4: .* 2 has vanished"),
+    "R2 every stamp is foreign": (
+        replace_attribute(StampLog, "contains", lambda *_: False),
+        "a.move",
+        "freeze: .* although its store was intact",
+    ),
     "R2 the higher number wins": (
         ignore_stamps,
         "b.backup:1 b.typo b.cut b.rollback:1 b.move b.move b.start",
@@ -110,6 +124,11 @@ SEEDED_BUGS = {
         take_every_record_for_certain,
         BACKUP_BESIDE_OLD_REGISTRY,
         "P4: .* 2 has vanished",
+    ),
+    "R4 a confirmed document is forgotten": (
+        forget_the_replacement_at_a_start,
+        "a.lose b.stop a.typo a.stop a.start",
+        "freeze: .* although its store was intact",
     ),
     "R4 no confirmation asks": (
         replace_attribute(guards, "find_draft_changes", lambda *_: ()),
@@ -177,6 +196,13 @@ def test_checkers_catch_a_seeded_bug(name, monkeypatch):
     seed_bug(monkeypatch)
     violations = run_script(script).violations
     assert any(re.match(expected_violation, each) for each in violations), violations
+
+
+def test_terms_outlast_two_losses_while_the_neighbour_is_offline():
+    text = "a.backup:1 a.edit:b a.edit:b b.stop a.restore:1@0 registry.lose a.confirm:defer a.backup:2 a.move"
+    outcome = run_script(parse_script(f"{text} a.restore:2@0 registry.lose b.start a.confirm a.claim:b"))
+    assert outcome.violations == []
+    assert outcome.counters["checked.freeze_count"] == 2
 
 
 @pytest.mark.parametrize("part", range(PART_COUNT))

@@ -119,18 +119,39 @@ def _check_channels(
         yield f"{operator} reports {result.channels}, but the epochs have committed {assignment}"
 
 
+def _find_verification_time(history: History, epoch: Epoch, operator: str, peer: str) -> float:
+    """Return a time before `epoch` after which clients read at both ends that their link was verified."""
+    times: dict[str, float] = {}
+    for started_at, ended_at, result, _ in history.reads:
+        other = {operator: peer, peer: operator}.get(result.operator)
+        if other and result.epoch < epoch.number and ended_at < epoch.time and result.channels:
+            if other in result.unverified:
+                times.clear()
+            else:
+                times[result.operator] = started_at
+    return min(times.get(name, 0.0) for name in (operator, peer))
+
+
 def _may_list(history: History, epoch: Epoch, operator: str, peer: str) -> bool:
-    """Only a deferral, a cold start, a lost disk or a revocation makes a link unverified."""
+    """A listing needs a deferral, or a fault since the link was last verified at both ends.
+
+    A neighbour that has lost its disk is no cause while its certain record binds it.
+    """
     revision, other = epoch.in_force[operator], epoch.in_force.get(peer)
-    is_deferred = (
-        other is not None and operator in other.deferred and peer in list_named_neighbours(revision.document)
-    )
+    is_named = peer in list_named_neighbours(revision.document)
+    if peer in revision.deferred or (is_named and other is not None and operator in other.deferred):
+        return True
+    since = _find_verification_time(history, epoch, operator, peer)
+    commit_times = [
+        each.time for each in history.epochs if peer in each.committed and each.time <= epoch.time
+    ]
     return (
-        is_deferred
-        or peer in revision.deferred
-        or history.has_cold_start(0.0, epoch.time)
+        history.has_cold_start(since, epoch.time)
+        or history.was_disk_lost(operator, since, epoch.time)
+        or history.was_disk_lost(peer, since, max(commit_times, default=0.0))
         or any(
-            history.was_disk_lost(name, 0.0, epoch.time) or history.was_revoked(name, 0.0, epoch.time)
+            history.was_revoked(name, since, epoch.time)
+            or has_undetectable_fault(history, name, 0.0, epoch.time)
             for name in (operator, peer)
         )
     )
