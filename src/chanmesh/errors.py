@@ -47,4 +47,4 @@ class PeerProtocolError(ChanmeshError):
 
 
 class IncompatibleReplicaError(ChanmeshError):
-    """A replica lacks the cooperative's certificate authority or cannot read its registry, so it must stop."""
+    """A replica lacks the cooperative's authority or cannot read its registry, so it must stop."""

@@ -102,6 +102,8 @@ class Replica:
 
     async def close(self) -> None:
         """Leave the leader before the hosts, so that their operators move on without going offline."""
+        # A `TaskGroup` drops a cancellation if one of its tasks fails meanwhile, so this ends the elections.
+        self._failure = self._failure or ChanmeshError("the replica is closed")
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
