@@ -18,6 +18,8 @@ def test_logs_of_offline_members_are_bounded_together():
     cooperative.run_for(5)
     for name in "abc":
         cooperative.stop_agent(name)
+        # For the checkers, the deleted entries are lost state.
+        cooperative.roll_back_store(name, cooperative.take_backup(name))
     for channel in range(10, 40):
         cooperative.patch_document("h", {"cells": {name: {"channels": [channel]} for name in "abc"}})
         assert cooperative.wait_for_commit("h", 1)

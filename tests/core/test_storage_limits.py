@@ -59,6 +59,8 @@ def test_log_of_a_member_is_bounded_and_only_a_member_that_missed_an_entry_rejoi
     cooperative.cluster.leader_options = replace(cooperative.cluster.leader_options, max_log_bytes=2_000)
     if is_offline:
         cooperative.stop_agent("h")
+        # For the checkers, the deleted entries are lost state.
+        cooperative.roll_back_store("h", cooperative.take_backup("h"))
     for channel in range(10, 40):
         if channel % 10 == 0:
             cooperative.replace_leader()

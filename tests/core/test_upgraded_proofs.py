@@ -13,7 +13,7 @@ def convert_proof_of_0_5_0(cooperative, reported_version):
     rows = cooperative.cluster.registry
     (key,) = (key for key in rows if key.startswith("proof/"))
     proof = msgpack.decode(msgpack.encode(msgpack.decode(rows[key])[:4]), type=registry._Proof3)
-    members = dict.fromkeys("ab", [*[None] * registry._PLAN_VERSION_INDEX, reported_version])
+    members = dict.fromkeys("ab", (*[None] * registry._PLAN_VERSION_INDEX, reported_version))
     rows[key] = registry._convert_proof_3(proof, members, has_band_plan=reported_version > 0)
 
 

@@ -20,7 +20,7 @@ from chanmesh.core.leader.rows import (
     format_log_key,
 )
 from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
-from chanmesh.migration.formats import REMOVED_ATTEMPT_KINDS, read_format_version
+from chanmesh.migration.formats import REMOVED_ATTEMPT_KINDS, convert_attempt_id, read_format_version
 from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision
 
 Rows = dict[str, bytes]
@@ -215,6 +215,7 @@ def _convert_format_3(core: Rows, others: Rows) -> None:
     """The records get no rows: each member uploads them in its first session."""
     header, records = decode(core[HEADER_KEY]), _read_records(core)
     header.pop("first_epoch", None)
+    header["global_attempt"] = header.get("global_attempt") and convert_attempt_id(header["global_attempt"])
     core[HEADER_KEY] = encode(header | {"format_version": FORMAT_VERSION, "loss_epoch": header["base_epoch"]})
     for name, record in records.items():
         core[f"member/{name}"] = encode(_convert_record_3(record, header["base_epoch"]))
@@ -292,4 +293,6 @@ def _convert_proof_3(proof: _Proof3, members: Mapping[str, list[Any]], has_band_
     if has_band_plan and not proof.has_plan_versions:
         rows = {name: members.get(name, []) for name in proof.members}
         versions = {name: sum(row[_PLAN_VERSION_INDEX:][:1]) for name, row in rows.items()}
-    return encode((proof.attempt, proof.depth, proof.members, proof.audits, versions, proof.paused))
+    return encode(
+        (convert_attempt_id(proof.attempt), proof.depth, proof.members, proof.audits, versions, proof.paused)
+    )

@@ -41,6 +41,7 @@ from chanmesh.migration.declarations import (
     read_entries,
     remove_marks,
 )
+from chanmesh.migration.formats import convert_attempt_id
 from chanmesh.wire.control import NO_REVISION, Revision
 
 _CURRENT, UNREPORTED, _LOST = range(3)
@@ -191,17 +192,12 @@ def _convert_votes(transaction: Transaction, links: dict[str, _Format3Link]) -> 
         transaction.put(VOTE_PREFIX + name, Candidate(vote.revision, vote.values, changes))
 
 
-def _convert_attempt_id(fields: list[Any]) -> list[Any]:
-    """Release 0.4.0 stored a flag in place of `yield_count`."""
-    return [*fields[:5], *map(int, fields[5:6])]
-
-
 def _convert_proofs(transaction: Transaction, links: dict[str, Link]) -> None:
     for name, (attempt, core, nogood_id) in transaction.load_all("proof/", tuple[list[Any], UnsatCore, Any]):
         core.declarations = {peer: convert_declaration(end, None) for peer, end in core.declarations.items()}
-        transaction.put(f"proof/{name}", (_convert_attempt_id(attempt), core, nogood_id))
+        transaction.put(f"proof/{name}", (convert_attempt_id(attempt), core, nogood_id))
     for name, (attempt, revision) in transaction.load_all("joined/", tuple[list[Any], Revision]):
-        transaction.put(f"joined/{name}", (_convert_attempt_id(attempt), revision))
+        transaction.put(f"joined/{name}", (convert_attempt_id(attempt), revision))
     for peer, old in transaction.load_all("exclusion/", Exclusion):
         own = links[peer].own.declaration if peer in links else None
         refuted, in_force = (each and convert_declaration(each, own) for each in (old.refuted, old.in_force))

@@ -57,6 +57,7 @@ class StoreRecovery:
         header, tracker = self._header, self._tracker
         was_marked, has_history = tracker.is_marked, bool(self._context.revisions.saved.number)
         if is_suspect := tracker.check_update(update):
+            self._context.counters["rejoin_count"] += 1
             self.open_gap(header.applied_epoch + 1)
         is_origin_latest = self._disclosure_origin is not None and self._disclosure_origin.is_latest(update)
         lacks_budget = self._context.budget_stamp.check_stamp(update.budget_stamp)

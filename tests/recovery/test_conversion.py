@@ -1,0 +1,107 @@
+"""Stores of format 3 in the states that no released fixture has. `tests/compatibility` opens the fixtures."""
+
+import pytest
+from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
+
+from chanmesh.core.agent.link.state import Link, LinkEnd
+from chanmesh.migration.converting_agent import ConvertingAgent
+from chanmesh.migration.store import convert_store
+from chanmesh.model.rules import Separation
+from chanmesh.testing.simulator import agent_driver
+from chanmesh.testing.simulator.store import SimulatedStore
+from tests.support.losses import commit_patch, start_agents
+from tests.support.terms import assert_earlier_distance, create_accepted_constraint, declare_distance
+
+
+@pytest.fixture(autouse=True)
+def run_converting_agents(monkeypatch):
+    monkeypatch.setattr(agent_driver, "Agent", ConvertingAgent)
+
+
+def build_old_end(end, receiver, has_list, marks=()):
+    """With `has_list`, the end is one of 0.6.0, whose first refusal lists the earlier terms."""
+    new, placeholder = end.declaration, ()
+    if has_list:
+        placeholder = (("\0" + "\0".join((*marks, *new.superseded)), Separation(("", f"{receiver}/"), 0)),)
+    return LinkEnd(replace(new, declined=placeholder + new.declined, superseded=()), end.values)
+
+
+def upgrade_store(cooperative, operator, has_list=True, outdated="", **header_fields):
+    """Rewrite the store of the stopped `operator` in format 3, and convert it. `outdated` has a marked end."""
+    driver, peer = cooperative.agents[operator], "ab".replace(operator, "")
+    dropped = ("stamp/", *(() if has_list else ("superseded/",)))
+    rows = {key: row for key, row in driver.store.rows.items() if not key.startswith(dropped)}
+    link = decode(rows[f"link/{peer}"], type=Link)
+    own = build_old_end(link.own, peer, has_list, ("*",) * (outdated == operator))
+    other = build_old_end(link.peer, operator, has_list, ("*",) * (outdated == peer))
+    rows[f"link/{peer}"] = encode((own, other, 0, bytes(16), link.peer_epoch))
+    rows["header"] = encode(decode(rows["header"]) | {"format_version": 3, **header_fields})
+    rows |= convert_store(SimulatedStore(rows))
+    driver.store = SimulatedStore({key: row for key, row in rows.items() if row is not None})
+
+
+def stop_agents(cooperative):
+    cooperative.read_statuses()
+    cooperative.run_for(15)  # The agents acknowledge their logs.
+    for operator in "ab":
+        cooperative.stop_agent(operator)
+
+
+@pytest.mark.parametrize("has_list", [False, True], ids=["0.5.0", "0.6.0"])
+def test_terms_that_bind_at_an_upgrade_keep_binding_without_a_repair(has_list):
+    cooperative = create_accepted_constraint()
+    declare_distance(cooperative, 2)
+    declare_distance(cooperative, 1)
+    commit_patch(cooperative, "b", {"accepted": {"a/k": {"distance": 2}}})
+    stop_agents(cooperative)
+    for operator in "ab":
+        upgrade_store(cooperative, operator, has_list)
+    epoch_count = len(cooperative.history.epochs)
+    start_agents(cooperative, "ab")
+    assert len(cooperative.history.epochs) == epoch_count
+    assert_earlier_distance(cooperative, 2)
+
+
+@pytest.mark.parametrize(
+    "fields", [{"lost_revision": 2}, {"standing": 1, "copy_check": 1}, {"outdated": "a"}]
+)
+def test_recovery_that_relied_on_copies_becomes_a_freeze(fields):
+    cooperative = create_accepted_constraint()
+    stop_agents(cooperative)
+    upgrade_store(cooperative, "a", **fields)
+    upgrade_store(cooperative, "b", outdated=fields.get("outdated", ""))
+    assert bool(decode(cooperative.agents["b"].store.rows["link/a"], type=Link).state) == (
+        "outdated" in fields
+    )
+    start_agents(cooperative, "ab")
+    assert cooperative.agents["a"].agent.get_status().state == "frozen"
+    cooperative.confirm_document("a")
+    assert cooperative.wait_for_commit("a", 10)
+    assert cooperative.read_statuses() == {"solved"}
+
+
+def test_flags_of_a_finished_recovery_freeze_nobody():
+    cooperative = create_accepted_constraint()
+    stop_agents(cooperative)
+    upgrade_store(cooperative, "a", copy_check=2, awaits_consent=True)
+    start_agents(cooperative, "ab")
+    assert cooperative.read_statuses() == {"solved"}
+
+
+@pytest.mark.parametrize("has_implied_consent", [False, True], ids=["format 3", "format 1"])
+def test_backup_from_before_the_upgrade_resumes_unless_its_conversion_derives_consent(has_implied_consent):
+    cooperative = create_accepted_constraint()
+    stop_agents(cooperative)
+    backup = cooperative.take_backup("a")
+    upgrade_store(cooperative, "a", has_implied_consent=has_implied_consent)
+    start_agents(cooperative, "ab")
+    cooperative.replace_leader(has_continuity=False)  # The record takes the converted store's new stamp.
+    cooperative.run_for(10)
+    cooperative.restore_backup("a", backup)
+    upgrade_store(cooperative, "a", has_implied_consent=has_implied_consent)
+    start_agents(cooperative, "a")
+    assert cooperative.is_frozen("a") == has_implied_consent
+    assert getattr(cooperative.read_latest("a"), "status", None) == (
+        None if has_implied_consent else "solved"
+    )
