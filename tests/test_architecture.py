@@ -26,11 +26,22 @@ ALLOWED_IMPORTS = {
     "core.transaction": {"core.io"},
     "core.options": {"search.options"},
     "core.consent": CORE | {"search.interface"},
+    "core.sealing": {"errors"},
+    "core.recovery": CORE | {"core.consent", "core.sealing"},
     "core.agent": CORE
-    | {"core.consent", "search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
+    | {"core.consent", "core.recovery", "core.sealing"}
+    | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
     "core.leader": UTILITIES
     | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
-    "migration": CORE | {"core.agent", "core.consent", "core.leader.rows", "search.derivation"},
+    "migration": CORE
+    | {
+        "core.agent",
+        "core.consent",
+        "core.leader.rows",
+        "core.recovery",
+        "core.sealing",
+        "search.derivation",
+    },
     "net": FOUNDATION | {"wire"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
@@ -49,7 +60,8 @@ ALLOWED_IMPORTS = {
     | {
         "core.agent",
         "core.consent",
-        "migration.consent",
+        "core.recovery",
+        "migration.converting_agent",
         "migration.store",
         "net",
         "control_client",

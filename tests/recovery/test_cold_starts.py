@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.errors import EpochUnavailableError
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.control import Sync
 from tests.support.cooperative import LEADER, Cooperative, create_document, create_pair, create_star
@@ -57,7 +58,7 @@ def test_member_that_gave_up_its_channel_in_a_lost_epoch_lists_the_taker(has_old
     cooperative.check_promises()
 
 
-def test_member_that_returns_after_the_recovery_lists_its_neighbour_in_the_epochs_before_it():
+def test_member_that_returns_after_the_recovery_has_no_result_for_the_epochs_before_it():
     cooperative = create_neighbours()
     snapshot, updates = cooperative.take_registry_backup(), cooperative.hold_messages(LEADER, "n")
     retune_and_stop(cooperative, "m", 2)
@@ -69,7 +70,8 @@ def test_member_that_returns_after_the_recovery_lists_its_neighbour_in_the_epoch
     cooperative.replace_leader(has_continuity=False)
     cooperative.start_agent("n")
     cooperative.run_for(5)
-    assert cooperative.agents["n"].agent.get_result(epoch).unverified == ("m",)
+    with pytest.raises(EpochUnavailableError, match="not in the history"):
+        cooperative.agents["n"].agent.get_result(epoch)
     cooperative.check_promises()
 
 
@@ -273,7 +275,8 @@ def test_listed_epoch_is_not_solved_after_a_disk_goes_back(is_registry_old):
     assert find_result(cooperative, "n", epoch) in (reported, None)
 
 
-def test_member_has_the_epochs_of_a_leader_that_it_missed_and_lists_every_neighbour_in_them():
+def test_member_has_no_result_for_the_epochs_between_two_cold_starts_that_it_missed():
+    """The registry may have lost an answer, by which another disk of n gave a result for them."""
     cooperative = create_neighbours()
     for operator in "mn":
         cooperative.stop_agent(operator)
@@ -283,8 +286,7 @@ def test_member_has_the_epochs_of_a_leader_that_it_missed_and_lists_every_neighb
     for operator in "mn":
         cooperative.start_agent(operator)
     cooperative.run_for(10)
-    result = find_result(cooperative, "n", epoch)
-    assert result and (result.assignment, result.unverified) == ({"x": 2}, ("m",))
+    assert find_result(cooperative, "n", epoch) is None
 
 
 def test_restarted_member_is_not_answered_before_its_restarted_neighbour():
@@ -302,7 +304,7 @@ def test_restarted_member_is_not_answered_before_its_restarted_neighbour():
 
 
 @pytest.mark.parametrize("leader_count", [1, 2])
-def test_member_that_lists_an_offline_neighbour_has_the_first_epochs_of_a_new_leader(leader_count):
+def test_member_that_lists_an_offline_neighbour_has_the_first_epochs_of_the_last_leader(leader_count):
     cooperative = create_neighbours()
     for operator in "mn":
         cooperative.stop_agent(operator)
@@ -311,7 +313,7 @@ def test_member_that_lists_an_offline_neighbour_has_the_first_epochs_of_a_new_le
         cooperative.replace_leader(has_continuity=False)
         epochs.append(cooperative.read_latest("other").epoch)
     cooperative.start_agent("n")
-    result = find_result(cooperative, "n", epochs[0])
+    result = find_result(cooperative, "n", epochs[-1])
     assert result and (result.assignment, result.unverified) == ({"x": 2}, ("m",))
     cooperative.check_promises()
 

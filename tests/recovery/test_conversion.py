@@ -28,7 +28,7 @@ def build_old_end(end, receiver, has_list, marks=()):
 
 
 def upgrade_store(cooperative, operator, has_list=True, outdated="", **header_fields):
-    """Rewrite the store of the stopped `operator` in format 3, and convert it. `outdated` has a marked end."""
+    """Rewrite the stopped store in format 3, and convert it. The end of `outdated` has the mark."""
     driver, peer = cooperative.agents[operator], "ab".replace(operator, "")
     dropped = ("stamp/", *(() if has_list else ("superseded/",)))
     rows = {key: row for key, row in driver.store.rows.items() if not key.startswith(dropped)}

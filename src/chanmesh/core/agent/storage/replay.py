@@ -75,7 +75,9 @@ class LogReplayer:
             resets.setdefault(epoch, []).append(operator)
         for epoch in sorted(each for each in entries.keys() | resets.keys() if each > applied):
             operators, entry = resets.get(epoch, []), entries.get(epoch) or LogEntry(epoch)
-            if operators:
+            if ALL_MEMBERS in operators:
+                self._pending.discard_entries()  # A lost answer may have completed them on another disk.
+            elif operators:
                 self._release_unanswered_results(epoch)
             if self._operator in operators:
                 is_removed = True
@@ -92,7 +94,7 @@ class LogReplayer:
         return is_removed
 
     def _release_unanswered_results(self, epoch: int) -> None:
-        """No answer will cover the epochs before the reset in `epoch`, so they list every neighbour."""
+        """The answer omits a member that `epoch` removes, so the earlier results list every neighbour."""
         if self._pending.last_entry is not None and self._committed.is_in_force:
             self._pending.release_entries(self._committed.index.declarations)
             self._history.append(Entry(epoch))
