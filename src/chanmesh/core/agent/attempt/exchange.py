@@ -42,6 +42,7 @@ class Exchange:
         self._is_announcement_deferred = overlay.attempt.initiators == (overlay.context.operator,)
         """While a change fits the committed links, their other ends hear of it only through the registry."""
         self._started_at = now
+        self._leader_number = overlay.context.leader_number
 
     def get_ack_delay_s(self, now: float) -> float:
         return self._context.options.ack_delay_s * self._get_timer_factor(now, _LONG_TIMER_AGE_S)
@@ -92,6 +93,9 @@ class Exchange:
         overlay, load = self._overlay, self._context.load
         link, session = overlay.open_link(peer), self.open_session(peer)
         load.record_frame(peer, now)
+        is_first_contact = not (session.peer_incarnation or frame.peer_incarnation)
+        if is_first_contact and frame.incarnation > self._leader_number and session.unacknowledged:
+            self.retransmit_frames(peer)  # It has started since this attempt began, and has received nothing.
         has_restarted = session.observe_incarnation(frame.incarnation)
         if has_restarted:
             overlay.receive_end(peer, NO_HANDSHAKE, None)
