@@ -1,5 +1,7 @@
 # Recovery by copying
 
+Status: replaced by [shared records](shared-records.md).
+
 ## Problem
 
 In 0.3.0, recovery discarded committed state and solved for it again. It could therefore be blocked, refuted or timed out, and meanwhile a member
@@ -9,7 +11,7 @@ joint attempt. Sixteen variables in half of the files of `core` held the state o
 
 ## Decision
 
-**Unknown means offline, never absent. Recovery copies state and never searches.** [Protocol](../../docs/protocol.md#recovery) has the steps.
+**Unknown means offline, never absent. Recovery copies state and never searches.** 
 One enum, `Standing`, has a transition table on each side. A lost store and a lost registry take the same steps, and a link is verified or not.
 
 ## Options

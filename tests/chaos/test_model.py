@@ -10,7 +10,11 @@ MODEL_DIRECTORY = Path(__file__).parents[2] / "models"
 BOUNDS = {
     "commit": ["MAX_VOTES=2", "MAX_VOTES=3 MAX_CRASHES=0", "MAX_VOTES=2 MEMBERS=1", "MAX_VOTES=2 MEMBERS=7"],
     "leadership": [""],
-    "recovery": ["", "MAX_DISK_LOSSES=2 MAX_EPOCH=3"],
+    "recovery": [
+        "MAX_FAULTS=1 MAX_CHANGES=2",
+        "MAX_FAULTS=2 MAX_CHANGES=1",
+        "ANY_FAULT MAX_FAULTS=2 MAX_CHANGES=1",
+    ],
     "refutation": [""],
     "session": ["", "GLOBAL_VOTES=0"],
 }
@@ -28,16 +32,6 @@ SAFEGUARDS = {
         "!is_decided[number]": "NO_MINIMUM_EPOCH NO_WRITE_FENCE",
         ">= reported_epochs": "NO_READ_FENCE",
     },
-    "recovery": {
-        "|| has_lost_disk": "NO_STATE_COPY NO_SUSPENSION",
-        "!IS_SOLVED(i)": "NO_DEFERRAL NO_SUSPENSION_MARK",
-        "&& is_ahead[OTHER]": "NO_LISTING_AFTER_COMMIT NO_LISTING_AFTER_RESTART NO_LISTING_AFTER_VOTE",
-        "&& registry_loss_count ||": "NO_PIN",
-        "value == records[i].channel": "NO_COPY_AGE_CHECK NO_FINGERPRINT",
-        "digests[i].peer_channel == records": "NO_DIGEST_AGE_CHECK NO_DIGEST_COMPARISON",
-        "stores[i].channel == records": "NO_STATE_COMPARISON",
-        "stores[i].peer_channel == records": "NO_LINK_INVALIDATION NO_REPORT_BEFORE_VERIFICATION",
-    },
     "refutation": {
         "has_conflict &&": """
             NO_AUDIT NO_FAILURE_ALONE NO_REGISTRY_REVISION
@@ -54,6 +48,30 @@ SAFEGUARDS = {
     },
 }
 """For each model, a text that identifies one assertion, and the switches that must violate that assertion."""
+RECOVERY_MUTATIONS = [
+    ("NO_RECORD", 1, 1, "needless_freeze"),
+    ("NO_STAMP_CHECK", 1, 1, "change_vanishes"),
+    ("HIGHEST_VERSION_WINS", 1, 2, "change_vanishes"),
+    ("NO_RESTORE_MARK", 2, 1, "change_vanishes"),
+    ("ANY_FAULT NO_COPY_CHECK", 2, 2, "witnessed_withdrawal_returns"),
+    ("NO_COLD_START", 1, 2, "solved_beside_conflict"),
+    ("NO_DIGEST_CHECK", 1, 2, "solved_beside_conflict"),
+    ("NO_VOTED_LINKS", 1, 2, "solved_beside_conflict"),
+    ("NO_FREEZE", 1, 1, "change_vanishes"),
+    ("SUSPEND_CONSENT", 1, 1, "moves_onto_neighbour"),
+    ("NO_CERTAINTY_CHECK", 2, 2, "change_vanishes"),
+    ("NO_LISTING", 1, 2, "solved_beside_conflict"),
+    ("NO_PIN", 1, 1, "moves_onto_neighbour"),
+    ("NO_REPLACEMENT_WAIT", 1, 1, "moves_onto_neighbour"),
+    ("NO_REPAIR", 1, 1, "recovery_does_not_end"),
+    ("NO_WITHDRAWAL_PIN", 0, 2, "withdrawn_consent_moves"),
+    ("NO_CLOCK_FLOOR", 1, 1, "epoch_goes_back"),
+    ("ANY_FAULT ALL_PROPERTIES", 1, 1, "change_vanishes"),
+    ("WITHOUT_E2", 2, 1, "change_vanishes"),
+]
+"""(switches, faults, changes, the violated property). That model prints the name of a violated property."""
+UNTESTED_RECOVERY_SWITCH = "NO_REPORT_STAMP"
+"""Its violation needs three faults and two changes, which take over 10^8 states."""
 CASES = [
     pytest.param(model, switch, assertion, id=f"{model}-{switch}")
     for model, assertions in SAFEGUARDS.items()
@@ -99,7 +117,27 @@ def test_removing_the_safeguard_violates_its_own_assertion(tmp_path, model, swit
     assert any("assertion violated" in output and "invalid array index" not in output for output in outputs)
 
 
-@pytest.mark.parametrize("model", sorted(path.stem for path in MODEL_DIRECTORY.glob("*.pml")))
+@pytest.mark.parametrize(("switches", "fault_count", "change_count", "violation"), RECOVERY_MUTATIONS)
+def test_removing_a_rule_of_recovery_violates_a_property(
+    tmp_path, switches, fault_count, change_count, violation
+):
+    definitions = f"{switches} MAX_FAULTS={fault_count} MAX_CHANGES={change_count}"
+    assert "assertion violated" in run_spin(tmp_path, read_model("recovery"), definitions, "-O1")
+    replay = ["spin", *(f"-D{each}" for each in definitions.split()), "-t", "model.pml"]
+    trace = subprocess.run(replay, cwd=tmp_path, capture_output=True, text=True).stdout
+    assert re.search(r"VIOLATION (\w+)", trace)[1] == violation
+
+
+def test_every_switch_of_the_recovery_model_is_tested():
+    tested = {switch for switches, *_ in RECOVERY_MUTATIONS for switch in switches.split()}
+    assert set(re.findall(r"#ifn?def (NO_\w+)", read_model("recovery"))) - tested == {
+        UNTESTED_RECOVERY_SWITCH
+    }
+
+
+@pytest.mark.parametrize(
+    "model", sorted({path.stem for path in MODEL_DIRECTORY.glob("*.pml")} - {"recovery"})
+)
 def test_every_switch_and_assertion_of_the_model_is_tested(model):
     source, assertions = read_model(model), SAFEGUARDS[model]
     assert set(re.findall(r"#ifn?def (NO_\w+)", source)) == set(" ".join(assertions.values()).split())
