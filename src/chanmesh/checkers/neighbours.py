@@ -37,7 +37,7 @@ def list_shared_cells(document: JsonObject, neighbours: Collection[str]) -> set[
     return {cell for cell in document["cells"] for name in neighbours if is_shared(document, cell, name)}
 
 
-def collect_link_entries(document: JsonObject, neighbour: str) -> set[Hashable]:
+def _collect_link_entries(document: JsonObject, neighbour: str) -> set[Hashable]:
     """Return the standing consent, the acceptances and the constraints of `document` towards `neighbour`."""
     entries: set[Hashable] = {
         name for name, cell in document["cells"].items() if neighbour in cell.get("shared_with", ())
@@ -49,6 +49,16 @@ def collect_link_entries(document: JsonObject, neighbour: str) -> set[Hashable]:
             if get_neighbour(entry) == neighbour
         )
     return entries
+
+
+def is_removal(old: JsonObject, new: JsonObject, neighbour: str) -> bool:
+    """Return whether every constraint with `neighbour` that can bind under `new` binds under `old`.
+
+    Accepted terms can bind in place of later ones once the standing consent on their cell ends.
+    """
+    before, after = (_collect_link_entries(each, neighbour) for each in (old, new))
+    accepted = [each for each in new.get("accepted", {}).values() if get_neighbour(each) == neighbour]
+    return after <= before and not any(each["cells"][0] in before - after for each in accepted)
 
 
 def list_withdrawn_cells(old: JsonObject, new: JsonObject) -> set[str]:

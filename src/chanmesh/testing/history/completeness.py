@@ -7,7 +7,7 @@ from itertools import chain, combinations, islice, product
 from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import (
-    collect_link_entries,
+    is_removal,
     list_named_neighbours,
     list_shared_cells,
     list_withdrawn_cells,
@@ -87,9 +87,7 @@ def _needs_frozen_vote(history: HistoryIndex, operator: str, frozen: Collection[
         return not list_named_neighbours(saved).isdisjoint(frozen)
     report = history.find_last_solved(operator, math.inf, math.inf)
     old = (report.document if report else None) or {"cells": {}}
-    return any(
-        not collect_link_entries(saved, peer) <= collect_link_entries(old, peer) for peer in pins.frozen_peers
-    )
+    return any(not is_removal(old, saved, peer) for peer in pins.frozen_peers)
 
 
 def _check_blocked_change(

@@ -33,7 +33,8 @@ from chanmesh.testing.simulator.tuning import draw_options
 
 
 def _is_solved(snapshot: Snapshot) -> bool:
-    return all(result.assignment is not None for result in snapshot.results.values())
+    results = snapshot.results.values()
+    return len(results) > 1 and all(result.assignment is not None for result in results)
 
 
 class SeedRun:
@@ -163,7 +164,7 @@ class SeedRun:
         def list_initiators() -> list[tuple[str, ...]]:
             return [each.initiators for each in leader.leader.get_status(leader.read_clock()).attempts]
 
-        blocked = {name for name, result in snapshot.results.items() if result.status == "pending"}
+        blocked = {name for name, status in snapshot.statuses.items() if status.state == "blocked"}
         if any(map(blocked.intersection, list_initiators())) and not any(check_snapshot(snapshot)):
             # A rightly blocked change retries periodically, and each retry has to end.
             self._reader.run_for(QUIET_PERIOD_S / 4, lambda: not list_initiators())
@@ -183,7 +184,7 @@ class SeedRun:
         return after
 
     def _probe_offline_operator(self, snapshot: Snapshot) -> None:
-        offline, operator = self._plan.sample(list(self.cluster.agents), 2)
+        offline, operator = self._plan.sample(list(snapshot.saved), 2)
         self.recorder.log(f"{offline} stops")
         self.cluster.agents[offline].crash(self.cluster.random)
         if (document := self._create_independent_change(snapshot, operator, offline)) is not None:
@@ -199,7 +200,7 @@ class SeedRun:
 
     def _probe_what_if(self, before: Snapshot, may_time_out: bool) -> None:
         """The save must meet no peer timeout, after which it moves an own cell instead of that peer's."""
-        document = self._generator.create_edit(self._plan.choice(list(self.cluster.agents))).document
+        document = self._generator.create_edit(self._plan.choice(list(before.saved))).document
         assert document is not None
         results = self._clients.ask_what_if(document, SETTLE_TIMEOUT_S)
         self._reader.run_for(SETTLE_TIMEOUT_S, lambda: bool(results))

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from itertools import combinations
 
 from chanmesh.checkers.neighbours import (
-    collect_link_entries,
+    is_removal,
     list_named_neighbours,
     list_shared_cells,
     list_withdrawn_cells,
@@ -135,7 +135,7 @@ def _needs_frozen_vote(snapshot: Snapshot, operator: str, owners: set[str]) -> b
     if operator in snapshot.frozen or operator not in snapshot.states:
         return bool(peers)
     old = snapshot.states[operator].revision.document
-    return any(not collect_link_entries(saved, peer) <= collect_link_entries(old, peer) for peer in peers)
+    return any(not is_removal(old, saved, peer) for peer in peers)
 
 
 def _iterate_pending_sets(snapshot: Snapshot, operator: str) -> Iterator[tuple[str, ...]]:

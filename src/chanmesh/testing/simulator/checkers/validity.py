@@ -109,7 +109,8 @@ def _check_channels(
     operator = result.operator
     if result.channels is None:
         saved_at = history.get_save(operator, epoch.in_force[operator]).time
-        if operator not in epoch.refuted or not history.was_disk_lost(operator, saved_at, inf):
+        is_frozen = any(time >= saved_at for time in history.freezes.get(operator, ()))
+        if operator not in epoch.refuted or not (is_frozen or history.was_disk_lost(operator, saved_at, inf)):
             yield f"{operator} reports no channels for its revision in force"
         return
     earlier = next((each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None)
