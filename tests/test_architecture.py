@@ -73,6 +73,8 @@ ALLOWED_IMPORTS = {
     "testing.launcher": FOUNDATION
     | {
         "agent.directory",
+        "agent.recovery_key",
+        "agent.store_setup",
         "checkers",
         "client",
         "control_client",
