@@ -17,7 +17,7 @@ neighbour could be `solved` on a channel that an offline member had been told to
 The argument: whatever a lost epoch gave the offline member fits its neighbour's end in that epoch. A neighbour that applied such an epoch reveals
 the rollback. Otherwise its end can differ only if it commits now, if a lost epoch committed a vote that it still holds, or if its disk went back too.
 A process that has kept running cannot have had its disk replaced. Each of the three cases is a safeguard in `models/recovery.pml`, and Spin finds a
-violation without it. [Protocol](../../docs/protocol.md#silent-rollbacks) has the rule.
+violation without it. [Protocol](../../docs/recovery.md#cold-starts) has the rule.
 
 The listing has to be in the epochs that it concerns, because an epoch's answer never changes. The leader therefore withholds a doubtful member's updates
 until it has decided, and tells it that it has no result for the epochs in between.

@@ -5,11 +5,15 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from chanmesh.core.agent.link.state import Link, LinkEnd
+from chanmesh.migration.consent import add_implied_consent, merge_consent
 from chanmesh.migration.converting_agent import ConvertingAgent
 from chanmesh.migration.store import convert_store
+from chanmesh.model.parsing import parse_document
 from chanmesh.model.rules import Separation
 from chanmesh.testing.simulator import agent_driver
 from chanmesh.testing.simulator.store import SimulatedStore
+from chanmesh.wire.declaration import Declaration
+from tests.support.cooperative import create_document
 from tests.support.losses import commit_patch, start_agents
 from tests.support.terms import assert_earlier_distance, create_accepted_constraint, declare_distance
 
@@ -105,3 +109,26 @@ def test_backup_from_before_the_upgrade_resumes_unless_its_conversion_derives_co
     assert getattr(cooperative.read_latest("a"), "status", None) == (
         None if has_implied_consent else "solved"
     )
+
+
+def test_proof_that_uses_earlier_terms_of_0_5_0_is_derived_again():
+    cooperative = create_accepted_constraint()
+    declare_distance(cooperative, 1)
+    cooperative.set_channels("a", [4])
+    stop_agents(cooperative)
+    for operator in "ab":
+        assert cooperative.agents[operator].store.scan("proof/")
+        upgrade_store(cooperative, operator, has_list=False)
+        assert not cooperative.agents[operator].store.scan("proof/")
+    start_agents(cooperative, "ab")
+    assert cooperative.read_latest("a").status == "unsatisfiable"
+
+
+def test_decision_before_the_first_session_outlasts_the_consent_that_format_1_implied():
+    old = parse_document(create_document("a", [1], differs_from="b"))
+    requests = tuple(
+        (name, Separation(("x", "a/x"), distance)) for name, distance in (("far", 3), ("late", 2))
+    )
+    converted = add_implied_consent(old, {"b": Declaration(bytes(16), ("x",), requests)})
+    saved = replace(old, declined={"b/far": converted.accepted["b/far"]})
+    assert list(merge_consent(saved, old, converted).accepted) == ["b/late"]

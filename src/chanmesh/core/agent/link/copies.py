@@ -46,7 +46,7 @@ class LinkCopier:
         return CopyReply(epoch, self._find_own_end(peer), copy, link.peer_stamp, link.peer_epoch)
 
     def receive_message(self, peer: str, message: CopyMessage) -> None:
-        committed, header = self._committed, self._committed.header
+        header = self._committed.header
         if isinstance(message, CopyRequest) and message.epoch > header.applied_epoch:
             self._request_sync()  # The sender repeats its request.
             return
