@@ -2,8 +2,6 @@
 
 from collections import Counter
 
-from msgspec import msgpack
-
 from chanmesh.model import retuning
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
@@ -17,10 +15,3 @@ def test_moves_past_the_budget_have_an_unknown_cause(monkeypatch):
     previous = {**{cell: channel - 1 for cell, channel in values.items()}, "c0": 10}
     moves = retuning.explain_moves(document, previous, values, None, lambda *_: ())
     assert Counter(move.cause for move in moves) == {"search": 1, "rule": 2, "unknown": 7}
-
-
-def test_move_of_an_earlier_release_keeps_its_constraints():
-    for names, cause in ((("birch/k",), "constraint"), ((), "unknown")):
-        move = msgpack.decode(msgpack.encode(("north", 1, names)), type=retuning.Move)
-        result = move.build_retuning(5, None, 2)
-        assert (result.causes, result.rules, result.cause) == (names, (), cause)

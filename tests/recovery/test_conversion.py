@@ -5,15 +5,19 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from chanmesh.core.agent.link.state import Link, LinkEnd
+from chanmesh.core.agent.storage.history import History
+from chanmesh.core.io import format_number
+from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.migration.consent import add_implied_consent, merge_consent
 from chanmesh.migration.converting_agent import ConvertingAgent
+from chanmesh.migration.history import convert_history
 from chanmesh.migration.store import convert_store
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.rules import Separation
 from chanmesh.testing.simulator import agent_driver
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.declaration import Declaration
-from tests.support.cooperative import create_document
+from tests.support.cooperative import CONTRADICTION, create_document
 from tests.support.losses import commit_patch, start_agents
 from tests.support.terms import assert_earlier_distance, create_accepted_constraint, declare_distance
 
@@ -40,6 +44,7 @@ def upgrade_store(cooperative, operator, has_list=True, outdated="", **header_fi
     own = build_old_end(link.own, peer, has_list, ("*",) * (outdated == operator))
     other = build_old_end(link.peer, operator, has_list, ("*",) * (outdated == peer))
     rows[f"link/{peer}"] = encode((own, other, 0, bytes(16), link.peer_epoch))
+    rows |= {key: encode(decode(row)[:10]) for key, row in rows.items() if key.startswith("history/")}
     rows["header"] = encode(decode(rows["header"]) | {"format_version": 3, **header_fields})
     rows |= convert_store(SimulatedStore(rows))
     driver.store = SimulatedStore({key: row for key, row in rows.items() if row is not None})
@@ -132,3 +137,32 @@ def test_decision_before_the_first_session_outlasts_the_consent_that_format_1_im
     converted = add_implied_consent(old, {"b": Declaration(bytes(16), ("x",), requests)})
     saved = replace(old, declined={"b/far": converted.accepted["b/far"]})
     assert list(merge_consent(saved, old, converted).accepted) == ["b/late"]
+
+
+def test_refuted_result_of_0_5_0_gains_its_lists_only_in_a_new_epoch():
+    cooperative = create_accepted_constraint()
+    declare_distance(cooperative, 1)
+    cooperative.patch_document("a", CONTRADICTION)
+    stop_agents(cooperative)
+    driver, epoch = cooperative.agents["a"], cooperative.history.epochs[-1].number
+    driver.store.rows.update({key: encode(decode(row)[:9]) for key, row in driver.store.scan("history/")})
+    upgrade_store(cooperative, "a")
+    cooperative.replace_leader(has_continuity=False)
+    start_agents(cooperative, "ab")
+    assert (driver.agent.get_result(epoch).status, driver.agent.get_result(epoch).unbound) == (
+        "unsatisfiable",
+        (),
+    )
+    assert driver.agent.get_result().unbound == driver.agent.history.find_next_result(epoch).unbound == ("k",)
+
+
+def test_retunings_of_earlier_releases_are_listed():
+    entries = [(1, 1, {"x": 1}), (2, 1, {"x": 2}), (3,), (4, 1, {"x": 3}, (), (), (), 0, [("x", 2, ("k",))])]
+    rows = MemoryRows({f"history/{format_number(entry[0])}": encode(entry) for entry in entries})
+    convert_history(transaction := Transaction(rows))
+    history = History("a", Transaction(MemoryRows(transaction.take_writes())), 10)
+    moves = [
+        (each.epoch, each.previous_channel, each.channel, each.cause) for each in history.list_retunings()
+    ]
+    assert moves == [(2, 1, 2, "unknown"), (4, 2, 3, "constraint")]
+    assert history.bounds.get_bounds(None, 4).removal_epoch == 3

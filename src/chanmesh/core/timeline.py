@@ -9,7 +9,7 @@ from msgspec import Raw, msgpack
 from chanmesh.core.transaction import Table, Transaction
 
 UNSATISFIABLE = -1
-"""A release before 0.3.0 refuted the cooperative as a whole."""
+"""The epoch refuted the cooperative as a whole. Only a converted history has this verdict."""
 UNKNOWN = -2
 """The number was skipped, or its verdict is no longer on record."""
 MAX_CHANGE_COUNT = 2_000

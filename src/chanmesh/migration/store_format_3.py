@@ -42,6 +42,7 @@ from chanmesh.migration.declarations import (
     remove_marks,
 )
 from chanmesh.migration.formats import convert_attempt_id
+from chanmesh.migration.history import convert_history
 from chanmesh.wire.control import NO_REVISION, Revision
 
 _CURRENT, UNREPORTED, _LOST = range(3)
@@ -118,6 +119,7 @@ def convert_format_3(transaction: Transaction) -> dict[str, bytes | None]:
     _convert_votes(transaction, old_links)
     _convert_proofs(transaction, links)
     _convert_write_records(transaction)
+    convert_history(transaction)
     stamps = [stamp for _, stamp in transaction.load_all(IDENTIFIER_PREFIX, bytes)]
     stamps += [bytes.fromhex(key.removeprefix(VOTE_PREFIX)) for key, _ in transaction.store.scan(VOTE_PREFIX)]
     StampLog(transaction, bytes).adopt_stamps(old.applied_epoch, *stamps)

@@ -20,7 +20,7 @@ MAX_CHECKED_PAIR_COUNT = 100_000
 
 
 class Move(Struct, frozen=True, array_like=True, gc=False):
-    """It is stored. Releases before 0.4.0 recorded only constraints, and no `cause`."""
+    """One cell's change of channel in an epoch, as the history stores it."""
 
     cell: str
     previous_channel: int
@@ -29,9 +29,10 @@ class Move(Struct, frozen=True, array_like=True, gc=False):
     cause: RetuningCause = "unknown"
 
     def build_retuning(self, epoch: int, time: float | None, channel: int) -> Retuning:
-        cause = "constraint" if self.cause == "unknown" and self.names else self.cause
-        constraints, rules = ((), self.names) if cause == "rule" else (self.names, ())
-        return Retuning(epoch, time, self.cell, self.previous_channel, channel, constraints, rules, cause)
+        constraints, rules = ((), self.names) if self.cause == "rule" else (self.names, ())
+        return Retuning(
+            epoch, time, self.cell, self.previous_channel, channel, constraints, rules, self.cause
+        )
 
 
 def _find_violated_rules(

@@ -77,7 +77,7 @@ class ClaimedCell(Struct, frozen=True, array_like=True, gc=False):
 class BlockClaim(Struct, frozen=True, gc=False):
     """One operator's part of a count: `cells` hold in every solution.
 
-    It is encoded as a map, so that the claims that version 0.3.0 stored as arrays are not read as one.
+    It is encoded as a map, by which the migration tells it from a stored claim that it has to drop.
     """
 
     blocks: Slots

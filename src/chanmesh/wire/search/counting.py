@@ -35,7 +35,7 @@ class CountingReply(Struct, frozen=True, array_like=True, tag=41, gc=False):
     nogood_id: NogoodId | None = None
     """If all cells are confined to the blocks: the logged claim of the blocks and the `answers`."""
     offline_claim: tuple[NogoodId, AssumedNames] | None = None
-    """Replaces `nogood_id` for a claim that assumes these offline operators' values. 0.5.0 ignores it."""
+    """Replaces `nogood_id` for a claim that assumes these offline operators' values."""
 
 
 CountingItem = CountingRequest | CountingReply

@@ -8,7 +8,7 @@ from weakref import WeakKeyDictionary
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.exclusions import ExclusionSealer
-from chanmesh.core.agent.audit.retraction import Retraction, is_audit_message
+from chanmesh.core.agent.audit.retraction import Retraction
 from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
@@ -99,13 +99,7 @@ class Auditor:
         if isinstance(message, NonceMessage):
             self.sealer.receive_nonce(sender, message)
         elif self._has_known_solution(message.attempt):
-            if (state := self._attempts.join_attempt(message.attempt, now)) is None:
-                return
-            if is_audit_message(message):
-                # The sender has stopped for good, and a leader of 0.5.0 retries only once the audit ends.
-                result = AuditResult(FIRST_AUDIT_ROUND, bytes(16), 0, is_failed=True)
-                self.proofs[state.id.number] = Proof(state.id, UnsatCore(), result=result)
-            else:
+            if (state := self._attempts.join_attempt(message.attempt, now)) is not None:
                 self._get_retraction(state).receive_message(sender, message, now)
         elif not isinstance(message, TraceRequest):
             if (proof := self.proofs.get(message.attempt.number)) and proof.trace:

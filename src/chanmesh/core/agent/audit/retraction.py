@@ -20,13 +20,6 @@ MAX_WAVE_COUNT = 64
 _PAUSE_BACKOFF = Backoff(0.1, 8.0)
 
 
-def is_audit_message(message: TraceRequest | TraceReply) -> bool:
-    """Return whether the sender audits the cold solve, as 0.5.0 does. A wave has no depth and no nogoods."""
-    if isinstance(message, TraceReply):
-        return bool(message.nogoods)
-    return message.depth > 0 or not message.nogood_ids
-
-
 @dataclass(slots=True)
 class _Wave:
     pending_ids: list[bytes] = field(default_factory=list)

@@ -7,22 +7,21 @@ from chanmesh.core.transaction import Transaction
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.result import ReplayBounds
 
-_KEY = "replay-bounds"
+BOUNDS_KEY = "replay-bounds"
 
 
-class _Row(Struct, frozen=True, gc=False):
+class BoundsRow(Struct, frozen=True, gc=False):
     bounds: ReplayBounds
     numbering: tuple[int, int] | None = None
     """(`unit_hz`, `origin_hz`) of the last plan. Removing the plan does not change it."""
     is_plan_recorded: bool = False
-    """False until the first update. Releases before 0.6.0 recorded no plan for their results."""
+    """False until the first update, so that the plan of any earlier result is unknown."""
 
 
 class BoundsTracker:
-    def __init__(self, transaction: Transaction, gap_epoch: int) -> None:
-        """Without a stored row, `gap_epoch`, where the last interruption began, counts as a removal."""
+    def __init__(self, transaction: Transaction) -> None:
         self._transaction = transaction
-        self._row = transaction.load(_KEY, _Row) or _Row(ReplayBounds(removal_epoch=gap_epoch))
+        self._row = transaction.load(BOUNDS_KEY, BoundsRow) or BoundsRow(ReplayBounds())
 
     def get_bounds(self, plan: BandPlan | None, applied_epoch: int) -> ReplayBounds:
         """`plan` may have arrived after the last update."""
@@ -35,7 +34,7 @@ class BoundsTracker:
     def record_removal(self, epoch: int) -> None:
         self._set_row(replace(self._row, bounds=replace(self._row.bounds, removal_epoch=epoch)))
 
-    def _build_row(self, plan: BandPlan | None, epoch: int) -> _Row:
+    def _build_row(self, plan: BandPlan | None, epoch: int) -> BoundsRow:
         row, bounds = self._row, self._row.bounds
         numbering = row.numbering if plan is None else (plan.unit_hz, plan.origin_hz)
         if numbering != row.numbering:
@@ -45,9 +44,9 @@ class BoundsTracker:
                 bounds = replace(bounds, first_plan_epoch=epoch)
             else:
                 bounds = replace(bounds, renumbering_epoch=epoch)
-        return _Row(bounds, numbering, is_plan_recorded=True)
+        return BoundsRow(bounds, numbering, is_plan_recorded=True)
 
-    def _set_row(self, row: _Row) -> None:
+    def _set_row(self, row: BoundsRow) -> None:
         if row != self._row:
             self._row = row
-            self._transaction.put(_KEY, row)
+            self._transaction.put(BOUNDS_KEY, row)

@@ -15,6 +15,8 @@ from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.result import InForce, Result, Retuning
 from chanmesh.model.retuning import Move
 
+HISTORY_PREFIX = "history/"
+
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
     """Valid from `epoch` until the next entry. Without any revision, it marks epochs that have no result."""
@@ -26,26 +28,15 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     excluded: tuple[str, ...] = ()
     unverified: tuple[str, ...] = ()
     refuted_revision: int = 0
-    moves: tuple[Move, ...] | None = None
-    """None in an entry of format 1."""
+    moves: tuple[Move, ...] = ()
     time: float | None = None
     refuted_count: int | None = 0
-    """That of `epoch`, for when its verdict is not on record. Releases before 0.6.0 leave it at 0.
-
-    None if no log entry shows that `epoch` was decided.
-    """
-    has_refuted_lists: bool = False
-    """An `unsatisfiable` result has `unbound` and `excluded`. Releases before 0.6.0 reported neither."""
+    """The count of `epoch`, for when its verdict is not on record. None if `epoch` may have been skipped."""
     outside_band_plan: tuple[str, ...] = ()
 
     @property
     def in_force(self) -> InForce | None:
         return None if self.values is None else InForce(self.revision, self.values)
-
-    def add_refuted_lists(self) -> "Entry":
-        return replace(
-            self, has_refuted_lists=bool(self.refuted_revision and (self.unbound or self.excluded))
-        )
 
     def intern_names(self) -> "Entry":
         """A hub's entries repeat thousands of names while its neighbours return or consent one by one."""
@@ -58,41 +49,27 @@ class History:
         self._operator = operator
         self._transaction = transaction
         self._length = length
-        self._entries = [entry.intern_names() for _, entry in transaction.load_all("history/", Entry)]
+        self._entries = [entry.intern_names() for _, entry in transaction.load_all(HISTORY_PREFIX, Entry)]
         self._verdicts = VerdictHistory(transaction, "timeline")
         self._kept = Table(transaction, "kept_result/", int, Result)
         """Results that were given from memory. A lost registry cannot replay their epochs."""
         self._found: dict[int, Result] | None = None
         """After a failed write: the latest results that were looked up."""
-        gap_epoch = max((entry.epoch for entry in self._entries if entry.values is None), default=0)
-        self.bounds = BoundsTracker(transaction, gap_epoch)
+        self.bounds = BoundsTracker(transaction)
 
     def append(self, entry: Entry) -> None:
         entries = self._entries
         while entries and entries[-1].epoch >= entry.epoch:
-            self._transaction.delete(f"history/{format_number(entries.pop().epoch)}")
+            self._transaction.delete(HISTORY_PREFIX + format_number(entries.pop().epoch))
         last = entries[-1] if entries else Entry(0)
         last = replace(last, epoch=entry.epoch, time=entry.time, refuted_count=entry.refuted_count)
         if not entry.moves and replace(last, moves=entry.moves) == entry:
             return
         entries.append(entry := entry.intern_names())
-        self._transaction.put(f"history/{format_number(entry.epoch)}", entry)
+        self._transaction.put(HISTORY_PREFIX + format_number(entry.epoch), entry)
         if len(entries) > self._length:
-            self._transaction.delete(f"history/{format_number(entries.pop(0).epoch)}")
+            self._transaction.delete(HISTORY_PREFIX + format_number(entries.pop(0).epoch))
             self._kept.remove(*[epoch for epoch in self._kept if epoch < entries[0].epoch])
-
-    def add_refuted_lists(self, epoch: int) -> None:
-        """From the new `epoch` on, report the lists that an earlier release left out of the last result."""
-        if self._entries and (entry := self._entries[-1].add_refuted_lists()) != self._entries[-1]:
-            self.append(replace(entry, epoch=epoch, moves=(), time=None, refuted_count=None))
-
-    def list_entries_from(self, epoch: int) -> list[Entry]:
-        """Return the entries that describe `epoch` and all later ones. The first begins at `epoch`."""
-        index = bisect_right(self._entries, epoch, key=lambda entry: entry.epoch)
-        first = self._entries[index - 1] if index else Entry(epoch)
-        if first.epoch < epoch:
-            first = replace(first, epoch=epoch, moves=(), time=None, refuted_count=None)
-        return [first, *self._entries[index:]]
 
     def add_verdicts(self, changes: Iterable[tuple[int, int]]) -> None:
         for epoch, verdict in changes:
@@ -101,10 +78,6 @@ class History:
     @property
     def unbound_count(self) -> int:
         return len(self._entries[-1].unbound) if self._entries else 0
-
-    def has_verdict(self, epoch: int) -> bool:
-        """False for an epoch that was skipped, that only a lost registry decided, or that has expired."""
-        return self._verdicts.get_verdict(epoch) != UNKNOWN
 
     def get_refuted_count(self, epoch: int) -> int:
         return max(self._verdicts.get_verdict(epoch), 0)
@@ -147,8 +120,6 @@ class History:
             outside_band_plan=entry.outside_band_plan,
         )
         if entry.refuted_revision:
-            if not entry.has_refuted_lists:
-                result = replace(result, unbound=(), excluded=())
             return replace(result, in_force=entry.in_force)
         if entry.values is None:
             return None
@@ -187,13 +158,9 @@ class History:
         return None
 
     def list_retunings(self) -> list[Retuning]:
-        retunings: list[Retuning] = []
-        previous: dict[str, int] = {}
-        for entry in self._entries:
-            if (values := entry.values) is None:
-                continue
-            derived = (Move(cell, old) for cell, old in previous.items() if values.get(cell, old) != old)
-            moves = tuple(derived) if entry.moves is None else entry.moves
-            retunings += [move.build_retuning(entry.epoch, entry.time, values[move.cell]) for move in moves]
-            previous = values
-        return retunings
+        return [
+            move.build_retuning(entry.epoch, entry.time, entry.values[move.cell])
+            for entry in self._entries
+            if entry.values is not None
+            for move in entry.moves
+        ]

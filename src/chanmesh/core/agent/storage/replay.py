@@ -53,8 +53,6 @@ class LogReplayer:
         if update.stamp in committed.candidates:  # The log lacks the epoch that committed that vote.
             self._recovery.open_gap(applied + 1)
             self._commit_candidate(update.stamp, LogEntry(update.state_epoch))
-        if update.epoch > applied:
-            self._history.add_refuted_lists(update.epoch)
         self._history.bounds.record_plan(committed.restrictions.plan, max(update.epoch, applied))
         if update.epoch > applied or update.cluster_id != header.cluster_id:
             header.cluster_id, header.applied_epoch = update.cluster_id, update.epoch
@@ -230,7 +228,7 @@ class LogReplayer:
             entry = replace(entry, outside_band_plan=header.plan_check.outside_cells)
         else:
             entry = Entry(epoch, refuted_revision=header.refuted.number)
-        return replace(entry, refuted_count=refuted_count).add_refuted_lists()
+        return replace(entry, refuted_count=refuted_count)
 
     def _record_result(self, entry: Entry) -> None:
         if self._committed.header.gap is not None:
