@@ -11,13 +11,16 @@ import uvloop
 
 from chanmesh.checkers.problem import is_satisfied
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.storage.marks import read_recovery_key
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
+from chanmesh.core.recovery.record import open_record
 from chanmesh.model.parsing import parse_document
 from chanmesh.search.sealing import LiteralCipher
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.testing.workloads.files import Change
+from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import Frame
 from chanmesh.wire.search import Backtrack
 from tests.support.cooperative import LEADER, create_separation
@@ -242,6 +245,27 @@ def test_no_message_or_registry_row_holds_a_private_name_or_channel():
         "bound",
     ):
         assert counts[kind] > 0, f"the runs sent no {kind}"
+
+
+def test_shared_record_holds_nothing_private_and_reaches_only_its_owner():
+    returned_count = 0
+    for seed in SEEDS[:8]:
+        cooperative, owners = exercise_protocol(add_canaries(create_documents(seed))), {}
+        keys = {name: read_recovery_key(driver.store) for name, driver in cooperative.agents.items()}
+        for sender, receiver, payload in cooperative.network.sent:
+            message = decode_message(sender, receiver, payload)
+            if isinstance(message, Vote) and message.can_commit and message.summary:
+                owners[message.summary.record.head] = sender
+                state = open_record(message.summary.record, keys[sender])
+                assert not contains_canary(msgspec.msgpack.encode(state))
+                assert not any(
+                    open_record(message.summary.record, keys[name]) for name in keys.keys() - {sender}
+                )
+            elif receiver != LEADER:
+                heads = [head for head in owners if head in payload]
+                assert {owners[head] for head in heads} <= {receiver}
+                returned_count += len(heads)
+    assert returned_count
 
 
 def test_cell_names_and_channels_reach_only_the_operators_that_the_cell_is_shared_with():

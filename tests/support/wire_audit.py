@@ -39,6 +39,8 @@ class Content(Enum):
     """Values that the sender's cell has held on the link."""
     RECEIVER_VALUES = auto()
     """Values that the receiver has sent."""
+    LINK_ENDS = auto()
+    """Ends of the link, each with values that its owner has held on that link."""
     INTERVALS = auto()
     """Intervals between values that the receiver's cells, or the cells shared with it, have held."""
     LITERALS = auto()
@@ -50,18 +52,19 @@ CONTENTS = {
     for content, names in {
         Content.CONSTRAINT: "Allowed Forbidden Offset Separation",
         Content.OWN_VALUES: "CellAnswer Frame LaneValues SealedEnd SpaceValues",
-        Content.RECEIVER_VALUES: "Codebook CopyReply",
+        Content.RECEIVER_VALUES: "Codebook",
+        Content.LINK_ENDS: "CopyReply CopyRequest",
         Content.INTERVALS: "BlockClaim",
         Content.LITERALS: "Nogood",
         Content.METADATA: """
-            AttemptId CopyRequest Declaration LinkHandshake
+            AttemptId Declaration EndOrigin LinkHandshake
             NonceMessage TraceReply TraceRequest UsedConstraint
             Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
             Echo Plan Probe
             FollowedCell SpaceNogoods SpaceSubscription
             Abort AuditResult LinkReport LinkVote Progress ProofReport Rechecked Revision StateSummary Sync
-            Vote Closure LogEntry ProofNotice ReportAnswer Update
+            Vote Closure LogEntry ProofNotice Report ReportAnswer SealedRecord Update
         """,
     }.items()
     for name in names.split()
@@ -148,7 +151,7 @@ class WireAudit:
             (Variable, "set_values", self._observe_spaces),
             (Recorder, "__init__", self._observe_recorder),
             (ScriptedNetwork, "send", self._observe_send),
-            (sealing, "_seal_content", self._observe_sealing),
+            (sealing, "seal_content", self._observe_sealing),
         ):
             monkeypatch.setattr(owner, name, self._wrap_function(getattr(owner, name), observe))
 
@@ -245,6 +248,17 @@ class WireAudit:
                 numbers -= self._list_held(sender, receiver)
             elif content is Content.RECEIVER_VALUES:
                 numbers -= self._list_held(receiver, sender)
+            elif content is Content.LINK_ENDS:
+                ends = (
+                    (struct.sender_end, sender, receiver),
+                    (getattr(struct, "receiver_end", None), receiver, sender),
+                )
+                numbers -= {
+                    channel
+                    for end, owner, other in ends
+                    for cell, channel in (zip(end[0].cells, end[1], strict=True) if end else ())
+                    if channel in self._held[owner, other][cell]
+                }
             elif content is Content.INTERVALS and struct.blocks:
                 numbers -= _list_explained(
                     sum(struct.blocks, ()), self._list_visible(receiver), is_half_open=True
