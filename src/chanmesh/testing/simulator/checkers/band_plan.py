@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from chanmesh.checkers.neighbours import list_private_cells
-from chanmesh.checkers.problem import get_domain
+from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.history import Snapshot
 from chanmesh.testing.simulator.oracle import is_satisfiable, restrict_document
 
@@ -15,20 +15,24 @@ def _find_private_outside(snapshot: Snapshot, operator: str) -> dict[str, int]:
     return {cell: each for cell, each in channels.items() if each in snapshot.withdrawn and cell in private}
 
 
-def find_kept_channels(snapshot: Snapshot, operator: str) -> dict[str, int]:
-    """Return the withdrawn channels that the private cells must keep in the saved revision.
+def _can_move(snapshot: Snapshot, document: JsonObject, cell: str, outside: dict[str, int]) -> bool:
+    """Return whether `document` has a solution if only the other cells of `outside` keep their channels."""
+    others = {name: each for name, each in outside.items() if name != cell}
+    return is_satisfiable([restrict_document(document, snapshot.withdrawn, others)])
+
+
+def find_kept_channels(snapshot: Snapshot, operator: str, is_strictest: bool) -> dict[str, int]:
+    """Return the withdrawn channels that the private cells keep in the saved revision.
 
     If the document is in force, `check_withdrawn_channels` confirms that those cells have no other channel.
+    Otherwise the agent may choose which of several cells stays, and `is_strictest` keeps none of those.
     """
     document, kept = snapshot.saved[operator].document, _find_private_outside(snapshot, operator)
-    if kept and snapshot.results[operator].assignment is None:
-        cells = document["cells"]
-        kept = {
-            cell: each
-            for cell, each in kept.items()
-            if snapshot.withdrawn.issuperset(get_domain(cells[cell]))
-        }
-    return kept
+    if not kept or snapshot.results[operator].assignment is not None:
+        return kept
+    immovable = {cell: each for cell, each in kept.items() if not _can_move(snapshot, document, cell, kept)}
+    is_enough = is_strictest or is_satisfiable([restrict_document(document, snapshot.withdrawn, immovable)])
+    return immovable if is_enough else kept
 
 
 def check_withdrawn_channels(snapshot: Snapshot, operator: str) -> Iterator[str]:
@@ -41,6 +45,5 @@ def check_withdrawn_channels(snapshot: Snapshot, operator: str) -> Iterator[str]
         return
     private = _find_private_outside(snapshot, operator)
     for cell, channel in outside.items():
-        others = {name: each for name, each in outside.items() if name != cell}
-        if cell not in private or is_satisfiable([restrict_document(document, snapshot.withdrawn, others)]):
+        if cell not in private or _can_move(snapshot, document, cell, outside):
             yield f"{operator} is {result.status} with {cell} on the withdrawn channel {channel}"

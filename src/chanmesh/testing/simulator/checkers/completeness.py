@@ -84,7 +84,9 @@ def _names_fixed_member(snapshot: Snapshot, operator: str) -> bool:
 def _restrict_saved(snapshot: Snapshot, operator: str, is_strictest: bool = True) -> JsonObject:
     saved = snapshot.saved[operator]
     document = saved.strictest if is_strictest else saved.document
-    return restrict_document(document, snapshot.withdrawn, find_kept_channels(snapshot, operator))
+    return restrict_document(
+        document, snapshot.withdrawn, find_kept_channels(snapshot, operator, is_strictest)
+    )
 
 
 def _list_documents_in_force(snapshot: Snapshot, is_strictest: bool = True) -> dict[str, JsonObject]:
