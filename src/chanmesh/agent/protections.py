@@ -44,6 +44,6 @@ def describe_violations(plan: BandPlan, core: Agent) -> Iterator[str]:
         if not plan.has_channel(channel):
             yield (
                 f"{name!r} still transmits on channel {channel} ({plan.format_channel(channel)}), which the "
-                "band plan has withdrawn. It moves once the saved revision is solved."
+                "band plan has withdrawn. It moves once another of its channels fits."
             )
     yield from find_violations(plan, core.document)

@@ -298,7 +298,7 @@ def verify_command(
         set_stage(f"Reading {result_path}")
         stream = files.read_changes(changes_path, documents) if changes_path else []
         results = files.read_results(result_path)
-        is_refutation = any(result.status == "unsatisfiable" for result in results)
+        is_refutation = any(result.status == "unsatisfiable" or result.held for result in results)
         set_stage(f"Searching centrally, for at most {timeout_s:g} s" if is_refutation else "Checking")
         verification = verify_results(
             plain_documents,

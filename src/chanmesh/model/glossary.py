@@ -31,6 +31,13 @@ UNVERIFIED_ADVICE = (
     "recovery, or is in conflict with your channels; wait for it, or remove a name that will never join"
 )
 
+SECTION_NOUNS = {
+    "cells": "cell",
+    "rules": "rule",
+    "constraints": "constraint",
+    "accepted": "accepted constraint",
+    "declined": "declined constraint",
+}
 CONSENT_STATES = {
     "waiting": "waiting",
     "accepted": "accepted",
@@ -65,6 +72,7 @@ MEMBER_CONDITIONS = {
 
 GLOSSARY = {
     "AGENT_STATES": AGENT_STATES,
+    "SECTION_NOUNS": SECTION_NOUNS,
     "UNBOUND_CAUSES": UNBOUND_CAUSES,
     "UNVERIFIED_ADVICE": UNVERIFIED_ADVICE,
     "CONSENT_STATES": CONSENT_STATES,

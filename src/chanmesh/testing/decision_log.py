@@ -60,7 +60,8 @@ def _decode_in_force(data: bytes) -> InForce | None:
     revision = record.in_force
     if not revision.number:
         return None
-    return InForce(revision.number, revision.identifier.hex(), revision.deferred, record.stamp.hex())
+    identifier, vote = revision.identifier.hex(), record.stamp.hex()
+    return InForce(revision.number, identifier, revision.deferred, vote, revision.variant)
 
 
 def read_decisions(directory: Path) -> Iterator[Decision]:

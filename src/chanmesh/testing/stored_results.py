@@ -10,6 +10,8 @@ from msgspec import msgpack
 from chanmesh.agent.store import Store
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.rows import Candidate
+from chanmesh.core.agent.storage.variants import VARIANT_PREFIX, Variant
+from chanmesh.core.transaction import Table, Transaction
 from chanmesh.errors import EpochUnavailableError, UndecidedError
 from chanmesh.model.result import Result
 from chanmesh.testing.history.format import StoredVote
@@ -35,8 +37,15 @@ def read_stored_results(path: Path, operator: str, epochs: Iterable[int]) -> Sto
             with contextlib.suppress(EpochUnavailableError, UndecidedError):
                 results.append(agent.get_result(epoch))
         candidates = {key: msgpack.decode(data, type=Candidate) for key, data in store.scan("vote/")}
+        variants = Table(Transaction(store), VARIANT_PREFIX, int, Variant)
         votes = [
-            StoredVote(each.revision.number, each.revision.deferred, each.values, key.removeprefix("vote/"))
+            StoredVote(
+                each.revision.number,
+                each.revision.deferred,
+                each.values,
+                key.removeprefix("vote/"),
+                variants[each.revision.variant].held if each.revision.variant in variants else {},
+            )
             for key, each in candidates.items()
             if each.values is not None
         ]

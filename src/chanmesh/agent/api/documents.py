@@ -182,12 +182,14 @@ async def revert_document(request: web.Request, operator: str, service: Backend)
     revision, document = await _get_revert_target(service)
     while True:
         # A constraint that only the saved revision consents to has not bound in any epoch.
-        edit = Edit(restore_document, confirmed=("unbind",), revision_in_force=revision)
+        edit = Edit(
+            restore_document, confirmed=("unbind",), revision_in_force=revision, document_in_force=document
+        )
         try:
             return await _save_edit(service, write, edit, is_forced)
         except RevisionMismatchError:
             revision, document = await _get_revert_target(service)
-            if revision == edit.revision_in_force:
+            if (revision, document) == (edit.revision_in_force, edit.document_in_force):
                 raise
 
 

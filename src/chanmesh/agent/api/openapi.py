@@ -115,7 +115,7 @@ def _describe_writes() -> dict[str, Json]:
 
     document = {**_describe_response("The document.", _refer_to(Document)), "headers": headers}
     query = [
-        _describe_parameter("query", "in_force", _FLAG, "Read the revision in force, not the saved one.")
+        _describe_parameter("query", "in_force", _FLAG, "Read the document in force, not the saved one.")
     ]
     patch_body = _describe_body({"type": "object"}, "application/merge-patch+json")
     revert = describe_write("revertDocument", "Save the document in force again")

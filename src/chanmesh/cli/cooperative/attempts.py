@@ -22,6 +22,15 @@ def format_age(age_s: float) -> str:
     return f"{age_s:.1f} s"
 
 
+def _describe_state(change: ChangeStatus) -> str:
+    state = f"{change.state}{', partly in force' * change.is_partly_in_force}"
+    if not change.declarers:
+        return state
+    return (
+        f"{state}: no room for the constraints that it accepted from {format_waiting_for(change.declarers)}"
+    )
+
+
 def print_changes(changes: Sequence[ChangeStatus]) -> None:
     print_table(
         ("operator", "revision", "state", "age", "waiting for"),
@@ -29,7 +38,7 @@ def print_changes(changes: Sequence[ChangeStatus]) -> None:
             (
                 item.operator,
                 item.revision,
-                item.state,
+                _describe_state(item),
                 format_age(item.age_s),
                 format_waiting_for(item.waiting_for) or None,
             )

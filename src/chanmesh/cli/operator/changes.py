@@ -41,7 +41,7 @@ from chanmesh.errors import (
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, describe_recovery
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
-from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
+from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON, SECTION_NOUNS
 from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
 from chanmesh.model.restrictions import may_state_lock
 from chanmesh.model.result import AgentStatus
@@ -52,14 +52,6 @@ VERDICT_TIMEOUT_S = 3.0
 
 _SAVED_KEY = "chanmesh.is_saved"
 """Set in click's context once the document has the change. Only then may the command exit with 4."""
-
-_SECTION_NOUNS = {
-    "cells": "cell",
-    "rules": "rule",
-    "constraints": "constraint",
-    "accepted": "accepted constraint",
-    "declined": "declined constraint",
-}
 
 
 @dataclass(frozen=True, slots=True)
@@ -163,7 +155,7 @@ def _print_change(change: _Change, consent_changes: Iterable[ConsentChange]) -> 
             names["Remove" if entry is None else "Change" if name in existing else "Add"].append(name)
         for verb, group in names.items():
             if group:
-                print_line(f"{verb} {_SECTION_NOUNS[section]}{'s' * (len(group) > 1)}: {format_names(group)}")
+                print_line(f"{verb} {SECTION_NOUNS[section]}{'s' * (len(group) > 1)}: {format_names(group)}")
     for name, neighbours in _find_removed_sharing(change.new, change.old).items():
         print_line(f"Add to shared_with of {name}: {format_names(neighbours)}")
     for name, neighbours in _find_removed_sharing(change.old, change.new).items():
@@ -183,12 +175,19 @@ async def print_pending_protections(client: AgentClient) -> bool:
     return bool(status.pending_protections)
 
 
+async def wait_behind_revision(client: AgentClient, status: AgentStatus, revision: int) -> bool:
+    """Return whether a save before `revision` is not in force. If so, first wait briefly for a verdict."""
+    if is_behind := bool(status.held) or 0 < status.solved_revision < revision - 1:
+        with contextlib.suppress(UndecidedError):
+            await client.wait_for_assignment(revision=revision, timeout_s=VERDICT_TIMEOUT_S)
+    return is_behind
+
+
 async def _has_pending_withdrawal(client: AgentClient, change: _Change, revision: int) -> bool:
     """Return whether a withdrawal is not in force, after the verdict on `revision` if that can decide it."""
     status = await client.get_status()
-    if status.pending_withdrawals and 0 < status.solved_revision < change.revision < revision:
-        with contextlib.suppress(UndecidedError):
-            await client.wait_for_assignment(revision=revision, timeout_s=VERDICT_TIMEOUT_S)
+    is_saved = change.revision < revision
+    if status.pending_withdrawals and is_saved and await wait_behind_revision(client, status, revision):
         status = await client.get_status()
     return bool(status.pending_withdrawals)
 
@@ -421,7 +420,8 @@ async def submit_change(
     is_withdrawal = "unbind" in confirmed or any(item.kind == "unbind" for item in consent_changes)
     is_withdrawal |= bool(_find_removed_sharing(old, new) or old.accepted.keys() - new.accepted.keys())
     if not options.is_waiting:
-        is_withdrawal |= may_withdraw and await _has_pending_withdrawal(client, change, revision)
+        if is_withdrawal or may_withdraw:
+            is_withdrawal |= await _has_pending_withdrawal(client, change, revision)
         is_pending = is_withdrawal and await print_pending_protections(client)
         return ExitCode.UNDECIDED if is_pending else ExitCode.DONE
     result = await wait_for_revision(client, revision, options.timeout_s)

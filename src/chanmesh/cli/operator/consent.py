@@ -11,6 +11,7 @@ from chanmesh.cli.operator.changes import (
     is_interactive,
     print_pending_protections,
     submit_change,
+    wait_behind_revision,
 )
 from chanmesh.cli.operator.connection import pass_client, refresh_local_state
 from chanmesh.cli.operator.output import format_count, format_names, print_line, print_requests
@@ -140,7 +141,8 @@ async def accept_command(
     if not (options.is_dry_run or options.is_waiting):
         status = await client.get_status()
         # Behind another revision that is not in force, the acceptance may never take effect.
-        if status.solved_revision < status.saved_revision - 1:
+        is_behind = await wait_behind_revision(client, status, status.saved_revision)
+        if is_behind or status.solved_revision < status.saved_revision - 1:
             await print_pending_protections(client)
     return exit_code
 

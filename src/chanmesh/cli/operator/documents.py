@@ -169,7 +169,7 @@ async def patch_command(client: AgentClient, path: Path, options: ChangeOptions)
 @add_change_options
 @pass_client
 async def revert_command(client: AgentClient, options: ChangeOptions) -> ExitCode:
-    """Withdraw pending or unsatisfiable changes, by saving the document in force again."""
+    """Withdraw pending or held changes, by saving the document in force again."""
     saved_revision = (await client.get_status()).saved_revision
     revision, document = await client.get_document(in_force=True)
     if not revision:

@@ -47,11 +47,14 @@ def _describe_status(
         yield "Coordinator", f"{connectivity.coordinator}: {connectivity.reason}"
     verdict = "later epochs are unknown" if result is None else result.status
     yield "Epoch", f"{status.epoch if result is None else result.epoch} ({verdict})"
+    is_partial = output.is_partial(status.solved_revision, status.held)
     yield (
         "Revision",
         f"{status.saved_revision} saved, {status.covered_revision} covered, "
-        f"{status.solved_revision} in force",
+        f"{status.solved_revision}{' partly' * is_partial} in force",
     )
+    if status.held:
+        yield "Held", f"{output.describe_held(status.held)} (`chanmesh revert` withdraws these changes)"
     counts = Counter(status.neighbours.values())
     offline = sorted(name for name, state in status.neighbours.items() if state not in ("online", "unknown"))
     unknown = f", {counts['unknown']} unknown" if counts["unknown"] else ""

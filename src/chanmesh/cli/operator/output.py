@@ -12,7 +12,14 @@ from chanmesh import limits
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, IncomingConstraint
 from chanmesh.model.document import Cell
-from chanmesh.model.glossary import CONSENT_STATES, RETUNING_CAUSES, UNBOUND_CAUSES, UNVERIFIED_ADVICE
+from chanmesh.model.entries import split_entry_key
+from chanmesh.model.glossary import (
+    CONSENT_STATES,
+    RETUNING_CAUSES,
+    SECTION_NOUNS,
+    UNBOUND_CAUSES,
+    UNVERIFIED_ADVICE,
+)
 from chanmesh.model.notation import describe_relation, format_channels
 from chanmesh.model.result import ChannelChanges, ConsentRequest, Result, Retuning, UnboundCause
 from chanmesh.model.rules import Rule
@@ -97,7 +104,18 @@ def _describe_verdict(result: Result) -> str:
     if result.status == "unsatisfiable":
         undo = ", or `chanmesh revert` to withdraw the change" if result.in_force else ""
         return f"{summary} Run `chanmesh explain` to see why{undo}."
+    if result.held and result.refuted_count:
+        return f"{summary} There is no room for what you accepted; `chanmesh explain` shows why."
     return summary
+
+
+def describe_held(keys: Iterable[str]) -> str:
+    return format_names([f"{SECTION_NOUNS[section]} {name}" for section, name in map(split_entry_key, keys)])
+
+
+def is_partial(revision: int, held: Mapping[str, int]) -> bool:
+    """Return whether the `revision` in force has some entries as an earlier one has them."""
+    return any(number != revision for number in held.values())
 
 
 def describe_unbound(causes: UnboundCauses) -> list[str]:
@@ -110,6 +128,8 @@ def describe_unverified(names: Sequence[str]) -> str:
 
 def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
     sentences = [_describe_verdict(result)]
+    if result.held:
+        sentences.append(f"Held, so not in force as saved: {describe_held(result.held)}.")
     if result.unbound:
         groups = describe_unbound(causes) if causes else [format_names(result.unbound)]
         sentences.append(f"Unbound, so not enforced: {'; '.join(groups)}.")
@@ -129,8 +149,10 @@ def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
     if result.latest_epoch is not None:
         sentences.append(f"Later changes follow, up to epoch {result.latest_epoch}.")
     if result.in_force is not None:
+        revision = result.in_force.revision
+        suffix = " without its held changes" * is_partial(revision, result.held)
         sentences.append(
-            f"Use the channels of revision {result.in_force.revision}, in force in epoch {result.epoch}."
+            f"Use the channels of revision {revision}{suffix}, in force in epoch {result.epoch}."
         )
     elif result.assignment is None and (result.saved_revision or result.revision):
         sentences.append("No channels are in force.")

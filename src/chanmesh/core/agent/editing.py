@@ -50,6 +50,8 @@ class Edit(NamedTuple):
     """The edit gets `RevisionMismatchError` unless this revision is in force."""
     idempotency: Idempotency | None = None
     defers_offline: bool = False
+    document_in_force: Document | None = None
+    """Likewise, because more of one revision can come into force while its saves are held."""
     """A frozen member's replacement leaves out the offline neighbours whose votes it would need."""
 
     def build_document(self, saved: Document) -> Document:
@@ -159,6 +161,8 @@ class DocumentEditor:
         in_force = 0 if agent.in_force is None else agent.in_force.revision
         if edit.revision_in_force not in (None, in_force):
             raise RevisionMismatchError(f"the revision in force is {in_force}, not {edit.revision_in_force}")
+        if edit.document_in_force is not None and edit.document_in_force != agent.document_in_force:
+            raise RevisionMismatchError(f"more of revision {in_force} has come into force")
 
     def _diff_document(self, document: Document) -> GrantDiff:
         saved = self._agent.declarations

@@ -25,6 +25,11 @@ def list_possible_documents(
             return [remove_neighbours(report.in_force.document, deferred)]
         return [report.document or {}, *([report.in_force.document] if is_unclear else [])]
     versions, deferred = _bound_versions(history, operator, epoch, decided_by)
+    if decided and decided.variant:
+        # Each entry has the version of one of these revisions, which bounds the document from both sides.
+        shown = history.find_variant(operator, decided)
+        versions = [shown] if shown else [each for each in versions if each.revision <= decided.revision]
+        return [remove_neighbours(each.document, decided.deferred) for each in versions]
     if decided:
         in_force_at = history.decisions.revision_times[decided.identifier]
         version = history.logs[operator].find_version(decided.revision, in_force_at)
@@ -38,11 +43,11 @@ def _bound_versions(
 ) -> tuple[list[Version], set[str]]:
     """Return the versions that the reads around `epoch` allow, and the neighbours that they may defer.
 
-    A revision that was read in force stays so, unless both the operator's disk and the registry are lost.
+    An entry in force never returns to an earlier version, unless both the disk and the registry are lost.
     """
     reports, decided_after = history.by_operator[operator], history.get_earliest_decision(epoch)
     earlier = {
-        number: report.in_force.revision
+        number: report.oldest_revision
         for number, report in reports.items()
         if number < epoch
         and report.in_force

@@ -107,7 +107,7 @@ def _check_decision(history: HistoryIndex, epoch: int, reports: dict[str, Report
     history.counts["decision_count"] += 1
     for operator, report in reports.items():
         decided = history.decisions.find_in_force(operator, epoch)
-        if report.in_force and report.in_force.revision != (decided.revision if decided else None):
+        if report.in_force and (decided.revision if decided else 0) not in report.revisions:
             yield Violation(
                 "P2",
                 f"{operator}: epoch {epoch} has revision {report.in_force.revision} in force, "
@@ -159,7 +159,10 @@ def _is_suspended(history: HistoryIndex, epoch: int, *ends: str) -> bool:
     return (
         history.has_lost_link(ends, math.inf)
         and all(each and set(ends) & set(each.result.get("unverified", ())) for each in reports)
-        and any(each and each.refuted and each.refuted == each.in_force for each in reports)
+        and any(
+            each and each.refuted and each.in_force and each.refuted.revision in each.revisions
+            for each in reports
+        )
     )
 
 

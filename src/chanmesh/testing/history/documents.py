@@ -2,10 +2,11 @@
 
 import math
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import Any, NamedTuple
 
+from chanmesh.checkers.held import rebuild_document
 from chanmesh.checkers.problem import JsonObject, add_history, patch_revision, remove_history
 from chanmesh.errors import InputError
 from chanmesh.testing.history.format import AssignmentRead, DocumentRead, Initial, Violation, Write
@@ -97,6 +98,16 @@ class DocumentLog:
             if version.revision == revision and version.invoked_at <= at:
                 return version
         return None
+
+    def find_variant(self, revision: int, held: Mapping[str, int], at: float) -> Version | None:
+        """Like `find_version`, with each entry of `held` as in the revision that it names."""
+        versions = {number: self.find_version(number, at) for number in {revision, *held.values()}}
+        documents = {number: each.document for number, each in versions.items() if each}
+        if (version := versions[revision]) is None or len(documents) < len(versions):
+            return None
+        if not held:
+            return version
+        return version._replace(document=rebuild_document(version.document, held, documents.__getitem__))
 
     def check_document_read(self, read: DocumentRead) -> Iterator[Violation]:
         revision = read.revision or 0

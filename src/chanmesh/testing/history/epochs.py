@@ -18,6 +18,7 @@ class Report(NamedTuple):
 
     result: JsonObject
     in_force: Version | None
+    """Its held entries are as they are in force."""
     refuted: Version | None
     invoked_at: float
     completed_at: float
@@ -37,8 +38,21 @@ class Report(NamedTuple):
 
     @property
     def saved(self) -> Version | None:
-        """The refuted version or else the one in force. None if the result is pending, which hides it."""
-        return None if self.result["status"] == "pending" else self.refuted or self.in_force
+        """The refuted version or else the whole one in force. None if the result does not show which."""
+        is_hidden = self.result["status"] == "pending" or (self.result.get("held") and not self.refuted)
+        return None if is_hidden else self.refuted or self.in_force
+
+    @property
+    def revisions(self) -> range:
+        """The numbers that the leader may have in force. An `incomplete` result names only the last."""
+        assert self.in_force is not None
+        held, last = self.result.get("held", {}), self.in_force.revision
+        return range(max(held.values()) if held and "assignment" in self.result else last, last + 1)
+
+    @property
+    def oldest_revision(self) -> int:
+        """The earliest revision whose version of an entry is in force."""
+        return min((self.revisions[0], *self.result.get("held", {}).values()))
 
 
 def check_solution(

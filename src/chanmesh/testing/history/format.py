@@ -83,6 +83,8 @@ class StoredVote(Struct, gc=False):
     deferred: tuple[str, ...]
     channels: dict[str, int]
     identifier: str = ""
+    held: dict[str, int] = {}
+    """As in a result."""
 
 
 class InForce(Struct, frozen=True, array_like=True, gc=False):
@@ -92,6 +94,8 @@ class InForce(Struct, frozen=True, array_like=True, gc=False):
     deferred: tuple[str, ...] = ()
     vote: str = ""
     """The stamp of its record, which is the identifier of the vote that holds its channels."""
+    variant: int = 0
+    """Not 0 if the revision may have held entries. Equal numbers have equal ones."""
 
 
 class Decision(Struct, tag="decision", omit_defaults=True, gc=False):

@@ -10,10 +10,10 @@ from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import JsonObject
-from chanmesh.checkers.refuted import check_fields, get_in_force
+from chanmesh.checkers.refuted import check_fields, get_in_force, is_refuted
 from chanmesh.errors import InputError
 from chanmesh.testing.history.decisions import DecisionIndex
-from chanmesh.testing.history.documents import DocumentLog
+from chanmesh.testing.history.documents import DocumentLog, Version
 from chanmesh.testing.history.epochs import Report
 from chanmesh.testing.history.format import (
     AssignmentRead,
@@ -21,6 +21,7 @@ from chanmesh.testing.history.format import (
     Event,
     Fault,
     Frozen,
+    InForce,
     Initial,
     QuietNightly,
     Request,
@@ -44,7 +45,10 @@ def _are_consistent(first: JsonObject, second: JsonObject) -> bool:
     if "pending" not in (first["status"], second["status"]):
         return first == second
     are_counts_equal = first.get("refuted_count", 0) == second.get("refuted_count", 0)
-    return bool(are_counts_equal) and get_in_force(first) == get_in_force(second)
+    answers = [get_in_force(first), get_in_force(second)]
+    if any(each.get("held") and "assignment" in each for each in (first, second)):
+        answers = [each and each | {"revision": None} for each in answers]  # See `Report.revisions`.
+    return bool(are_counts_equal) and answers[0] == answers[1]
 
 
 class HistoryIndex:
@@ -142,6 +146,19 @@ class HistoryIndex:
                 report = reports[epoch] = self.by_epoch[epoch][operator] = report._replace(deferred=deferred)
             earlier = report
 
+    def find_variant(self, operator: str, decided: InForce) -> Version | None:
+        """Return the version of the variant `decided`, if a read of any epoch has shown it."""
+        return self._shown_variants.get((operator, decided.identifier, decided.variant))
+
+    @cached_property
+    def _shown_variants(self) -> dict[tuple[str, str, int], Version]:
+        return {
+            (operator, decided.identifier, decided.variant): report.in_force
+            for operator, reports in self.by_operator.items()
+            for epoch, report in reports.items()
+            if report.in_force and (decided := self.decisions.find_in_force(operator, epoch))
+        }
+
     def is_deferred_by(self, operator: str, neighbour: str, epoch: int) -> bool:
         """Return whether the revision in force of `neighbour` defers `operator` in `epoch`."""
         state = self.decisions.find_in_force(neighbour, epoch) or self.by_epoch.get(epoch, {}).get(neighbour)
@@ -203,12 +220,15 @@ class HistoryIndex:
                 yield Violation("P2", f"{prefix} returned {result}, and an earlier one {first.result}")
             if first.saved or result["status"] == "pending":
                 return
-        versions = []
-        refuted_revision = result["revision"] if result["status"] == "unsatisfiable" else None
-        for revision in (in_force["revision"] if in_force else None, refuted_revision):
-            version = (
-                None if revision is None else self.logs[operator].find_version(revision, read.completed_at)
-            )
+        versions, log = [], self.logs[operator]
+        # A past epoch is also `incomplete` between the end of a refutation and the whole revision's commit.
+        is_latest = read.epoch is None and "latest_epoch" not in result
+        is_owner = result["status"] == "unsatisfiable" or (is_latest and is_refuted(result))
+        for revision, held in (
+            (in_force["revision"], in_force["held"]) if in_force else (None, {}),
+            (result["revision"] if is_owner else None, {}),
+        ):
+            version = None if revision is None else log.find_variant(revision, held, read.completed_at)
             if revision is not None and version is None:
                 yield Violation("P1", f"{prefix} covers revision {revision}, which was not written")
                 return

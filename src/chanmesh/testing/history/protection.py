@@ -42,7 +42,7 @@ def list_lost_votes(
         for event in history.events
         if isinstance(event, Fault) and (report is None or event.at >= report.invoked_at)
         for vote in event.votes.get(operator, ())
-        if (version := history.logs[operator].find_version(vote.revision, event.at))
+        if (version := history.logs[operator].find_variant(vote.revision, vote.held, event.at))
     ]
 
 

@@ -85,7 +85,7 @@ def check_covered_revisions(history: HistoryIndex) -> Iterator[Violation]:
     for operator, reports in history.by_operator.items():
         versions = {epoch: report.in_force for epoch, report in reports.items() if report.in_force}
         for (epoch, earlier), (later_epoch, later) in pairwise(sorted(versions.items())):
-            if later.revision >= earlier.revision:
+            if later.revision >= reports[epoch].revisions[0]:
                 continue
             if history.has_lost_both(operator, earlier.invoked_at, reports[later_epoch].completed_at):
                 history.counts["forgotten_revision_count"] += 1

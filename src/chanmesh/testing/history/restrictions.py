@@ -34,7 +34,7 @@ def list_restricted_documents(
         name: {"locked": channel}
         for version in (versions[-1:] if epoch >= history.final_epoch else versions[1:])
         if version.invoked_at <= decided_by
-        and not (report and report.in_force and version.revision <= report.in_force.revision)
+        and not (report and report.in_force and version.revision <= report.oldest_revision)
         for name, channel in _get_locks(version).items()
         if channels.get(name, channel) == channel
     }

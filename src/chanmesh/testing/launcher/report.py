@@ -63,7 +63,9 @@ async def run_workload(driver: ClusterDriver, changes: Sequence[Change]) -> tupl
         "status": verdict,
         "epoch": results[0].epoch,
         "refuted_operators": [
-            result.operator for result in results if result.status == "unsatisfiable" and verdict == "partial"
+            result.operator
+            for result in results
+            if (result.status == "unsatisfiable" or result.held) and verdict == "partial"
         ],
         "operator_count": len(results),
         "process_count": len(driver.agent_processes),

@@ -5,7 +5,7 @@ const MAX_LISTING_AGE_MS = 15000;
 
 // A hub's listings are large, so they are read again only if the status implies a change, or they are old.
 async function loadListings(client, status, previous) {
-  const revisions = [status.saved_revision, status.solved_revision];
+  const revisions = [status.saved_revision, status.solved_revision, status.held];
   const key = JSON.stringify([revisions, status.retuned_epoch, status.consent_requests]);
   if (previous?.key === key && Date.now() - previous.loadedAt < MAX_LISTING_AGE_MS) return previous;
   const [neighbourConstraints, retunings, disclosure] = await Promise.all(

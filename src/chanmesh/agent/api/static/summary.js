@@ -3,8 +3,11 @@
 import { saveChange } from "./changes.js";
 import { createButton, createFigures, createNote, renderContent } from "./common/dom.js";
 import { formatCount, formatNames, formatWaitingFor } from "./common/format.js";
-import { AGENT_STATES, UNBOUND_CAUSES, UNVERIFIED_ADVICE } from "./common/glossary.js";
+import { AGENT_STATES, SECTION_NOUNS, UNBOUND_CAUSES, UNVERIFIED_ADVICE } from "./common/glossary.js";
 import { LARGE_REQUEST } from "./state.js";
+
+const describeEntry = (key) => key.replace(/^(\w+)\./, (_, section) => `${SECTION_NOUNS[section]} `);
+const isPartial = (revision, held = {}) => Object.values(held).some((number) => number !== revision);
 
 function describeResult(result, status) {
   if (!result) {
@@ -15,12 +18,17 @@ function describeResult(result, status) {
     ];
   }
   const { in_force: inForce, unverified, refuted_count: refutedCount } = result;
-  const unbound = new Set(status.unbound);
+  const [unbound, held] = [new Set(status.unbound), Object.keys(result.held ?? {})];
   const excluded = (result.excluded ?? []).filter((name) => !unbound.has(name));
   return [
     result.saved_revision && `Revision ${result.saved_revision} is saved and waits for an epoch.`,
     result.status === "unsatisfiable" && `Revision ${result.revision} is unsatisfiable.`,
-    inForce && `Use the channels of revision ${inForce.revision}, which stay in force.`,
+    result.assignment && held.length && refutedCount && "There is no room for what you accepted.",
+    held.length && `Held, so not in force as saved: ${formatNames(held.map(describeEntry))}.`,
+    inForce &&
+      (isPartial(inForce.revision, result.held)
+        ? `Use the channels of revision ${inForce.revision} without its held changes.`
+        : `Use the channels of revision ${inForce.revision}, which stay in force.`),
     !inForce && !result.assignment && "No channels are in force.",
     ...Object.entries(status.unbound_causes).map(
       ([cause, names]) => `Unbound, so not enforced: ${formatNames(names)} (${UNBOUND_CAUSES[cause]}).`,
@@ -46,7 +54,9 @@ function describeAgent(status) {
   ];
 }
 
-function createRevertButton(session, savedRevision, revisionInForce) {
+function createRevertButton(session, status) {
+  const { saved_revision: savedRevision, solved_revision: revisionInForce, held } = status;
+  const isHeld = isPartial(revisionInForce, held);
   const resource = `revert?revision=${revisionInForce}`;
   const change = { description: "Reverting", method: "POST", resource, revision: savedRevision };
   // A local what-if names the locks and decisions that the revision in force lacks.
@@ -56,16 +66,18 @@ function createRevertButton(session, savedRevision, revisionInForce) {
     const answer = await client.sendRequest("POST", "what-if?local=true", { body, ...LARGE_REQUEST });
     const drops = (answer.body.consent_changes ?? []).filter(({ kind }) => kind === "drop");
     const effects = drops.map(({ message }) => `This ${message}.\n`).join("");
-    return confirm(`${effects}Withdraw every change after revision ${revisionInForce}?`);
+    const changes = isHeld ? "that is not in force" : `after revision ${revisionInForce}`;
+    return confirm(`${effects}Withdraw every change ${changes}?`);
   };
-  return createButton(`Revert to revision ${revisionInForce}`, () =>
+  return createButton(isHeld ? "Withdraw the held changes" : `Revert to revision ${revisionInForce}`, () =>
     saveChange(session, { ...change, confirmChange: confirmRevert }),
   );
 }
 
 export function renderSummary({ status, result, isStale }, session) {
   const verdict = result?.status ?? (status.last_known ? "unconfirmed" : "unknown");
-  const revisionInForce = result?.assignment ? result.revision : result?.in_force?.revision;
+  const assigned = result?.held ? status.solved_revision : result?.revision;
+  const revisionInForce = result?.assignment ? assigned : result?.in_force?.revision;
   const meaning = AGENT_STATES[status.state].replaceAll("`", "");
   const notes = isStale
     ? ["No channels are shown, because they may have changed. The rest of this page may be out of date."]
@@ -80,6 +92,6 @@ export function renderSummary({ status, result, isStale }, session) {
       isStale ? ["Agent", "no answer"] : ["Agent", status.state, "", meaning],
     ]),
     ...notes.filter(Boolean).map((note) => createNote(note, "warning")),
-    result?.in_force && createRevertButton(session, status.saved_revision, revisionInForce),
+    (result?.in_force || result?.held) && createRevertButton(session, status),
   );
 }

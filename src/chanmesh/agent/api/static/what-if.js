@@ -185,7 +185,8 @@ function createAnswer(whatIf, state, session) {
 
 export function renderWhatIf(state, session) {
   const { saved, status } = state;
-  const key = JSON.stringify([saved.revision, status.solved_revision, status.retuned_epoch, state.plan]);
+  const inForce = [status.solved_revision, status.held, status.retuned_epoch];
+  const key = JSON.stringify([saved.revision, inForce, state.plan]);
   bases.set(session, { revision: saved.revision, key });
   const form = findElement("#what-if form");
   form.onsubmit = (event) => {

@@ -10,17 +10,22 @@ import {
 } from "./common/format.js";
 import { createTable } from "./common/table.js";
 
+function describeState({ state, is_partly_in_force: isPartlyInForce, declarers }) {
+  const cause = `: no room for the constraints that it accepted from ${formatWaitingFor(declarers)}`;
+  return `${state}${isPartlyInForce ? ", partly in force" : ""}${declarers.length ? cause : ""}`;
+}
+
 export function renderChanges({ changes }) {
   const sorted = changes.toSorted((a, b) => b.age_s - a.age_s || compareNames(a.operator, b.operator));
   renderSection("changes", "Changes that are not in force", [
     createTable(sorted, {
       header: ["Operator", "Revision", "State", "Age", "Waiting for"],
       getKey: ({ operator }) => operator,
-      getNames: (change) => [change.operator, change.state, ...change.waiting_for],
+      getNames: (change) => [change.operator, change.state, ...change.waiting_for, ...change.declarers],
       buildRow: (change) => [
         change.operator,
         createText(change.revision, "value"),
-        createText(change.state, `${change.state} value`),
+        createText(describeState(change), `${change.state} value`),
         createText(formatDuration(change.age_s), "value"),
         formatWaitingFor(change.waiting_for),
       ],

@@ -76,8 +76,8 @@ class ClientLoad:
         self._refuted_epochs: dict[tuple[str, int], int] = {}
         """For each refuted (operator, revision), the first epoch in which it was read."""
         self._last_epochs: dict[str, int] = {}
-        self._revisions: dict[str, dict[int, int]] = {}
-        """For each operator, the revision in force in each epoch that it was read at."""
+        self._revisions: dict[str, dict[int, tuple[int, dict[str, int]]]] = {}
+        """For each operator, the revision in force and the held entries in each epoch that it was read at."""
         self._endangered: list[tuple[str, int]] = []
         """Each operator with the last epoch that it had reported when a registry was lost."""
         self._recorder = recorder
@@ -254,11 +254,12 @@ class ClientLoad:
     async def _read_assignment(self, operator: str, **query: int) -> Result | None:
         result = await self._recorder.read_assignment(operator, **query)
         if result is not None and result.channels is not None:
-            self._revisions.setdefault(operator, {})[result.epoch] = (result.in_force or result).revision
+            revision = (result.in_force or result).revision
+            self._revisions.setdefault(operator, {})[result.epoch] = (revision, result.held)
         if result is not None and result.status != "pending":
             self._epochs[result.epoch] = None
             self._last_epochs[operator] = max(result.epoch, self._last_epochs.get(operator, 0))
-            if result.status == "unsatisfiable":
+            if result.status == "unsatisfiable" or result.held:
                 self._refuted_epochs.setdefault((operator, result.revision), result.epoch)
         return result
 

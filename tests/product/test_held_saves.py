@@ -1,0 +1,149 @@
+"""While a save is refuted, the later independent saves and the band plan's moves come into force."""
+
+# ruff: noqa: F811
+import json
+
+import pytest
+from click.testing import CliRunner
+
+from chanmesh.cli.main import main
+from chanmesh.cli.operator.connection import find_endpoint
+from tests.support.browser import (  # noqa: F401
+    answer_dialog,
+    browser,
+    press_button,
+    shared_browser,
+    wait_for_text,
+)
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
+
+WITHOUT_FOUR_TO_SIX = [{"first": 0, "last": 3}, {"first": 7, "last": 20}]
+
+
+def read_changes(live, options=""):
+    client = live.cooperative.client
+    line = f"cooperative changes --url={client.url} --token={client.token} {options}"
+    return CliRunner().invoke(main, line.split()).output
+
+
+@pytest.fixture
+def operators(live):
+    return live.add_flexible_pair()
+
+
+@pytest.fixture
+def alder(operators):
+    """Revision 2 is refuted, because birch needs channel 2."""
+    alder, _ = operators
+    alder.run_command("add cell x --channels 2 --replace --force --wait", exit_code=3)
+    return alder
+
+
+def test_later_save_comes_into_force_and_revert_keeps_it(live, alder):
+    output = alder.run_command("add cell z --channels 7 --wait", exit_code=3)
+    assert "Held, so not in force as saved: cell x." in output
+    assert "Use the channels of revision 3 without its held changes" in output
+    result = alder.read_json("get", exit_code=3)
+    assert (result["status"], result["held"]) == ("unsatisfiable", {"cells.x": 1})
+    assert result["in_force"] == {"revision": 3, "assignment": {"x": 1, "z": 7}}
+    status = alder.run_command("status")
+    assert "3 saved, 3 covered, 3 partly in force" in status and "Held         cell x" in status
+    assert "refuted, partly in force" in poll_until(lambda: read_changes(live))
+
+    assert "Change cell: x" in alder.run_command("revert --wait")
+    result = alder.read_json("get")
+    assert (result["status"], result["assignment"], result.get("held")) == ("solved", {"x": 1, "z": 7}, None)
+    assert json.loads(read_changes(live, "--json")) == []
+
+
+def test_held_save_commits_once_there_is_room_also_after_a_restart(operators, alder):
+    alder.run_command("add cell z --channels 7 --wait", exit_code=3)
+    alder.stop_agent()
+    alder.start_agent()
+    assert alder.read_json("get --wait", exit_code=3)["held"] == {"cells.x": 1}
+    operators[1].run_command("add cell y --channels 3 --replace --wait")
+    poll_until(lambda: alder.get_result().status == "solved")
+    assert alder.get_result().assignment == {"x": 2, "z": 7}
+
+
+def test_backup_with_a_held_save_is_restored(alder, tmp_path):
+    alder.run_command("add cell z --channels 7 --wait", exit_code=3)
+    alder.run_command(f"backup {tmp_path / 'alder.backup'}")
+    alder.stop_agent()
+    alder.run_command(f"restore --force {tmp_path / 'alder.backup'}")
+    alder.start_agent()
+    assert poll_until(lambda: alder.get_result().channels) == {"x": 1, "z": 7}
+    alder.run_command("add cell w --channels 8 --wait", exit_code=3)
+    poll_until(lambda: alder.get_result().channels == {"x": 1, "z": 7, "w": 8})
+
+
+def test_page_names_and_withdraws_the_held_changes(browser, alder):
+    alder.run_command("add cell z --channels 7 --wait", exit_code=3)
+    endpoint = find_endpoint(alder.directory, None, None, None)
+    browser.get(f"{endpoint.url}/#operator=alder&token={endpoint.token}")
+    wait_for_text(browser, "#summary", "Held, so not in force as saved: cell x.")
+    press_button(browser, "summary", "Withdraw the held changes")
+    answer_dialog(browser)
+    assert poll_until(lambda: alder.get_result().assignment) == {"x": 1, "z": 7}
+
+
+@pytest.mark.parametrize("shared_with", [[], ["birch"]])
+def test_locked_cell_keeps_no_other_cell_on_a_withdrawn_channel(live, shared_with):
+    live.add_operator("birch", cells={"y": {"channels": [2]}})
+    cells = {
+        name: {"channels": [current, other], "current": current, "shared_with": shared_with}
+        for name, current, other in (("H02", 4, 10), ("H06", 5, 11), ("H17", 6, 12))
+    }
+    hub = live.add_operator("hub", cells=cells)
+    hub.run_command("lock H02 --wait")
+    assert live.publish_plan(WITHOUT_FOUR_TO_SIX).exit_code == 0
+    poll_until(lambda: hub.get_result().channels == {"H02": 4, "H06": 11, "H17": 12})
+    output = hub.run_command("get --wait", exit_code=3 if shared_with else 5)
+    assert "Still on a channel that the band plan has withdrawn: H02." in output
+    hub.run_command("unlock H02 --wait")
+    poll_until(lambda: hub.get_result().assignment == {"H02": 10, "H06": 11, "H17": 12})
+
+
+def test_refuted_save_keeps_no_cell_on_a_withdrawn_channel(live, alder):
+    cell = {"channels": [5, 11], "current": 5, "shared_with": ["birch"]}
+    alder.save_patch({"cells": {"z": cell}}, exit_code=3)
+    assert alder.get_result().channels == {"x": 1, "z": 5}
+    live.publish_plan(WITHOUT_FOUR_TO_SIX)
+    poll_until(lambda: alder.get_result().channels == {"x": 1, "z": 11})
+    assert alder.get_result().held == {"cells.x": 1}
+
+
+def test_one_impossible_acceptance_suspends_no_other(live):
+    juniper = live.add_operator("juniper", cells={"j": {"channels": [5, 15]}})
+    declarers = {}
+    for name, distances in (("fir", [100, 2]), ("ginkgo", [1, 2]), ("hazel", [3])):
+        declarers[name] = live.add_operator(name, cells={"n": {"channels": [10]}})
+        constraints = {f"k{each}": create_separation("n", "juniper/j", each) for each in distances}
+        declarers[name].save_patch({"constraints": constraints}, exit_code=5)
+    output = juniper.run_command("accept --all --yes --wait", exit_code=5)
+    assert "no room for what you accepted" in output and "accepted constraint fir/k100." in output
+
+    result = juniper.read_json("get", exit_code=5)
+    assert (result["status"], result["excluded"]) == ("incomplete", ["fir/k100"])
+    assert list(result["held"]) == ["accepted.fir/k100"] and result["assignment"]
+    assert [declarers[name].read_json("get")["status"] for name in ("ginkgo", "hazel")] == ["solved"] * 2
+    poll_until(lambda: declarers["fir"].get_result().excluded == ("k100",))
+    assert declarers["fir"].read_json("status")["unbound_causes"] == {"refuted": ["k100"]}
+    poll_until(lambda: "no room for the constraints that it accepted from fir" in read_changes(live))
+
+    juniper.run_command("add cell other --channels 7 --wait", exit_code=5)
+    assert juniper.get_result().assignment["other"] == 7
+    declarers["fir"].save_patch({"constraints": {"k100": None}})
+    poll_until(lambda: juniper.get_result().status == "solved")
+
+
+def test_acceptor_reverts_only_its_held_acceptance(live):
+    juniper = live.add_operator("juniper", cells={"j": {"channels": [5]}})
+    fir = live.add_operator("fir", cells={"n": {"channels": [5]}})
+    fir.save_patch({"constraints": {"nj": create_separation("n", "juniper/j")}}, exit_code=5)
+    juniper.run_command("accept fir nj --wait", exit_code=5)
+    juniper.run_command("add cell other --channels 7 --wait", exit_code=5)
+    juniper.run_command("revert --wait")
+    assert juniper.get_result().assignment == {"j": 5, "other": 7}
+    assert fir.read_json("status")["unbound"] == ["nj"] and not fir.get_result().excluded
