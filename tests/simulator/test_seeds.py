@@ -70,7 +70,14 @@ def test_promises_hold_when_disks_and_registries_are_lost_together():
     assert summary.seed_counts["checked.partial_epoch_count"] > 50
 
 
-@pytest.mark.parametrize("flags", [[], ["--faults"], ["--losses"]])
+def test_promises_hold_while_refuted_documents_are_edited():
+    summary = run_seeds(range(1, 61), has_faults=True, has_losses=True, has_held_saves=True)
+    assert summary.failures == {}
+    assert summary.seed_counts["checked.variant_count"] > 20
+    assert summary.seed_counts["checked.held_acceptance_count"] > 3
+
+
+@pytest.mark.parametrize("flags", [[], ["--faults"], ["--losses"], ["--held"]])
 def test_trace_is_independent_of_the_hash_seed(flags):
     command = [sys.executable, "-m", "chanmesh", "simulate", "--seeds", "1..25", "--trace", *flags]
     traces = []

@@ -8,6 +8,7 @@ from functools import cached_property
 from itertools import accumulate
 from typing import NamedTuple
 
+from chanmesh.checkers.held import has_all_cells
 from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.checkers.refuted import check_fields, get_in_force, is_refuted
@@ -231,6 +232,9 @@ class HistoryIndex:
             version = None if revision is None else log.find_variant(revision, held, read.completed_at)
             if revision is not None and version is None:
                 yield Violation("P1", f"{prefix} covers revision {revision}, which was not written")
+                return
+            if held and version and not has_all_cells(version.document):
+                yield Violation("P1", f"{prefix} holds a cell, but not every entry that names it")
                 return
             versions.append(version)
         report = Report(result, versions[0], versions[1], read.invoked_at, read.completed_at)

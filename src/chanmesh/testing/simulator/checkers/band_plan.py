@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from chanmesh.checkers.neighbours import list_private_cells
+from chanmesh.checkers.neighbours import list_private_cells, remove_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.history import Snapshot
 from chanmesh.testing.simulator.oracle import is_satisfiable, restrict_document
@@ -28,7 +28,9 @@ def find_kept_channels(snapshot: Snapshot, operator: str, is_strictest: bool) ->
     Otherwise the agent may choose which of several cells stays, and `is_strictest` keeps none of those.
     """
     document, kept = snapshot.saved[operator].document, _find_private_outside(snapshot, operator)
-    if not kept or (snapshot.results[operator].assignment is not None and not snapshot.results[operator].held):
+    if not kept or (
+        snapshot.results[operator].assignment is not None and not snapshot.results[operator].held
+    ):
         return kept
     immovable = {cell: each for cell, each in kept.items() if not _can_move(snapshot, document, cell, kept)}
     is_enough = is_strictest or is_satisfiable([restrict_document(document, snapshot.withdrawn, immovable)])
@@ -43,7 +45,7 @@ def check_withdrawn_channels(snapshot: Snapshot, operator: str) -> Iterator[str]
         yield f"{operator} lists {result.outside_band_plan} as outside the plan; expected {sorted(outside)}"
     if result.assignment is None or result.held:
         return
-    private = _find_private_outside(snapshot, operator)
+    private = list_private_cells(remove_neighbours(document, result.unverified))  # They may be deferred.
     for cell, channel in outside.items():
         if cell not in private or _can_move(snapshot, document, cell, outside):
             yield f"{operator} is {result.status} with {cell} on the withdrawn channel {channel}"

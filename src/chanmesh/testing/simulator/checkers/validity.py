@@ -183,11 +183,20 @@ def _check_status(history: History, epoch: Epoch, result: Result, view: _View) -
     )
     left_out = _list_constraints(view.whole, operator) - _list_constraints(view.in_force, operator)
     expected = sorted(name for peer, name, _ in left_out if peer not in inexact)
+    # An acceptor may not know that the declarer's refuted revision removes the constraint.
+    held = {name for name in reported if f"accepted.{name}" in result.held}
+    reported = [
+        each for each in reported if each in expected or not (each in held and _is_refuted(epoch, each))
+    ]
     if reported != expected or not all(_may_leave_out(epoch, operator, peer) for peer in unnamed):
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
     is_incomplete = result.unbound or result.excluded or result.unverified or result.outside_band_plan
     if result.status != ("incomplete" if is_incomplete or result.held else "solved"):
         yield f"the status of {result} contradicts its lists"
+
+
+def _is_refuted(epoch: Epoch, reference: str) -> bool:
+    return reference.partition("/")[0] in epoch.refuted
 
 
 def _may_leave_out(epoch: Epoch, operator: str, owner: str) -> bool:

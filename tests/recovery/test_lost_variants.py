@@ -1,0 +1,82 @@
+"""A store or the registry is lost while a variant of a refuted revision is in force."""
+
+import pytest
+
+from chanmesh.checkers.problem import merge_patch
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+from tests.support.losses import REGISTRY_FAULTS, damage_registry, start_agents
+
+LATER = {"cells": {"y": {"channels": [2, 3]}}, "constraints": {"later": create_separation("y", "b/x")}}
+CORRECTION = {"cells": {"p": None, "q": None}, "rules": {"typo": None}}
+CHANNELS = {"x": 1, "y": 3}
+
+
+def save_patch(cooperative, operator, patch):
+    cooperative.patch_document(operator, patch)
+    cooperative.run_for(10)
+    return cooperative.read_latest(operator)
+
+
+@pytest.fixture
+def cooperative():
+    """a has a refuted save. b/x = 2 may move to 3."""
+    b = create_document("b", [2, 3], "a")
+    b["cells"]["x"] |= {"current": 2, "retune_cost": 100}
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), b)
+    assert save_patch(cooperative, "a", CONTRADICTION).status == "unsatisfiable"
+    return cooperative
+
+
+def test_restored_store_resumes_with_its_variant(cooperative):
+    expected = save_patch(cooperative, "a", LATER)
+    cooperative.restore_backup("a", cooperative.take_backup("a"))
+    start_agents(cooperative, "a")
+    result = cooperative.read_latest("a")
+    assert (result.channels, result.held) == (CHANNELS, expected.held)
+    assert save_patch(cooperative, "a", CORRECTION).assignment == CHANNELS
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("fault", REGISTRY_FAULTS[1:])
+def test_variant_outlasts_the_registry(cooperative, fault):
+    backup = cooperative.take_registry_backup()
+    expected = save_patch(cooperative, "a", LATER)
+    damage_registry(cooperative, fault, backup)
+    cooperative.run_for(30)
+    result = cooperative.read_latest("a")
+    assert (result.status, result.channels, result.held) == ("unsatisfiable", CHANNELS, expected.held)
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_record_protects_the_cells_of_a_lost_variant(cooperative, is_restored):
+    backup = cooperative.take_backup("a")
+    assert save_patch(cooperative, "a", LATER).channels == CHANNELS
+    if is_restored:
+        cooperative.restore_backup("a", backup)
+    else:
+        cooperative.lose_disk("a")
+    start_agents(cooperative, "a")
+    assert cooperative.is_frozen("a")
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(30)
+    assert cooperative.read_latest("b").channels == {"x": 2}
+    cooperative.confirm_document("a", merge_patch(cooperative.documents["a"], CORRECTION))
+    cooperative.run_for(60)
+    assert [cooperative.read_latest(each).assignment for each in "ab"] == [{"x": 1, "y": 2}, {"x": 3}]
+    cooperative.check_promises()
+
+
+def test_store_from_before_its_variant_keeps_its_protection_and_resumes_once_corrected(cooperative):
+    save_patch(cooperative, "b", {"cells": {"x": {"channels": [2]}}})
+    save_patch(cooperative, "a", {"cells": {"y": {"channels": [2]}}, "constraints": LATER["constraints"]})
+    backup = cooperative.take_backup("a")
+    save_patch(cooperative, "b", {"cells": {"x": {"channels": [2, 3]}}})
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").channels == {"x": 1, "y": 2}
+    cooperative.restore_backup("a", backup)
+    start_agents(cooperative, "a")
+    assert save_patch(cooperative, "b", {"cells": {"x": {"channels": [2]}}}).channels == {"x": 3}
+    save_patch(cooperative, "b", {"cells": {"x": {"channels": [3]}}})
+    assert save_patch(cooperative, "a", CORRECTION).assignment == {"x": 1, "y": 2}
+    cooperative.check_promises()
