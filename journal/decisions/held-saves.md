@@ -1,0 +1,32 @@
+# A refuted save holds only itself
+
+Status: built.
+
+## Problem
+
+A revision was in force whole or not at all. One locked cell kept its operator's other cells on withdrawn channels. One mistyped distance
+suspended all five acceptances of a neighbour, and made that neighbour `unsatisfiable` for its later saves too.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What is left out? | entries; saves | Saves, because a patch is atomic. Acceptances and moves into the band plan are single, because nobody saved them as a group with one meaning. |
+| Who decides? | the operator; the agent, from the proofs | The agent. The cores already name the entries, and the newest save in each is the one that broke a solvable document. |
+| What does the leader know? | the held entries; a second revision; an opaque number | A number in the revision. The leader already handles a part of a refuted revision for deferred links, and entry names stay private. |
+| How is the rest tried? | a change of its own; a repair | A repair, which already runs beside a refuted revision with its own backoff. |
+| Whose entry is held when an acceptance has no room? | the declarer's cell; the acceptance | The acceptance. The declarer's revision is in force, and removing its cell would race with the acceptance. |
+| What does an answer say? | the variant's document; the held entries with a revision each | The entries. A checker then needs only what the client wrote and read. |
+
+Variant numbers grow by a random step, so that two copies of a store cannot give one number to different variants.
+
+## What the simulator found
+
+- A move off a withdrawn channel can have the same held entries as the variant in force. Under that variant's number the cell may stay, so the agent
+  committed the same state without end. Such a move now gets a new number.
+- A variant that is blocked or cancelled needs the same states as a change, or a wait for its verdict never ends.
+
+## Not built
+
+Variants take no part in joint attempts, a first revision has none, and the rest is not split further when it is blocked.
+[Protocol](../../docs/protocol.md#held-saves) lists the effects.
