@@ -97,7 +97,9 @@ def _check_results(history: History, epoch: Epoch) -> Iterator[str]:
 def _check_moves(history: History, epoch: Epoch, operator: str, states: list[OperatorState]) -> Iterator[str]:
     """No listing excuses a move into a conflict, under a constraint that bound before and is still saved."""
     revision, channels = epoch.in_force[operator], epoch.committed[operator]
-    if not states or history.was_revoked(operator, states[-1].epoch.time, epoch.time):
+    if not states or not history.is_final(operator, states[-1], epoch):
+        return
+    if history.was_revoked(operator, states[-1].epoch.time, epoch.time):
         return
     saves = history.saves[operator][states[-1].revision.save_index : revision.save_index + 1]
     may_defer = any(save.request and save.request.defers_offline for save in saves)
