@@ -18,12 +18,15 @@ suspended all five acceptances of a neighbour, and made that neighbour `unsatisf
 | Whose entry is held when an acceptance has no room? | the declarer's cell; the acceptance | The acceptance. The declarer's revision is in force, and removing its cell would race with the acceptance. |
 | What does an answer say? | the variant's document; the held entries with a revision each | The entries. A checker then needs only what the client wrote and read. |
 
-Variant numbers grow by a random step, so that two copies of a store cannot give one number to different variants.
+A variant's number ends in a keyed checksum of its held entries. Two copies of a store thus cannot give one number to different variants.
 
 ## What the simulator found
 
 - A move off a withdrawn channel can have the same held entries as the variant in force. Under that variant's number the cell may stay, so the agent
   committed the same state without end. Such a move now gets a new number.
+- A store that was copied between a save and its variant had the last revision, so it was not frozen. But it lacked the document in force, and blocked
+  its neighbours until its operator corrected the held save. The entries cannot go into the shared record, which has nothing private. The store now
+  searches its pending saves for the set that matches the checksum.
 - A variant that is blocked or cancelled needs the same states as a change, or a wait for its verdict never ends.
 
 ## Not built

@@ -5,7 +5,7 @@ import pytest
 from chanmesh.core.agent.storage import superseded_log
 from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 from tests.support.losses import commit_patch, start_agents
-from tests.support.terms import CORRECTION
+from tests.support.terms import CORRECTION, join_refuted_save
 
 NAMES = [f"k{index}" for index in range(5)]
 ACCEPTANCE = {"accepted": {f"a/{name}": create_separation("x", "a/x", 3) for name in NAMES}}
@@ -41,7 +41,10 @@ def test_terms_in_force_bind_if_they_are_accepted_during_an_edit(cooperative, di
     else:
         holds = [cooperative.hold_messages("a"), cooperative.hold_messages(LEADER, "a")]
     for distance in distances:
-        cooperative.patch_document("a", build_edit(distance))
+        edit = build_edit(distance)
+        cooperative.patch_document(
+            "a", join_refuted_save(cooperative, "a", edit) if obstacle == "refuted" else edit
+        )
         cooperative.run_for(1)
     commit_patch(cooperative, "b", ACCEPTANCE)
     if obstacle == "refuted":

@@ -226,8 +226,9 @@ def test_change_is_not_refuted_by_a_saved_revision_that_restores_a_lifted_contra
     cooperative.run_for(0.5)
     cooperative.set_channels("b", [3])
     assert cooperative.wait_for_commit("b", 1)
-    cooperative.patch_document("b", CONTRADICTION)
-    cooperative.set_channels("b", [2])
+    cooperative.patch_document(
+        "b", CONTRADICTION | {"cells": {**CONTRADICTION["cells"], "x": {"channels": [2]}}}
+    )
     cooperative.run_for(0.5)
     syncs.release()
     cooperative.check_promises()

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from tests.support.cooperative import CONTRADICTION, create_separation
-from tests.support.terms import CORRECTION, create_accepted_constraint
+from tests.support.terms import CORRECTION, create_accepted_constraint, join_refuted_save
 
 DISTANCES = (1, 2, 3, 4)
 """The channels of `create_accepted_constraint` satisfy each."""
@@ -43,7 +43,10 @@ class Run:
         distance = self.random.choice((None, None, None, *DISTANCES))
         self.model.declare_distance(distance)
         terms = distance and create_separation("x", "b/x", distance)
-        self.cooperative.patch_document("a", {"constraints": {"k": terms}})
+        patch = {"constraints": {"k": terms}}
+        if self.model.is_refuted:
+            patch = join_refuted_save(self.cooperative, "a", patch)
+        self.cooperative.patch_document("a", patch)
         self.cooperative.run_for(1)
 
     def edit_acceptance(self):
@@ -69,6 +72,14 @@ class Run:
         assert self.cooperative.read_latest("a") and self.cooperative.list_refuted() == "a"
         self.model.is_refuted = True
         self.edit_repeatedly()
+        self.cooperative.patch_document("a", CORRECTION)
+
+    def edit_beside_a_held_save(self):
+        self.cooperative.patch_document("a", CONTRADICTION)
+        for _ in range(self.random.randint(2, 4)):
+            self.edit_constraint()
+            self.cooperative.run_for(5)
+            self.model.commit_revision()
         self.cooperative.patch_document("a", CORRECTION)
 
     def replace_disks(self):
@@ -97,7 +108,15 @@ def test_bound_terms_match_the_model(seed, has_double_losses):
     run = Run(seed, has_double_losses)
     edits = (run.edit_constraint, run.edit_acceptance, run.edit_in_partition)
     for operation in run.random.choices(
-        (*edits, *edits, run.edit_while_refuted, run.restart_agent, run.replace_disks), k=16
+        (
+            *edits,
+            *edits,
+            run.edit_while_refuted,
+            run.edit_beside_a_held_save,
+            run.restart_agent,
+            run.replace_disks,
+        ),
+        k=16,
     ):
         operation()
         run.check_binding()

@@ -3,8 +3,8 @@
 import pytest
 
 from chanmesh.checkers.problem import merge_patch
-from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
-from tests.support.losses import REGISTRY_FAULTS, damage_registry, start_agents
+from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
+from tests.support.losses import REGISTRY_FAULTS, damage_registry, damage_store, start_agents
 
 LATER = {"cells": {"y": {"channels": [2, 3]}}, "constraints": {"later": create_separation("y", "b/x")}}
 CORRECTION = {"cells": {"p": None, "q": None}, "rules": {"typo": None}}
@@ -67,16 +67,22 @@ def test_record_protects_the_cells_of_a_lost_variant(cooperative, is_restored):
     cooperative.check_promises()
 
 
-def test_store_from_before_its_variant_keeps_its_protection_and_resumes_once_corrected(cooperative):
-    save_patch(cooperative, "b", {"cells": {"x": {"channels": [2]}}})
-    save_patch(cooperative, "a", {"cells": {"y": {"channels": [2]}}, "constraints": LATER["constraints"]})
+@pytest.mark.parametrize("earlier_patches", [[], [{"cells": {"z": {"channels": [9]}}}]])
+@pytest.mark.parametrize("fault", ["restored", "rolled back"])
+def test_store_from_before_its_variant_finds_it_again(cooperative, fault, earlier_patches):
+    for patch in earlier_patches:
+        save_patch(cooperative, "a", patch)
+    messages = cooperative.hold_messages("a", LEADER)
+    save_patch(cooperative, "a", LATER)
     backup = cooperative.take_backup("a")
-    save_patch(cooperative, "b", {"cells": {"x": {"channels": [2, 3]}}})
+    messages.release()
     cooperative.run_for(30)
-    assert cooperative.read_latest("a").channels == {"x": 1, "y": 2}
-    cooperative.restore_backup("a", backup)
+    expected = cooperative.read_latest("a")
+    assert expected.channels["y"] == 3
+    damage_store(cooperative, "a", fault, backup)
     start_agents(cooperative, "a")
-    assert save_patch(cooperative, "b", {"cells": {"x": {"channels": [2]}}}).channels == {"x": 3}
-    save_patch(cooperative, "b", {"cells": {"x": {"channels": [3]}}})
-    assert save_patch(cooperative, "a", CORRECTION).assignment == {"x": 1, "y": 2}
+    result = cooperative.read_latest("a")
+    assert (result.in_force, result.held) == (expected.in_force, expected.held)
+    assert cooperative.agents["a"].get_counters()["restored_variant_count"] == 1
+    assert save_patch(cooperative, "b", {"cells": {"x": {"channels": [3]}}}).assignment == {"x": 3}
     cooperative.check_promises()

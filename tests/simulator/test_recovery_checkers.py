@@ -86,8 +86,7 @@ def claim_a_channel_that_is_locked_behind_a_refuted_revision():
     first = create_document("a", [1, 9], "b")
     first["cells"]["x"]["current"] = 1
     cooperative = Cooperative(first, create_document("b", [2], differs_from="a"))
-    cooperative.patch_document("a", CONTRADICTION)
-    cooperative.patch_document("a", {"cells": {"x": {"locked": 1}}})
+    cooperative.patch_document("a", CONTRADICTION | {"cells": {**CONTRADICTION["cells"], "x": {"locked": 1}}})
     cooperative.run_for(5)
     cooperative.set_channels("b", [1])
     cooperative.run_for(20)

@@ -177,7 +177,7 @@ SEEDED_BUGS = {
     ),
     "R6 a withdrawal pins nothing": (
         replace_attribute(pins, "diff_indexes", lambda *_: GrantDiff(set(), set(), set())),
-        "b.typo b.withdraw:a a.claim:b",
+        "b.typo-withdraw:a a.claim:b",
         "P11: .* moves b/x, after its consent to a/b was withdrawn",
     ),
     "R7 epochs ignore the clock": (

@@ -36,3 +36,9 @@ def assert_earlier_distance(cooperative, distance):
     cooperative.set_channels("a", [5])
     assert cooperative.wait_for_commit("a", 10) == (not distance)
     assert cooperative.list_refuted() == ("a" if distance else "")
+
+
+def join_refuted_save(cooperative, operator, patch):
+    """Return `patch` with an edit of the rule of `CONTRADICTION`, so that it is held together with that."""
+    distance = cooperative.documents[operator]["rules"]["typo"]["distance"]
+    return patch | {"rules": {"typo": {"distance": distance + 1}}}

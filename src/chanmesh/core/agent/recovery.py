@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.band_plan_moves import needs_repeated_save
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.held.variants import restore_variant
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.lost_terms import LostTerms
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
@@ -188,6 +189,8 @@ class StoreRecovery:
             was_suspect, adoption = tracker.is_suspect, tracker.adoption
             draft_epoch = self._start_draft(update, gap) if was_suspect else 0
             tracker.apply_answer(answer, epoch, update, draft_epoch)
+            if tracker.frozen is None and tracker.recorded is not None:
+                restore_variant(self._context, answer.in_force, tracker.recorded.channels)
             self._context.counters["lost_revision_count"] += was_suspect and tracker.needs_replacement
             header.is_removed = tracker.is_intact and (header.is_removed or header.state_epoch > 0)
             header.gap, header.state_epoch, header.stamp = None, answer.state_epoch, answer.stamp

@@ -18,7 +18,6 @@ from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.band_plan_moves import needs_shared_move
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.choice import HoldChooser
-from chanmesh.core.agent.held.units import PendingSaves
 from chanmesh.core.agent.held.variants import (
     build_trial_index,
     build_variant,
@@ -40,7 +39,7 @@ class VariantSelector:
         self._context = context
         self._attempts = attempts
         self._auditor = auditor
-        self._pending_saves = PendingSaves(context)
+        self._pending_saves = context.pending_saves
         self._saved = context.revisions.saved
         self._dropped_cores: list[UnsatCore] = []
         """The proofs against variants that the saved revision does not contain. The leader keeps none."""

@@ -7,8 +7,9 @@ same entry form one unit. A new acceptance is a unit of its own, because each an
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
-from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.transaction import Table
+from chanmesh.core.agent.storage.committed import CommittedState
+from chanmesh.core.agent.storage.revisions import RevisionLog
+from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.entries import EntryKey, find_entry, iterate_changed_entries, split_entry_key
 from chanmesh.wire.control import Revision
@@ -63,14 +64,14 @@ def _split_acceptances(
 class PendingSaves:
     """Stores which entries each save has changed, until that save is in force."""
 
-    def __init__(self, context: AgentContext) -> None:
-        self._context = context
-        self._saves = Table(context.transaction, "pending_save/", int, tuple[EntryKey, ...])
+    def __init__(self, transaction: Transaction, revisions: RevisionLog, committed: CommittedState) -> None:
+        self._revisions, self._committed = revisions, committed
+        self._saves = Table(transaction, "pending_save/", int, tuple[EntryKey, ...])
         """A save that follows the revision in force gets its row only when a second one follows it."""
 
     def record_save(self, previous: Revision) -> None:
         """The saved revision has just replaced `previous`."""
-        committed, revisions = self._context.committed, self._context.revisions
+        committed, revisions = self._committed, self._revisions
         in_force, document = committed.held_revision.completed, revisions.find_document(previous)
         if previous == in_force or document is None:
             return
@@ -85,8 +86,8 @@ class PendingSaves:
 
     def remove_saves_in_force(self) -> None:
         if self._saves:
-            in_force = self._context.committed.header.in_force
-            variant = self._context.revisions.find_variant(in_force)
+            in_force = self._committed.header.in_force
+            variant = self._revisions.find_variant(in_force)
             held = (variant.held if variant else {}).keys()
             saves = self._saves.items()
             self._saves.remove(
@@ -94,8 +95,8 @@ class PendingSaves:
             )
 
     def list_units(self, in_force: Document) -> list[Unit]:
-        """Call it only while the saved revision is refuted, since it merges the rows of earlier saves."""
-        revisions, saves = self._context.revisions, self._saves
+        """Call it only for a saved revision that was refuted, since it merges the rows of earlier saves."""
+        revisions, saves = self._revisions, self._saves
         saved = revisions.saved_document
         self._add_unrecorded(revisions.saved.number, iterate_changed_entries(in_force, saved))
         merged = _merge_saves(sorted(saves.items()))

@@ -1,7 +1,15 @@
-"""Builds and stores variants (`storage.variants`). Each has a number above that of the variant in force."""
+"""Builds and stores variants (`storage.variants`).
 
-from collections.abc import Collection, Iterable
+A variant's number is a counter, which orders it after the variant in force, followed by a keyed checksum of
+its held entries. Two copies of a store therefore give no number to different variants, and a copy that lacks
+the variant in force can find it again.
+"""
 
+from collections.abc import Collection, Iterable, Mapping
+from hashlib import blake2b
+from itertools import chain, combinations, islice
+
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
@@ -16,6 +24,9 @@ from chanmesh.wire.control import Revision
 
 MAX_UNUSED_COUNT = 8
 """The variants that stay stored although nothing uses them, so that a retry reuses their numbers."""
+MAX_TRIED_SUBSET_COUNT = 1 << 14
+"""A wrong subset matches the checksum with a probability below 2 ** -26."""
+_CHECKSUM_BIT_COUNT = 40
 _TRIAL = Revision(variant=1)
 """The key under which `Restrictions` caches a variant that is not stored."""
 
@@ -73,6 +84,45 @@ def build_trial_index(context: AgentContext, revision: Revision, variant: Varian
     return DeclarationIndex(document, committed.header.secret, base, revision.suspended, superseded)
 
 
+def _hash_entries(held: Iterable[tuple[EntryKey, int]]) -> int:
+    """The hash of a union of disjoint sets is the sum of their hashes."""
+    return sum(int.from_bytes(blake2b(encode(each), digest_size=16).digest()) for each in held)
+
+
+def _compute_number(context: AgentContext, counter: int, entry_hash: int) -> int:
+    key, data = context.committed.header.secret, f"{counter}/{entry_hash}".encode()
+    checksum = blake2b(data, key=key, digest_size=_CHECKSUM_BIT_COUNT // 8, person=b"variant").digest()
+    return counter << _CHECKSUM_BIT_COUNT | int.from_bytes(checksum)
+
+
+def restore_variant(context: AgentContext, revision: Revision, recorded_channels: Mapping[str, int]) -> None:
+    """Store the variant that `revision` names, if this store lacks it and it holds few pending saves.
+
+    Call it while the store still has its earlier revision in force.
+    """
+    revisions, source = context.revisions, context.committed.header.in_force.completed
+    base, earlier = revisions.find_document(source), revisions.find_variant(source)
+    is_missing = revision.variant and revision.variant not in revisions.variants
+    if not is_missing or revision.whole != revisions.saved or base is None or not source.number:
+        return
+    numbers = earlier.held if earlier else {}
+    hashes = {
+        unit: _hash_entries((key, numbers.get(key, source.number)) for key in unit.keys)
+        for unit in context.pending_saves.list_units(base)
+    }
+    counter = revision.variant >> _CHECKSUM_BIT_COUNT
+    subsets = chain.from_iterable(combinations(hashes, size) for size in range(len(hashes) + 1))
+    for units in islice(subsets, MAX_TRIED_SUBSET_COUNT):
+        if _compute_number(context, counter, sum(map(hashes.__getitem__, units))) == revision.variant:
+            keys = [key for unit in units for key in unit.keys]
+            kept_cells = context.committed.restrictions.find_withdrawn(recorded_channels)
+            revisions.variants.put(
+                revision.variant, build_variant(context, revision.whole, keys, source, kept_cells)
+            )
+            context.counters["restored_variant_count"] += 1
+            return
+
+
 def store_variant(
     context: AgentContext, revision: Revision, variant: Variant, is_move: bool = False
 ) -> Revision:
@@ -86,8 +136,8 @@ def store_variant(
         return replace(revision, variant=0)
     number = next((each for each, row in rows.items() if each >= first + is_move and row == variant), 0)
     if not number:
-        # The step is random, so that two copies of a store do not give one number to different variants.
-        number = max([first, *rows]) + 1 + int.from_bytes(context.random_bytes(4))
+        counter = (max([first, *rows]) >> _CHECKSUM_BIT_COUNT) + 1
+        number = _compute_number(context, counter, _hash_entries(variant.held.items()))
         rows.put(number, variant)
     return replace(revision, variant=number)
 

@@ -31,11 +31,11 @@ _SAVES = {
     ),
     "b": (
         "b.move, b.claim:a, b.claim:c, b.accept:a, b.withdraw:a, b.typo b.withdraw:a, b.share:a, b.mirror:a, "
-        "b.remove:a, b.declare:c, b.declare:c, b.edit:c, b.remove:c"
+        "b.typo-withdraw:a, b.remove:a, b.declare:c, b.declare:c, b.edit:c, b.remove:c"
     ),
     "c": "c.move, c.claim:b, c.withdraw:b, c.typo c.withdraw:b, c.accept:b, c.share:b, c.share:a, c.mirror:b",
 }
-_OWN_SAVES = "{0}.move, {0}.lock, {0}.typo {0}.lock, {0}.narrow, {0}.typo, {0}.free"
+_OWN_SAVES = "{0}.move, {0}.lock, {0}.typo {0}.lock, {0}.typo-lock, {0}.narrow, {0}.typo, {0}.free"
 _SAVE_SEQUENCES = {
     name: [parse_script(each) for each in f"{text}, {_OWN_SAVES.format(name)}".split(",")]
     for name, text in _SAVES.items()

@@ -171,14 +171,16 @@ class ScriptRun:
     def _save_edit(self, step: Step) -> None:
         operator, agent = step.actor, self.cluster.agents[step.actor].agent
         document: JsonObject = {"accepted": {}} | self._get_document(operator)
+        if (action := step.action.removeprefix("typo-")) != step.action:
+            document = edit_own_cells(document, "typo", 0)
         if step.action in OWN_EDITS:
             channel = self._channels.get(operator, document["cells"]["x"]["current"])
-            document = edit_own_cells(document, step.action, channel)
+            document = edit_own_cells(document, action, channel)
         else:
             assert step.action in LINK_EDITS
             (peer,) = step.arguments
             peer_document = self._clients.files.get(peer, [create_first_document(peer)])[-1]
-            document = edit_link(document, step.action, peer_document, self._channels)
+            document = edit_link(document, action, peer_document, self._channels)
         with suppress(UndecidedError):
             is_patch = bool(agent.saved_revision) and not agent.needs_replacement
             self._clients.confirm_document(document, is_patch=is_patch)

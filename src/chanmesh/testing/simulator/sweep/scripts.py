@@ -14,8 +14,8 @@ MEMBERS = ("a", "b", "c")
 NEWCOMER = "d"
 """It is no member until its step `join`."""
 
-OWN_EDITS = ("move", "narrow", "free", "lock", "typo")
-LINK_EDITS = ("claim", "declare", "edit", "remove", "accept", "share", "mirror", "withdraw")
+OWN_EDITS = ("move", "narrow", "free", "lock", "typo", "typo-lock")
+LINK_EDITS = ("claim", "declare", "edit", "remove", "accept", "share", "mirror", "withdraw", "typo-withdraw")
 """The argument of each is the other end of the link."""
 STORE_FAULTS = ("lose", "lose-key", "restore", "rollback")
 REGISTRY_FAULTS = ("lose", "restore", "rollback")
