@@ -208,7 +208,9 @@ def upgrade_cooperative(cooperative: Cooperative, expectations: Expectations) ->
     for name in DOCUMENTS:
         expectations.check_operator(name)
     require_equal("outdated members", cooperative.list_outdated_members(), [])
-    require_equal("cedar's explanation", "m" in cooperative.read_json("cedar", "explain")["constraints"], True)
+    require_equal(
+        "cedar's explanation", "m" in cooperative.read_json("cedar", "explain")["constraints"], True
+    )
 
 
 def restore_operator(cooperative: Cooperative, name: str, backup_name: str) -> None:

@@ -136,3 +136,63 @@ def test_deferred_neighbour_is_listed_until_it_returns(keyless, is_second_apply)
     birch.start_agent()
     poll_until(lambda: alder.get_result().status == birch.get_result().status == "solved")
     assert alder.get_result().assignment == {"x": 2}
+
+
+@pytest.fixture
+def acceptor(live):
+    """alder has accepted birch's constraint, which moved alder/x from the channel in `cells` to 2."""
+    cells = {"x": {"channels": [1, 2], "current": 1}}
+    alder, birch = live.add_operator("alder", cells=cells), live.add_operator("birch")
+    constraints = {"k": create_separation("y", "alder/x")}
+    birch.apply_document(exit_code=5, cells={"y": {"channels": [1]}}, constraints=constraints)
+    alder.run_command("accept birch --wait")
+    return alder, birch, cells
+
+
+def test_file_without_acceptances_waits_for_the_only_neighbour_that_knows_them(acceptor):
+    alder, birch, cells = acceptor
+    birch.stop_agent()
+    alder.delete_store(has_key=False)
+    alder.start_frozen_agent()
+    assert "an answer from birch" in alder.apply_document("--force", 1, cells=cells)
+    assert alder.read_json("status")["saved_revision"] == 0
+    birch.start_agent()
+    poll_until(lambda: alder.read_json("get draft").get("accepted"))
+    assert alder.read_json("status")["consent_requests"] == []
+    alder.apply_document("--force --wait", cells=cells)
+    assert (alder.get_result().assignment, birch.get_result().status) == ({"x": 2}, "solved")
+
+
+@pytest.mark.parametrize(("option", "sections"), [("--defer-offline", {}), ("", {"accepted": {}})])
+def test_unknown_acceptances_are_dropped_on_request(acceptor, option, sections):
+    alder, birch, cells = acceptor
+    birch.stop_agent()
+    alder.delete_store(has_key=False)
+    alder.start_frozen_agent()
+    alder.apply_document(f"--force --wait {option}", 5, cells=cells, **sections)
+    assert alder.get_result().unverified == ("birch",)
+
+
+def test_status_names_a_key_that_does_not_open_the_record(acceptor):
+    alder, _, cells = acceptor
+    key_path = alder.directory / "recovery-key"
+    key_text = key_path.read_text()
+    alder.delete_store(has_key=False)
+    alder.start_frozen_agent()
+    assert "does not open your record" in alder.run_command("status")
+    alder.delete_store()
+    key_path.write_text(key_text)
+    alder.start_frozen_agent()
+    assert "does not open your record" not in alder.run_command("status")
+    alder.apply_document(cells=cells)
+
+
+def test_refuted_replacement_does_not_deny_the_channels_in_force(acceptor):
+    alder, birch, _ = acceptor
+    alder.delete_store()
+    alder.start_frozen_agent()
+    cells = {"x": {"channels": [1]}}
+    assert "not shared with it" not in alder.apply_document("--dry-run", 4, cells=cells)
+    assert "No channels are in force" not in alder.apply_document(exit_code=3, cells=cells)
+    assert "earlier channels stay in force" in alder.run_command("status")
+    assert birch.get_result().status == "solved"

@@ -228,3 +228,16 @@ def test_status_and_metrics_show_an_operator_without_a_recent_copy(live):
     assert read_metrics(birch)["uncopied_revisions"] == 0 < read_metrics(birch)["copy_timestamp_seconds"]
     birch.run_command("add cell z --channels 2")
     assert "lacks 1 later revision" in birch.run_command("status")
+
+
+def test_mirror_has_the_certificate_of_a_rotation(live, alder, tmp_path):
+    client = live.cooperative.client
+    live.run_coroutine(client.rotate_authority("start"))
+    poll_until(lambda: "old_authority" not in live.run_coroutine(client.get_status()).conditions)
+    live.run_coroutine(client.rotate_authority("finish"))
+    identity = (alder.directory / "identity.pem").read_bytes()
+    lose_disk(alder, tmp_path)
+    alder.run_command("restore second-disk/mirror --recovery-key key")
+    assert (alder.directory / "identity.pem").read_bytes() == identity
+    alder.start_agent()
+    assert alder.read_json("get")["assignment"] == {"harbour": 1}

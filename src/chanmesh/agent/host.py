@@ -154,6 +154,7 @@ class Host:
 
     def on_session_opened(self, operator: str) -> None:
         self.runners[operator].on_control_connected()
+        self.services[operator].refresh_mirror()  # A session also opens after a renewal, and after a `join`.
         if operator not in self._readmissions and (service := self.services[operator]).was_removed:
             self._readmissions[operator] = asyncio.create_task(service.clear_removal())
 

@@ -123,6 +123,10 @@ class AgentService:
     def was_removed(self) -> bool:
         return has_removal_marker(self._directory)
 
+    def refresh_mirror(self) -> None:
+        if self._mirror is not None:
+            self._mirror.request_refresh()
+
     # Reads
 
     def get_status(self) -> AgentStatus:
@@ -326,7 +330,7 @@ class AgentService:
                 return None
         if result.status == "fits" and result.assignment and not result.declarers:
             core.what_ifs.record_answer(document, links, values, result.assignment)
-        if result.status == "undecided" and not is_disclosing:
+        if result.status == "undecided" and not (is_disclosing or is_first):
             disclosures = list_disclosures(self._runner.get_core().declarations, document)
             result = replace(result, disclosures=disclosures)
         if result.status == "undecided" and is_refreshed and not (is_first or is_local or result.disclosures):

@@ -16,6 +16,10 @@ AGENT_STATES = {
 
 FROZEN_REMEDY = "restore a newer backup, or replace the whole document with `chanmesh apply`"
 FROZEN_REASON = f"the agent is frozen, because its store may lack your last changes: {FROZEN_REMEDY}"
+OTHER_KEY_ADVICE = (
+    "this store's key does not open your record in the registry; if you have the one that does, stop the "
+    "agent, move store.sqlite* away, write that key into the file recovery-key, and start the agent"
+)
 MARKED_REASON = "the store is new or restored, and has reached no coordinator yet"
 
 UNBOUND_CAUSES = {

@@ -185,6 +185,8 @@ class AgentStatus(Struct, frozen=True):
     """The store may lack the last revision, and no replacement is in force. Its cells cannot move."""
     needs_replacement: bool = False
     """The agent is frozen, and takes no write but a whole document. False once that is saved."""
+    has_other_recovery_key: bool = False
+    """The agent is frozen, and its recovery key does not open its record in the registry."""
     replay_bounds: ReplayBounds = ReplayBounds()
     is_restored: bool = False
     """The store is a backup or is new, and has reached no coordinator yet, so it may lack revisions."""

@@ -14,7 +14,7 @@ from chanmesh.model.result import SecondCopy
 logger = logging.getLogger(__name__)
 
 REFRESH_INTERVAL_S = 30.0
-"""Between two saves, new channels, results and credentials reach the mirror after at most this time."""
+"""Between two saves, new channels and results reach the mirror after at most this time."""
 _CLOSE_TIMEOUT_S = 2.0
 
 
@@ -32,6 +32,7 @@ class Mirror:
         self._writer = writer
         self._disk = mirror_disk
         self._job: asyncio.Future[SecondCopy] | None = None
+        self._is_refresh_due = asyncio.Event()
 
     async def __aenter__(self) -> None:
         self._refresh_task = asyncio.create_task(self._refresh_forever())
@@ -55,11 +56,18 @@ class Mirror:
             self._record_error(error)
             raise MirrorError(self.error) from None
 
+    def request_refresh(self) -> None:
+        """Write the mirror without waiting for `REFRESH_INTERVAL_S`."""
+        self._is_refresh_due.set()
+
     async def _refresh_forever(self) -> None:
         while True:
+            self._is_refresh_due.clear()
             with contextlib.suppress(MirrorError):
                 await self.sync()
-            await asyncio.sleep(REFRESH_INTERVAL_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(REFRESH_INTERVAL_S):
+                    await self._is_refresh_due.wait()
 
     def _finish_job(self, job: asyncio.Future[SecondCopy]) -> None:
         self._job = None

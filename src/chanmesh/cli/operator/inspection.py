@@ -19,7 +19,7 @@ from chanmesh.client import AgentClient
 from chanmesh.errors import EpochUnavailableError, ExitCode, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.explanation import Explanation
-from chanmesh.model.glossary import AGENT_STATES, FROZEN_REMEDY
+from chanmesh.model.glossary import AGENT_STATES, FROZEN_REMEDY, OTHER_KEY_ADVICE
 from chanmesh.model.notation import describe_relation
 from chanmesh.model.result import AgentStatus, Result
 
@@ -70,6 +70,10 @@ def _describe_status(
         yield "Remedy", f"{FROZEN_REMEDY}; `chanmesh get draft` prints what is known of it"
     elif status.is_frozen and status.waiting_for:
         yield "Remedy", "wait, or repeat `chanmesh apply` with --defer-offline and risk a conflict with them"
+    elif status.is_frozen:
+        yield "Frozen", "your earlier channels stay in force until a saved revision is solved"
+    if status.has_other_recovery_key:
+        yield "Recovery key", OTHER_KEY_ADVICE
     if status.mirror_error:
         yield "Mirror", f"saves are refused, because {status.mirror_error}"
     if status.saved_revision and not status.needs_replacement:
@@ -79,7 +83,7 @@ def _describe_status(
     for name, terms in status.earlier_terms.items():
         requirement = describe_relation(terms, status.band_plan)
         yield "Still binds", f"{name} on its accepted terms: {requirement} ({', '.join(terms.cells)})"
-    if status.unverified:
+    if status.unverified and not status.needs_replacement:
         yield "Unverified", output.describe_unverified(status.unverified)
     if result is not None and (excluded := sorted(set(result.excluded).difference(status.unbound))):
         yield "Excluded", f"{output.format_names(excluded)} (part of an unsatisfiable change)"

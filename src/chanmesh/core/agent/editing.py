@@ -90,6 +90,8 @@ class DocumentEditor:
             return WriteReply(agent.operator, revision, changes=self._effects.get(revision, ()))
         self._check_preconditions(edit)
         document, diff, changes = self.check_edit(edit, has_current_links)
+        if "accepted" in edit.kept_sections and agent.needs_replacement and not edit.defers_offline:
+            self._require_known_acceptances(document)
         if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
             raise ConsentChangeError([change for change in changes if change.kind not in edit.confirmed])
         revision = agent.save_document(document, edit.idempotency, edit.defers_offline)
@@ -148,6 +150,23 @@ class DocumentEditor:
     def _check_replaceable(self, edit: Edit) -> None:
         if self._agent.needs_replacement and not edit.is_replacement:
             raise ConflictError(FROZEN_REASON)
+
+    def _require_known_acceptances(self, document: Document) -> None:
+        """Raise if only an unanswered neighbour may hold acceptances that `document` is meant to keep.
+
+        A replacement waits only for the operators that it names. It would drop the link to any other one, and
+        could move a cell onto that neighbour's channel.
+        """
+        draft, index = self._agent.build_draft(), self._agent.declarations.derive_index(document)
+        assert draft is not None
+        drafted = {peer for peer, end in draft.ends.items() if end.cells}
+        if peers := sorted(set(draft.unanswered).difference(drafted, index.declarations)):
+            others = f" and {len(peers) - 1} more" if len(peers) > 1 else ""
+            raise ConflictError(
+                "the document has no `accepted`, and your acceptances are not known without an answer from "
+                f"{peers[0]}{others}; nothing was saved. Repeat the write once they are online, state that "
+                "section, or pass --defer-offline to drop those acceptances"
+            )
 
     def _check_preconditions(self, edit: Edit) -> None:
         agent = self._agent

@@ -2,6 +2,7 @@
 
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.consent.binding import find_earlier_terms, find_unbound
 from chanmesh.model.document import split_reference
 from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest
@@ -37,10 +38,12 @@ def build_status(
         },
         waiting_for=waiting_for,
         lost_revisions=lost_revisions,
+        has_other_recovery_key=frozen is not None and frozen.has_other_key,
         unbound=committed.list_unbound(),
         consent_requests=tuple(
             ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)
             for peer, link in committed.links.items()
+            if link.own != UNKNOWN_END  # The lost end may have consented.
             for name, constraint in find_unbound(link.peer.declaration, link.own.declaration)
         ),
         earlier_terms={

@@ -42,6 +42,8 @@ class Frozen(Struct, frozen=True, tag=True):
     """The replacement leaves out the offline neighbours whose votes it would need."""
     draft_epoch: int = 0
     """The epoch of the source of the draft. A neighbour's copy from a later epoch takes precedence."""
+    has_other_key: bool = False
+    """The registry has a record, which the store's recovery key does not open."""
 
 
 class Suspect(Struct, frozen=True, tag=True):

@@ -150,19 +150,21 @@ class StoreTracker:
 
     def apply_answer(self, answer: ReportAnswer, epoch: int, update: Update, draft_epoch: int) -> None:
         """Decide what a store without a state may do. `update` carries `answer`, and the record's rows."""
-        adoption = None
-        if answer.is_certain and answer.state_epoch and update.record is not None:
-            adoption = Adoption(
-                StateSummary(answer.in_force, answer.stamp, update.record, None), update.stamp_epoch
-            )
-            adoption = adoption if self._open_adoption(adoption) else None
+        adoption, has_other_key = None, False
+        if answer.state_epoch and update.record is not None:
+            summary = StateSummary(answer.in_force, answer.stamp, update.record, None)
+            adoption = Adoption(summary, update.stamp_epoch)
+            has_other_key = self._open_adoption(adoption) is None
+            adoption = adoption if answer.is_certain and not has_other_key else None
         lacks_revision = isinstance(self.state, Suspect) and self.state.lacks_revision
         is_complete = answer.is_certain and not (lacks_revision or self.lacks_saved_revision(update))
         frozen = self.frozen
         if frozen is None and is_complete and (adoption or not answer.state_epoch):
             self._set_state(Resuming(adoption) if adoption else _INTACT)
         elif frozen is not None and (is_complete or not self.is_suspect):
-            self._set_state(replace(frozen, adoption=adoption, is_certain=answer.is_certain))
+            self._set_state(
+                replace(frozen, adoption=adoption, is_certain=answer.is_certain, has_other_key=has_other_key)
+            )
         else:
             known = frozen if frozen and not update.saved.number else None
             lost = (
@@ -170,7 +172,11 @@ class StoreTracker:
                 if known
                 else (update.saved, update.saved_epoch)
             )
-            self._set_state(Frozen(adoption, answer.is_certain, *lost, draft_epoch=draft_epoch))
+            self._set_state(
+                Frozen(
+                    adoption, answer.is_certain, *lost, draft_epoch=draft_epoch, has_other_key=has_other_key
+                )
+            )
         self._stamps.adopt_stamps(epoch, answer.stamp, update.saved.identifier)
 
     def record_replacement(self, number: int, defers_offline: bool | None = None) -> None:
@@ -187,5 +193,7 @@ class StoreTracker:
         """An epoch has taken the member out of force. A lost document stays lost."""
         frozen = self.frozen
         self._set_trusted_state(
-            _INTACT if frozen is None else replace(frozen, adoption=None, is_certain=True)
+            _INTACT
+            if frozen is None
+            else replace(frozen, adoption=None, is_certain=True, has_other_key=False)
         )

@@ -21,7 +21,11 @@ function describeResult(result, status) {
     result.saved_revision && `Revision ${result.saved_revision} is saved and waits for an epoch.`,
     result.status === "unsatisfiable" && `Revision ${result.revision} is unsatisfiable.`,
     inForce && `Use the channels of revision ${inForce.revision}, which stay in force.`,
-    !inForce && !result.assignment && "No channels are in force.",
+    !inForce &&
+      !result.assignment &&
+      (status.solved_revision
+        ? `Revision ${status.solved_revision} stays in force, but the agent does not know its channels.`
+        : "No channels are in force."),
     ...Object.entries(status.unbound_causes).map(
       ([cause, names]) => `Unbound, so not enforced: ${formatNames(names)} (${UNBOUND_CAUSES[cause]}).`,
     ),
@@ -76,7 +80,7 @@ export function renderSummary({ status, result, isStale }, session) {
       ["Result", verdict, verdict],
       ["Epoch", result?.epoch ?? "unknown"],
       ["Saved revision", status.saved_revision],
-      ["Revision in force", result ? (revisionInForce ?? "none") : "unknown"],
+      ["Revision in force", result ? (revisionInForce ?? (status.solved_revision || "none")) : "unknown"],
       isStale ? ["Agent", "no answer"] : ["Agent", status.state, "", meaning],
     ]),
     ...notes.filter(Boolean).map((note) => createNote(note, "warning")),
