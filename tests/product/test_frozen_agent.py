@@ -193,6 +193,6 @@ def test_refuted_replacement_does_not_deny_the_channels_in_force(acceptor):
     alder.start_frozen_agent()
     cells = {"x": {"channels": [1]}}
     assert "not shared with it" not in alder.apply_document("--dry-run", 4, cells=cells)
-    assert "No channels are in force" not in alder.apply_document(exit_code=3, cells=cells)
+    assert "has yet to regain them" in alder.apply_document(exit_code=3, cells=cells)
     assert "earlier channels stay in force" in alder.run_command("status")
     assert birch.get_result().status == "solved"

@@ -133,7 +133,9 @@ def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
             f"Use the channels of revision {result.in_force.revision}, in force in epoch {result.epoch}."
         )
     elif result.assignment is None and (result.saved_revision or result.revision):
-        sentences.append("This result gives no channels.")
+        sentences.append(
+            "No channels are in force, unless the agent is recovering and has yet to regain them."
+        )
     return " ".join(sentences)
 
 
