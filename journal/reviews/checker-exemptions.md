@@ -43,6 +43,7 @@ and the clients' replies. None is decided from an agent's store.
 | An agent saves its document again under a higher number, to leave a withdrawn channel or to pass a number that another disk has used. | Both | The document must stay the same. |
 | An epoch suspends an unverified link of a revision in force. The oracle must find a contradiction. | Simulator | P12: the result says so. |
 | A silently old store that is frozen takes a document, and asks again once a leader has shown it its age. | Simulator | It saves in a partition, like any unmarked store (P4). |
+| An epoch of an old registry still has a refutation of its backup, and counts it in `refuted_count`. The owner has neither reported since nor answered `unsatisfiable`. | Simulator | It is no new decision. The checkers judged it in the epoch that made it. |
 | `operator/*` stands for a refuted neighbour's constraints while the two ends share no key. Once all are online, that neighbour must be frozen. | Both | It errs towards `incomplete`. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. It need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
 

@@ -325,6 +325,20 @@ class History:
                 break
         return states
 
+    def list_outdated_refutations(self, epoch: Epoch) -> list[str]:
+        """Return the owners of the refutations that `epoch` only copies from an old registry."""
+        if not epoch.history_id:
+            return []
+        restored = self.find_last_epoch(self.registry_faults[epoch.history_id - 1].backup_time)
+        return [
+            name
+            for name, revision in epoch.refuted.items()
+            if restored
+            and restored.refuted.get(name) == revision
+            and all(each.status != "unsatisfiable" for each in self.results.get((name, epoch.number), ()))
+            and all(state.epoch.history_id < epoch.history_id for state in self.iterate_states(name, epoch))
+        ]
+
     def is_final(self, operator: str, state: OperatorState, last: Epoch) -> bool:
         """A registry fault before epoch `last` can undo a commit until its agent has stored it."""
         key = (operator, state.epoch.number)

@@ -5,7 +5,7 @@ from collections.abc import Hashable, Iterator
 from msgspec import to_builtins
 
 from chanmesh.checkers.problem import JsonObject, build_problem, get_domain, get_neighbour, get_terms
-from chanmesh.testing.simulator.fault_model import has_certain_record, list_binding_saves
+from chanmesh.testing.simulator.fault_model import has_certain_record, is_heard, list_binding_saves
 from chanmesh.testing.simulator.history import Epoch, History, Save, Snapshot
 
 
@@ -72,11 +72,25 @@ def _collect_acceptances(document: JsonObject) -> set[Hashable]:
     return {(key, get_terms(entry)) for key, entry in document.get("accepted", {}).items()}
 
 
+def _is_superseded_by_freeze(history: History, operator: str, save: Save) -> bool:
+    """Return whether a silently old store took `save`, and was frozen again before any epoch covered it."""
+    faults = history.list_disk_faults(operator, 0.0, save.time)
+    frozen_at = min((time for time in history.freezes.get(operator, ()) if time > save.time), default=None)
+    return (
+        frozen_at is not None
+        and bool(faults and faults[-1].kind == "rolled_back")
+        and not history.was_disk_lost(operator, save.time, frozen_at)
+        and not is_heard(history, operator, save, frozen_at)
+    )
+
+
 def _check_unasked_confirmation(history: History, operator: str, save: Save) -> Iterator[str]:
     """A frozen member's first document passes without a prompt only with the consent that it last saved."""
     parent = history.saves[operator][save.parent_index] if save.parent_index >= 0 else None
     if parent and not any(parent.time <= time <= save.time for time in history.freezes.get(operator, ())):
         return  # It edits an earlier confirmation, and the ordinary guards apply.
+    if _is_superseded_by_freeze(history, operator, save):
+        return
     earlier = [
         each
         for each in list_binding_saves(history, operator, save.time)

@@ -19,7 +19,7 @@ def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
         if not is_satisfiable(history.list_documents(epoch).values()):
             yield f"the revisions in force in epoch {epoch.number} are unsatisfiable"
-        if epoch.refuted:
+        if epoch.refuted.keys() - history.list_outdated_refutations(epoch):
             yield from _check_epoch(history, epoch)
 
 

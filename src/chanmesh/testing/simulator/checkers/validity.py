@@ -66,11 +66,15 @@ def _list_views(history: History, epoch: Epoch) -> list[_View]:
         [*(state.revision for state in states), *[epoch.in_force.get(name)] * is_record_possible[name]]
         for name, states in outdated.items()
     ]
+    stale = history.list_outdated_refutations(epoch)
+    refutations = [epoch.refuted]
+    if stale:
+        refutations.append({name: each for name, each in epoch.refuted.items() if name not in stale})
     views = []
-    for choice in islice(product(*options), _MAX_VIEW_COUNT):
+    for choice, refuted in product(islice(product(*options), _MAX_VIEW_COUNT), refutations):
         chosen = epoch.in_force | dict(zip(outdated, choice, strict=True))
         in_force = {name: each for name, each in chosen.items() if each is not None}
-        sections = (in_force.values(), (in_force | epoch.refuted).values())
+        sections = (in_force.values(), (in_force | refuted).values())
         views.append(_View(*(build_problem(each.document for each in revisions) for revisions in sections)))
         if any(each.document != each.strictest for revisions in sections for each in revisions):
             views.append(
