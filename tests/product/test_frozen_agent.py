@@ -133,6 +133,7 @@ def test_deferred_neighbour_is_listed_until_it_returns(keyless, is_second_apply)
         alder.apply_document("--force", **sections)
     output = alder.apply_document("--force --defer-offline --wait --timeout 30", 5, **sections)
     assert "channels may conflict" in output and "Unverified neighbours: birch (" in output
+    assert "birch, which is offline" in alder.run_command("set x --locked 2 --dry-run --local", exit_code=4)
     birch.start_agent()
     poll_until(lambda: alder.get_result().status == birch.get_result().status == "solved")
     assert alder.get_result().assignment == {"x": 2}
