@@ -17,7 +17,7 @@ members, 5 of 270 loss seeds failed. 3000063655 was never of this kind: its chan
 | The same, but the votes check the omitted links, and a candidate that fits commits | Chosen: the *relaxed* attempt. It is the search with the fixed members ranked last. While nothing else changes, its candidate does not fit. |
 | Alternate relaxed and ordinary retries | Only for repairs. A change would wait for a relaxed search, which can be far harder than the blocked one. |
 | An agent aborts once its own candidate misses a fixed member | Rejected. The others may still refute it. The leader aborts when the set of votes is closed. |
-| Keep the constraints with the lost cell, and give that cell all channels | Rejected. They bind by the consent in the lost document, and an unverified link can be of another history: in 3000063655 it has revision 4, and revision 3 is in force. Across two neighbours, only the lost member knows both constraints, and it has no list to search. |
+| Keep the constraints with the lost cell, and give that cell all channels | Adopted later for a member with its [shared record](shared-records.md), which confirms them in the audit. Rejected without it: they bind by the consent in the lost document, and an unverified link can be of another history: in 3000063655 it has revision 4, and revision 3 is in force. Across two neighbours, only the lost member knows both constraints, and it has no list to search. |
 
 The Spin models are unchanged, because the commit rule only gains a reason to abort.
 

@@ -48,8 +48,15 @@ without shortening the list. Of the 112 expected failures, 86 were about recover
 
 - **Two members without a state whose documents contradict each other** both stay `blocked`. Deferring one automatically would give a verdict, but might move it
   onto the other's unknown channels. The right answer wins over completeness, and `apply --defer-offline` is the way out. Five of the first 120 loss seeds end there.
-- **A proof cannot use a constraint on a frozen member's cell.** The record has the consent, but the search would need that cell as a variable without a list. The change is `blocked` until the replacement commits.
-- **A replacement without a state waits for a frozen neighbour that has its record,** although that record's end is certain. Using it needs a rule for when a copy stops being current.
+- **A proof cannot use two operators' constraints on one frozen cell,** because the frozen member would have to search. The change is `blocked` until the replacement commits.
+
+## What a record gives the neighbours
+
+A member without a state sends each neighbour its recorded end, with the record's stamp. Neither use needs a rule for when that copy expires.
+
+- **A vote can fit that end.** It names the stamp, and the leader compares it at the commit. So two members that lost their disks together need not wait for each other's operator.
+- **A relaxed search keeps the constraints on its cells.** Each cell becomes a local cell, whose list is the channels that the constraints allow at all. The step checker already reads a
+  foreign cell as having any channel, so it is unchanged. The frozen member confirms the constraints from its record, and so takes part in the proof, which its replacement can end.
 
 ## Measurements
 

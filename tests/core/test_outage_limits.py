@@ -9,7 +9,6 @@ from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, AgentOptions
 from chanmesh.search.options import SearchOptions
 from chanmesh.wire.control import Sync
 from chanmesh.wire.peer import Frame
-from tests.core.test_blocked_changes import fix_member
 from tests.core.test_cold_solve import create_ring
 from tests.core.test_completion import NEEDS_HUB, defer_members
 from tests.core.test_declarer_moves_first import create_network
@@ -61,21 +60,6 @@ def test_save_after_a_restart_retunes_no_neighbour_if_its_what_if_fits():
     cooperative.clients.save_document(documents["a"])
     cooperative.run_for(10)
     assert cooperative.read_latest("b").channels["x"] == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no proof uses a constraint on a lost cell")
-def test_contradiction_through_a_lost_cell_is_refuted():
-    """p and q differ, and have the same directed offset from f/x, which no channel of f/x allows."""
-    cooperative = fix_member("lost disk")
-    offset = {"type": "offset", "distance": 10, "direction": "below"}
-    patch = {
-        "cells": {name: {"channels": [11, 12]} for name in "pq"},
-        "rules": {"apart": create_separation("p", "q")},
-        "constraints": {name: offset | {"cells": [name, "f/x"]} for name in "pq"},
-    }
-    cooperative.patch_document("a", patch)
-    cooperative.run_for(600)
-    assert cooperative.agents["a"].agent.get_status().state == "refuted"
 
 
 def test_restart_of_a_participant_does_not_repeat_a_refutation():

@@ -19,6 +19,7 @@ the lost cell. The test's change was refuted, also after a restart. But the lost
 
 It also cannot cover the constraints of two neighbours on one lost cell.
 
-**Open.** The lost member has to be a participant of the proof, so that its next save can end it. The simulator's oracle still omits all constraints with lost members.
+**Fix.** The lost member confirms the constraints from its [shared record](../../decisions/shared-records.md), so it is a participant of the proof, and its next save can end it.
+The constraints of two neighbours on one cell, and a member without its record, remain open.
 
-**Test.** `tests/core/test_outage_limits.py::test_contradiction_through_a_lost_cell_is_refuted`, an expected failure.
+**Test.** `tests/recovery/test_recorded_ends.py`.

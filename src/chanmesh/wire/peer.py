@@ -157,6 +157,8 @@ class CopyRequest(Struct, frozen=True, array_like=True, tag=4, gc=False):
     epoch: Counter
     sender_end: End | None = None
     """The sender's end in force, if it knows that end."""
+    record_stamp: Annotated[bytes, Meta(max_length=32)] = b""
+    """The stamp of the shared record that `sender_end` is from, if the sender holds no state."""
 
 
 class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
@@ -168,6 +170,8 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     stamp: Annotated[bytes, Meta(max_length=32)] = b""
     written_epoch: Counter = 0
     """`stamp` and `written_epoch` date `receiver_end`, as in `EndOrigin`."""
+    record_stamp: Annotated[bytes, Meta(max_length=32)] = b""
+    """As in `CopyRequest`."""
 
 
 CopyMessage = CopyRequest | CopyReply

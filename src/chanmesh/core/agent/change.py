@@ -21,6 +21,7 @@ from chanmesh.wire.control import (
     ChangeState,
     Closure,
     Outcome,
+    Presence,
     ProofNotice,
     Revision,
     count_yields,
@@ -174,6 +175,8 @@ class ChangeScheduler:
         if peer not in peers.unreachable or peers.is_absent(peer) or peers.is_stateless(peer):
             if peer in self.waiting_for:
                 self._advance_retry(now + _PRESENCE_DELAY_S)
+            if peers.presence.get(peer) is Presence.RECOVERING:  # The search needs its recorded end.
+                self._change.relax_at = max(self._change.relax_at, now + _REPAIR_DELAY_S)
             awaited = (committed.unverified, self._repair_blockers, committed.header.in_force.deferred)
             if any(peer in each for each in awaited) or not committed.is_in_force:
                 self.delay_repair(now)

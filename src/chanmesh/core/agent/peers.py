@@ -2,11 +2,20 @@
 
 from collections.abc import Iterable
 from math import inf
+from typing import NamedTuple
 
+from chanmesh.core.agent.link.state import Link, LinkEnd
 from chanmesh.wire.control import Presence
 from chanmesh.wire.peer import AttemptId
 
 UNRESPONSIVE_DURATION_S = 30.0
+
+
+class RecordedEnd(NamedTuple):
+    """The end in force of a peer that holds no state, from its shared record with `stamp`."""
+
+    stamp: bytes
+    end: LinkEnd
 
 
 class PeerDirectory:
@@ -19,6 +28,8 @@ class PeerDirectory:
         """The members without which the global attempt with that number goes on."""
         self.pending: dict[str, Presence | None] = {}
         """The advice for the next step. None stands for a reconnection."""
+        self.recorded_ends: dict[str, RecordedEnd | None] = {}
+        """What each peer has sent since its presence became `RECOVERING`. None means it has no record."""
         self._unresponsive: dict[str, float] = {}
         self._watched: set[str] = set()
         self.new_watched: list[str] = []
@@ -46,6 +57,8 @@ class PeerDirectory:
             if advice is not previous:
                 changed.append(peer)
                 self._unresponsive.pop(peer, None)
+                if advice is not None:
+                    self.recorded_ends.pop(peer, None)
                 if advice or previous is Presence.ONLINE:
                     self.unreachable.pop(peer, None)
                 if advice and advice is not Presence.ONLINE:
@@ -67,6 +80,11 @@ class PeerDirectory:
 
     def get_detached(self, attempt: AttemptId) -> frozenset[str]:
         return self.detached.get(attempt.number, frozenset())
+
+    def find_record_stamp(self, peer: str, link: Link | None) -> bytes:
+        """Return the stamp of the record that shows `link.peer` to be the end in force of `peer`, or b""."""
+        recorded = self.recorded_ends.get(peer)
+        return recorded.stamp if recorded and link and recorded.end == link.peer else b""
 
     def is_absent(self, peer: str) -> bool:
         """Return whether `peer` has no revision in force."""

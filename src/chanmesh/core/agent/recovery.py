@@ -187,7 +187,8 @@ class StoreRecovery:
         else:
             was_suspect, adoption = tracker.is_suspect, tracker.adoption
             draft_epoch = self._start_draft(update, gap) if was_suspect else 0
-            tracker.apply_answer(answer, epoch, update, draft_epoch)
+            has_pending_save = self._context.revisions.saved.number > header.in_force.number
+            tracker.apply_answer(answer, epoch, update, draft_epoch, has_pending_save)
             self._context.counters["lost_revision_count"] += was_suspect and tracker.needs_replacement
             header.is_removed = tracker.is_intact and (header.is_removed or header.state_epoch > 0)
             header.gap, header.state_epoch, header.stamp = None, answer.state_epoch, answer.stamp

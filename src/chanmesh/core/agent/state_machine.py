@@ -53,7 +53,7 @@ from chanmesh.wire.control import (
     Revision,
     Update,
 )
-from chanmesh.wire.peer import AuditMessage, CopyMessage, Frame, LinkHandshake, PeerMessage
+from chanmesh.wire.peer import AuditMessage, CopyMessage, Frame, LinkHandshake, PeerMessage, TraceRequest
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
 MAX_WAITING_MESSAGE_BYTES = 32 << 20
@@ -264,6 +264,8 @@ class Agent:
             self.attempts.leave_all_attempts()  # Only the latest replacement regains the earlier terms.
             self._tracker.record_replacement(number, defers_offline or frozen.defers_offline)
             self._recovery.lost_terms.adopt_recorded_terms()
+            recorded_ends = self._context.peers.recorded_ends
+            self._recovery.lost_terms.adopt_drafted_terms(filter(recorded_ends.get, recorded_ends))
         committed.apply_restrictions()
         self._enforce_new_locks(old_locks)
         if not committed.is_in_force:
@@ -380,6 +382,12 @@ class Agent:
         return self._is_writable and not self.needs_replacement
 
     @property
+    def _may_witness(self) -> bool:
+        """Whether the agent can confirm its recorded constraints in an audit, although it cannot search."""
+        has_record = self.needs_replacement and self._tracker.recorded is not None
+        return has_record and self._is_writable and self._is_reported
+
+    @property
     def _is_reported(self) -> bool:
         return self._committed.header.gap is None
 
@@ -429,7 +437,10 @@ class Agent:
         self._event_at = min(probe_at, copy_at)
         self._rebase_attempts(now)
         if not self._is_available:
-            self._messages = []
+            messages, self._messages = self._messages, []
+            for sender, message in messages if self._may_witness else ():
+                if isinstance(message, TraceRequest):
+                    self._handle_peer_message(sender, message, now)
             attempts.leave_all_attempts()
         elif attempts.incarnation and self._is_reported and not self._copier.is_draft_awaited:
             if now >= self._resume_at or self._context.peers.is_complete:
@@ -447,7 +458,7 @@ class Agent:
         self.what_ifs.start_attempts(now)
 
     def _send_reports(self, now: float, may_search: bool) -> None:
-        context, wake_at = self._context, self._auditor.step(now) if may_search else inf
+        context, wake_at = self._context, self._auditor.step(now) if may_search or self._may_witness else inf
         if now < self._read_deadline and self._committed.is_in_force and self._has_unverified_links:
             wake_at = min(wake_at, self._read_deadline)
         elif self._is_reported:
@@ -506,7 +517,7 @@ class Agent:
         for attempt in update.attempts:
             if attempt.is_global:
                 attempts.follow_global_attempt(attempt, update, now)
-        if self._is_writable and self._recovery.needs_new_revision(bool(self._auditor.proofs)):
+        if self._is_writable and self._recovery.needs_new_revision(self._auditor.has_proof_against_state):
             self._recovery.repeat_revision(self.saved_revision + 1)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
         self._change.update_state(self._auditor.list_owned_notices())
@@ -578,6 +589,10 @@ class Agent:
             return inf
         for (sender, _), message in messages.items():
             self._handle_peer_message(sender, message, now)
+        recorded, self._copier.newly_recorded = self._copier.newly_recorded, []
+        for peer in recorded:
+            self._recovery.lost_terms.adopt_drafted_terms((peer,))
+            self._change.on_reachability_changed(peer, now)
         return self._copier.send_requests(now)
 
     def _delete_unused_rows(self) -> None:

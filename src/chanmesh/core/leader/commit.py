@@ -9,6 +9,7 @@ A set of votes therefore keeps the solution valid if:
 2. where both ends write a link, they verified the same state (`is_balanced`);
 3. where one end writes it, that end verified it against the other's committed end, or the other has no state.
    While the other's record is uncertain, its committed end is unknown, so only a removal commits alone.
+   If the other holds no state, its committed end is the one in its shared record, which the vote names.
 """
 
 from collections.abc import Collection, Iterator, Mapping
@@ -92,10 +93,16 @@ class CommitRule:
         for peer, link in vote.links.items():
             if link.skip_reason and not registry.is_absent(peer):
                 return False
+            if link.record_stamp and not self._is_frozen_at(peer, link.record_stamp):
+                return False
             is_fitted = link.sealed and link.sealed != UNSEALED_UPDATE
             if is_fitted and not registry.is_certain(peer) and not is_joint_link(operator, peer, votes):
                 return False
         return True
+
+    def _is_frozen_at(self, operator: str, stamp: bytes) -> bool:
+        record = self._registry.get_record(operator)
+        return record.is_lost and record.stamp == stamp and self._registry.is_certain(operator)
 
     def commit_votes(self, votes: Mapping[str, Vote]) -> None:
         registry = self._registry

@@ -23,7 +23,7 @@ class Draft(NamedTuple):
     awaited: tuple[str, ...]
     """The subset of `unanswered` that is online."""
     is_exact: bool
-    """`ends` are the declarations of the last saved revision, or no revision is in force."""
+    """`ends` are the declarations of the last saved revision, or no revision was ever saved."""
 
 
 class DraftEnds(Table[str, Declaration]):

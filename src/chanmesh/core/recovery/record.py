@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from chanmesh.core.consent.declarations import DeclarationIndex, derive_nonce
 from chanmesh.core.sealing import open_content, seal_content
 from chanmesh.errors import PeerProtocolError
+from chanmesh.model.document import Document
 from chanmesh.wire.control import MAX_RECORD_PAGE_BYTES, MAX_RECORD_PAGE_COUNT, Revision, SealedRecord
 from chanmesh.wire.declaration import SUSPENDED, Declaration
 
@@ -67,6 +68,17 @@ class RecordedState(Struct, frozen=True):
         if peer in self.revision.suspended:
             return Declaration(nonce, (), (), SUSPENDED)
         return Declaration(nonce, (), (), declined=whole.declined if whole else ())
+
+
+class RecordedIndex(DeclarationIndex):
+    """The declarations in force that a record shows. Its document is empty."""
+
+    def __init__(self, operator: str, recorded: RecordedState, recovery_key: bytes) -> None:
+        super().__init__(Document(operator, {}), recovery_key)
+        self.recorded = recorded
+
+    def get_declaration(self, peer: str) -> Declaration:
+        return self.recorded.get_declaration(peer, self._secret)
 
 
 def open_record(sealed: SealedRecord, recovery_key: bytes) -> RecordedState | None:

@@ -44,6 +44,8 @@ class Frozen(Struct, frozen=True, tag=True):
     """The epoch of the source of the draft. A neighbour's copy from a later epoch takes precedence."""
     has_other_key: bool = False
     """The registry has a record, which the store's recovery key does not open."""
+    has_pending_save: bool = False
+    """The old store's last save was not in force. It may have been made after the store went back."""
 
 
 class Suspect(Struct, frozen=True, tag=True):

@@ -148,7 +148,9 @@ class StoreTracker:
             )
         )
 
-    def apply_answer(self, answer: ReportAnswer, epoch: int, update: Update, draft_epoch: int) -> None:
+    def apply_answer(
+        self, answer: ReportAnswer, epoch: int, update: Update, draft_epoch: int, has_pending_save: bool
+    ) -> None:
         """Decide what a store without a state may do. `update` carries `answer`, and the record's rows."""
         adoption, has_other_key = None, False
         if answer.state_epoch and update.record is not None:
@@ -172,11 +174,10 @@ class StoreTracker:
                 if known
                 else (update.saved, update.saved_epoch)
             )
-            self._set_state(
-                Frozen(
-                    adoption, answer.is_certain, *lost, draft_epoch=draft_epoch, has_other_key=has_other_key
-                )
-            )
+            if frozen is not None and not frozen.replacement:
+                has_pending_save = frozen.has_pending_save
+            state = Frozen(adoption, answer.is_certain, *lost, has_other_key=has_other_key)
+            self._set_state(replace(state, draft_epoch=draft_epoch, has_pending_save=has_pending_save))
         self._stamps.adopt_stamps(epoch, answer.stamp, update.saved.identifier)
 
     def record_replacement(self, number: int, defers_offline: bool | None = None) -> None:

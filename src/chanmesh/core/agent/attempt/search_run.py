@@ -7,10 +7,13 @@ from zlib import crc32
 
 from msgspec.msgpack import encode
 
+from chanmesh.core.agent.attempt.free_cells import add_free_cells
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.band_plan_moves import find_private_moves, is_plan_check_due
 from chanmesh.core.agent.link.state import map_values
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.model.document import Document, split_reference
 from chanmesh.search.derivation import LOG_PREFIX
 from chanmesh.search.interface import AttemptContext, SearchOutput
 from chanmesh.wire.control import Revision
@@ -37,6 +40,9 @@ class SearchRun:
         self.is_batching = False
         self.assumed_peers: set[str] = set()
         """The peers that were unreachable at the start, and that a nogood or a long local solve assumes."""
+        self.free_peers: set[str] = set()
+        """The omitted peers whose cells the search has had as free cells."""
+        self._own_values: tuple[object, Mapping[str, int] | None] = (None, None)
         self._solving_since = inf
         self._context = self._overlay.context
         self._attempt = self._overlay.attempt
@@ -55,8 +61,8 @@ class SearchRun:
         self._write_at = self._first_write_at = now + context.options.row_delay_s * overlay.timer_factor
         fixed = {*filter(self._is_fixed, (*context.peers.unreachable, *committed.unverified)), *detached}
         overlay.fixed, self._unreachable = fixed, fixed & context.peers.unreachable.keys()
-        self.search.set_document(overlay.index.document)
         self._omitted = dict.fromkeys(sorted(fixed) if attempt.kind is AttemptKind.RELAXED else ())
+        self.search.set_document(self._build_document())
         self.install_links(self._adapter.outdated | overlay.links | committed.link_digests | self._omitted)
         self._install_pins()
         saved = context.rows.load_state(attempt.number) if may_resume and not detached else {}
@@ -73,6 +79,30 @@ class SearchRun:
             committed.collect_regained_cells(),
         )
         self.search.begin_attempt(search_context, now)
+
+    def _build_document(self) -> Document:
+        """A peer with a recorded end can confirm its constraints in an audit. An offline peer cannot."""
+        index, links, peers = self._overlay.index, self._context.committed.links, self._context.peers
+        constraints = {
+            peer: bind_constraints(index.get_declaration(peer), links[peer].peer.declaration)
+            for peer in self._omitted
+            if peers.find_record_stamp(peer, links.get(peer)) and not links[peer].state
+        }
+        document = add_free_cells(index.document, constraints)
+        if document is not index.document:
+            free_cells = document.cells.keys() - index.document.cells.keys()
+            self.free_peers.update(split_reference(name)[0] for name in free_cells)
+        return document
+
+    @property
+    def values(self) -> Mapping[str, int] | None:
+        """The search's values without the free cells. The object changes only with the search's."""
+        values = self.search.values
+        if values is None or not self.free_peers:
+            return values
+        if values is not self._own_values[0]:
+            self._own_values = (values, {cell: values[cell] for cell in self._overlay.index.document.cells})
+        return self._own_values[1]
 
     def _install_pins(self) -> None:
         for name in self._pin_names:
@@ -110,6 +140,7 @@ class SearchRun:
 
     def install_links(self, peers: Iterable[str]) -> None:
         adapter, overlay, index = self._adapter, self._overlay, self._overlay.index
+        directory = self._context.peers
         for peer in peers:
             link = overlay.links.get(peer)
             if peer in self._omitted:
@@ -118,7 +149,7 @@ class SearchRun:
                 adapter.set_link(peer, link.own, link.declaration, link.end.values if link.end else None)
             elif (base := self._context.committed.links.get(peer)) is None:
                 adapter.remove_link(peer)
-            elif base.state and not self._context.peers.is_absent(peer):
+            elif base.state and not (directory.is_absent(peer) or directory.find_record_stamp(peer, base)):
                 adapter.pin_cells(peer, index.get_declaration(peer), base)
             else:
                 adapter.set_link(peer, index.get_declaration(peer), base.peer.declaration, base.peer.values)
@@ -128,7 +159,7 @@ class SearchRun:
         if self._start_values is not None and not self._attempt.is_global:
             moved = dict(self._committed_values.items() - previous.items())
             self._start_values = {cell: moved.get(cell, each) for cell, each in self._start_values.items()}
-        self.search.rebase(self._overlay.index.document, self._get_preferred())
+        self.search.rebase(self._build_document(), self._get_preferred())
         self._install_pins()
 
     def step(self, now: float) -> SearchOutput | None:

@@ -70,6 +70,8 @@ class VoteBuilder:
         self._link_votes: dict[str, LinkVote] = {}
         """Those that were built for the present `_changes`."""
         self._skipped: dict[str, SkipReason] = {}
+        self._record_stamps: dict[str, bytes] = {}
+        """For the unverified links whose new end fits the peer's recorded end."""
         self._checked_values: Mapping[str, int] | None = None
         self.is_revised = True
         """The checked state differs from that of the last vote."""
@@ -127,9 +129,10 @@ class VoteBuilder:
             self._skipped[peer], self.is_revised = SkipReason.NONE, True  # No reason allows this skip.
             return True
         self._skipped.pop(peer, None)
+        old_stamp = self._record_stamps.pop(peer, None)
         change: LinkChange | None
         if not (link.is_full or link.is_verified):
-            change = self._skip_link(peer, own, base)
+            change = self._skip_link(peer, own, base, end)
         elif end is not None and link.is_full:
             change = LinkChange(own, end, needs_peer=True)
         elif end is None or base is None or own == base.own:
@@ -138,14 +141,16 @@ class VoteBuilder:
             change = LinkChange(own)
         else:
             change = LinkChange(own, end, not satisfies_link(own, base.peer))
-        if change != self._changes.pop(peer, None):
+        if change != self._changes.pop(peer, None) or old_stamp != self._record_stamps.get(peer):
             self._link_votes.pop(peer, None)
             self.is_revised = True
         if change is not None:
             self._changes[peer] = change
         return True
 
-    def _skip_link(self, peer: str, own: LinkEnd, base: Link | None) -> LinkChange | None:
+    def _skip_link(
+        self, peer: str, own: LinkEnd, base: Link | None, end: LinkEnd | None
+    ) -> LinkChange | None:
         """Return the change of a link that cannot be verified, and note what that requires of `peer`."""
         committed = self._context.committed
         is_named = committed.is_named(peer)
@@ -157,11 +162,16 @@ class VoteBuilder:
             return LinkChange(own) if is_named or own.values else None
         is_kept = has_same_effect(own.declaration, base.own.declaration) and own.values == base.own.values
         if not (_is_removal(base, own) or is_kept):
-            self._skipped[peer] = SkipReason.ABSENT
+            if end == base.peer and (stamp := self._context.peers.find_record_stamp(peer, base)):
+                self._record_stamps[peer] = stamp
+            else:
+                self._skipped[peer] = SkipReason.ABSENT
         return None if own == base.own else LinkChange(own)
 
     def _build_link_vote(self, peer: str, change: LinkChange) -> LinkVote:
         link, operator = self._overlay.links[peer], self._context.operator
+        if peer in self._record_stamps:
+            return LinkVote(sealed=UNSEALED_UPDATE, record_stamp=self._record_stamps[peer])
         digest, sealed = b"", None
         if change.peer is not None:
             digest = compute_link_digest(operator, peer, change.own, change.peer, self._attempt.tag)

@@ -72,7 +72,7 @@ class Auditor:
         for number, proof in list(self.proofs.items()):
             if number in listed:
                 self._apply_notice(proof, listed[number])
-            elif proof.notice or number not in self._attempts.open:
+            elif proof.notice or not (number in self._attempts.open or number in self._attempts.witnessed):
                 del self.proofs[number]
                 self._rows.remove(number)
 
@@ -128,11 +128,21 @@ class Auditor:
         proof, is_first = self.proofs.get(request.attempt.number), request.round == FIRST_AUDIT_ROUND
         if proof is not None and proof.notice is not None:
             return None if is_first else self._find_repeated_trace(proof, request.round)
-        state = self._attempts.join_attempt(request.attempt, now) if is_first else None
-        return None if state is None else proof.trace if proof else self._open_first_trace(state)
+        if not is_first:
+            return None
+        if (state := self._attempts.join_attempt(request.attempt, now)) is not None:
+            return proof.trace if proof else self._open_first_trace(state)
+        index, attempt = self._context.committed.find_recorded_index(), request.attempt
+        if index is None or not self._attempts.try_witness_attempt(attempt):
+            return None
+        if proof is None:
+            trace = Trace(self._context, attempt, FIRST_AUDIT_ROUND, index, UnsatCore(), None)
+            proof = self.proofs[attempt.number] = Proof(attempt, trace.core, trace=trace)
+        return proof.trace
 
     def _open_first_trace(self, state: AttemptState) -> Trace:
-        known, root_id = UnsatCore(declarations=state.begin_audit()), state.empty_nogood_id
+        known = UnsatCore(declarations=state.begin_audit(), free_peers=state.free_peers)
+        root_id = state.empty_nogood_id
         trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, known, root_id)
         self.proofs[state.id.number] = Proof(state.id, trace.core, root_id, trace=trace)
         return trace
@@ -174,7 +184,7 @@ class Auditor:
     def list_reports(self) -> tuple[ProofReport, ...]:
         committed, candidates = self._context.committed, self._context.committed.candidates.values()
         pending = (*(each.revision for each in candidates), *self._attempts.list_revisions())
-        revisions = dict.fromkeys((committed.held_revision, *pending, self._context.revisions.saved))
+        revisions = dict.fromkeys((self._base_revision, *pending, self._context.revisions.saved))
         return tuple(
             ProofReport(
                 proof.attempt.number,
@@ -197,7 +207,7 @@ class Auditor:
         return [
             proof
             for proof in self._list_reported()
-            if not (committed.header.state_epoch and self._is_contained(proof, committed.held_revision))
+            if not (committed.header.state_epoch and self._is_contained(proof, self._base_revision))
             and self._is_contained(proof, revision)
         ]
 
@@ -209,13 +219,29 @@ class Auditor:
         proofs = self._list_proofs_against(revision)
         return [each.core for each in proofs if each.notice and not each.notice.is_joint]
 
-    def _is_contained(self, proof: Proof, revision: Revision) -> bool:
-        committed, document = self._context.committed, self._context.revisions.find_document(revision)
-        if committed.tracker.needs_replacement or not revision.number or document is None:
-            return False
+    @property
+    def _base_revision(self) -> Revision:
+        """The revision in force, or `NO_REVISION` if neither the store nor a record shows its entries."""
+        committed = self._context.committed
+        return committed.held_revision if committed.tracker.recorded is None else committed.header.in_force
+
+    @property
+    def has_proof_against_state(self) -> bool:
+        return not all(self._is_contained(proof, self._base_revision) for proof in self.proofs.values())
+
+    def _find_index(self, revision: Revision) -> DeclarationIndex | None:
+        committed = self._context.committed
         if revision == committed.header.in_force and not committed.is_in_force:
-            return False  # Without its channels, the member cannot stay at that revision.
-        if (index := committed.get_index(revision)) not in proof.containment:
+            # Without its private channels, the member can stay only at the recorded part of that revision.
+            return committed.find_recorded_index()
+        if committed.tracker.needs_replacement or self._context.revisions.find_document(revision) is None:
+            return None
+        return committed.get_index(revision)
+
+    def _is_contained(self, proof: Proof, revision: Revision) -> bool:
+        if not revision.number or (index := self._find_index(revision)) is None:
+            return False
+        if index not in proof.containment:
             proof.containment[index] = proof.core.is_contained_in(index)
         return proof.containment[index]
 
@@ -225,7 +251,7 @@ class Auditor:
 
     def list_released_neighbours(self, index: DeclarationIndex) -> tuple[str, ...]:
         """Return the neighbours in the proofs against others' revisions that `index` would end."""
-        in_force = self._context.committed.held_revision
+        in_force = self._base_revision
         peers = {
             peer
             for proof in self.proofs.values()
@@ -240,7 +266,7 @@ class Auditor:
         for number, proof in self.proofs.items():
             if proof.notice and not proof.notice.waiting_for:
                 core = ranked[not proof.notice.is_relaxed, number] = proof.core.copy()
-                if self._is_contained(proof, saved):
+                if core.cells and self._is_contained(proof, saved):
                     cells = self._context.committed.get_index(saved).document.cells
                     core.cells = {name: cells[name] for name in core.cells}
         return [ranked[rank] for rank in sorted(ranked)]

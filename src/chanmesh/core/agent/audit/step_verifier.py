@@ -64,6 +64,7 @@ class ProofStepVerifier:
     _tag: bytes
     _core_cells: tuple[str, ...] = ()
     """In a repeated audit: those of the proof, which `_index` may no longer share."""
+    _free_peers: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         self.used = UnsatCore()
@@ -138,7 +139,7 @@ class ProofStepVerifier:
     def start_step(self, derivation: Derivation, premises: Sequence[Nogood]) -> None:
         """Begin to check that the nogood of `derivation` follows from `premises`."""
         checker = self._checker
-        peers = [peer for peer in derivation.peers if peer in self.declarations]
+        peers = [peer for peer in (*derivation.peers, *self._free_peers) if peer in self.declarations]
         goal: Terms
         opened: Mapping[Hashable, Terms]
         if derivation.codebooks:

@@ -50,11 +50,13 @@ class Trace:
         # Most agents never audit, so they do not pay for the checker's imports.
         from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 
-        self.core = UnsatCore()
+        self.core = UnsatCore(free_peers=self._known.free_peers)
         self.result: AuditResult | None = None
         """As of the last time that every received request was checked."""
         ends = self._context.committed.collect_verified_declarations() | self._known.declarations
-        self._verifier = ProofStepVerifier(self._index, ends, self._attempt.tag, tuple(self._known.cells))
+        self._verifier = ProofStepVerifier(
+            self._index, ends, self._attempt.tag, tuple(self._known.cells), self._known.free_peers
+        )
         self._nogoods: dict[bytes, Nogood] = {}
         self._waiting: dict[bytes, list[Derivation]] = {}
         """For each premise that its author has yet to send, the own steps that lack no earlier one."""

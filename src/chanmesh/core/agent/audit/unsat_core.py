@@ -34,10 +34,13 @@ class UnsatCore(Struct, array_like=True):
     """By neighbour."""
     declarations: dict[str, Declaration] = {}
     """The neighbours' ends in the refuted attempt, at least for the keys of `constraints`."""
+    free_peers: tuple[str, ...] = ()
+    """The neighbours whose constraints any step may use without naming them (`attempt/free_cells.py`)."""
 
     def copy(self) -> "UnsatCore":
         constraints = {peer: used.copy() for peer, used in self.constraints.items()}
-        return UnsatCore(dict(self.cells), dict(self.rules), constraints, dict(self.declarations))
+        declarations = dict(self.declarations)
+        return UnsatCore(dict(self.cells), dict(self.rules), constraints, declarations, self.free_peers)
 
     def add_cells(self, names: Iterable[str], index: DeclarationIndex) -> None:
         self.cells |= {name: index.document.cells[name] for name in sorted(names)}
@@ -49,7 +52,8 @@ class UnsatCore(Struct, array_like=True):
             return False
         known.append(used)
         cell = used.bound.cells[0] if used.is_own else split_reference(used.bound.cells[1])[1]
-        self.cells[cell] = index.document.cells[cell]
+        if cell in index.document.cells:  # A `RecordedIndex` has no lists, and no step used one.
+            self.cells[cell] = index.document.cells[cell]
         return True
 
     def is_contained_in(self, index: DeclarationIndex) -> bool:

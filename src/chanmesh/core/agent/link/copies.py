@@ -1,11 +1,11 @@
 """Exchanges the ends of a link without an attempt, which a frozen member cannot join.
 
-A frozen member asks every neighbour, for its draft. A member in force asks a frozen neighbour whose link it
-has to verify. Both messages have the sender's end in force, so both ends then hold the same unverified link,
+A frozen member asks every neighbour, for its draft. Every member asks a neighbour without a state for the end
+in its record. Both messages have the sender's end in force, so both ends then hold the same unverified link,
 and the leader verifies it by their digests. A copy never makes a link verified, and never edits a document.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from math import inf
 
 from msgspec.structs import replace
@@ -14,7 +14,8 @@ from chanmesh.backoff import Backoff
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import satisfies_link
 from chanmesh.core.agent.link.sealing import build_checked_end
-from chanmesh.core.agent.link.state import UNKNOWN_END, LinkState, map_values
+from chanmesh.core.agent.link.state import UNKNOWN_END, LinkEnd, LinkState, map_values
+from chanmesh.core.agent.peers import RecordedEnd
 from chanmesh.core.recovery.draft import Draft
 from chanmesh.wire.control import Presence
 from chanmesh.wire.peer import CopyMessage, CopyReply, CopyRequest, End
@@ -30,6 +31,8 @@ class LinkCopier:
         self._answered: set[str] = set()
         self._requests: dict[str, tuple[int, float, float]] = {}
         """For each asked peer: the number of requests, and the times of the first and of the next one."""
+        self.newly_recorded: list[str] = []
+        """The peers with a new entry in `PeerDirectory.recorded_ends`, until the caller takes them."""
 
     def discard_answers(self) -> None:
         self._answered, self._requests = set(), {}
@@ -38,12 +41,17 @@ class LinkCopier:
         end = self._committed.find_own_end(peer) if peer in self._committed.links else None
         return None if end is None else (end.declaration, end.values)
 
+    @property
+    def _record_stamp(self) -> bytes:
+        return b"" if self._committed.tracker.recorded is None else self._committed.header.stamp
+
     def _build_reply(self, peer: str) -> CopyReply:
         epoch, link = self._committed.header.applied_epoch, self._committed.links.get(peer)
+        reply = CopyReply(epoch, self._find_own_end(peer), record_stamp=self._record_stamp)
         if link is None or link.peer == UNKNOWN_END:
-            return CopyReply(epoch, self._find_own_end(peer))
+            return reply
         copy = (link.peer.declaration, link.peer.values)
-        return CopyReply(epoch, self._find_own_end(peer), copy, link.peer_stamp, link.peer_epoch)
+        return replace(reply, receiver_end=copy, stamp=link.peer_stamp, written_epoch=link.peer_epoch)
 
     def receive_message(self, peer: str, message: CopyMessage) -> None:
         header = self._committed.header
@@ -52,19 +60,31 @@ class LinkCopier:
             return
         if isinstance(message, CopyReply) and message.epoch < header.state_epoch:
             return  # The sender has yet to apply the own end in force.
-        if message.sender_end is not None:
-            self._store_peer_end(peer, message.sender_end)
+        end = message.sender_end and build_checked_end(*message.sender_end, self._context.operator)
+        if end is not None:
+            self._store_peer_end(peer, end)
+        if is_recovering := self._is_recovering(peer):
+            self._store_recorded_end(peer, end, message.record_stamp)
         if isinstance(message, CopyRequest):
             self._context.output.peer_messages.append((peer, self._build_reply(peer)))
         elif peer in self._requests and peer not in self._answered:
             self._update_draft(peer, message)
-            self._answered.add(peer)
+            if message.receiver_end is not None or not is_recovering:
+                self._answered.add(peer)
 
-    def _store_peer_end(self, peer: str, received: End) -> None:
+    def _is_recovering(self, peer: str) -> bool:
+        return self._context.peers.presence.get(peer) is Presence.RECOVERING and peer in self._committed.links
+
+    def _store_recorded_end(self, peer: str, end: LinkEnd | None, stamp: bytes) -> None:
+        ends, recorded = self._context.peers.recorded_ends, RecordedEnd(stamp, end) if end and stamp else None
+        if recorded is not None and recorded != ends.get(peer):
+            self.newly_recorded.append(peer)
+        ends[peer] = recorded
+
+    def _store_peer_end(self, peer: str, end: LinkEnd) -> None:
         committed, link = self._committed, self._committed.links.get(peer)
         if link is None or link.state is not LinkState.UNVERIFIED:
             return
-        end = build_checked_end(*received, self._context.operator)
         if end != link.peer and satisfies_link(committed.find_own_end(peer) or UNKNOWN_END, end):
             committed.set_link(peer, replace(link, peer=end))
         if committed.link_digests.get(peer):
@@ -86,31 +106,37 @@ class LinkCopier:
         peers = committed.links.keys() - self._answered
         return sorted(peer for peer in peers if committed.links[peer].own == UNKNOWN_END)
 
-    def _iterate_asked(self) -> Iterable[str]:
+    def _list_asked(self) -> list[str]:
         committed, peers = self._committed, self._context.peers
+        recovering = set(filter(self._is_recovering, peers.unreachable))
+        asked = recovering - peers.recorded_ends.keys()
         if committed.tracker.frozen is not None:
-            return sorted(committed.links.keys() - self._answered - peers.unreachable.keys())
-        unverified = (peer for peer in committed.link_digests if peer not in committed.unreported_links)
-        is_lost = (peer for peer in unverified if peers.presence.get(peer) is Presence.RECOVERING)
-        return is_lost if committed.is_in_force else ()
+            asked |= committed.links.keys() - self._answered - peers.unreachable.keys()
+        elif committed.is_in_force:
+            asked |= recovering.intersection(committed.link_digests) - committed.unreported_links
+        return sorted(asked)
 
     @property
     def is_draft_awaited(self) -> bool:
         """Whether a copy is on its way that gives the channels which the replacement should prefer."""
-        links, is_frozen = self._committed.links, self._committed.tracker.frozen is not None
-        return is_frozen and any(peer in links and links[peer].own == UNKNOWN_END for peer in self._requests)
+        links, unreachable = self._committed.links, self._context.peers.unreachable
+        return self._committed.tracker.frozen is not None and any(
+            peer in links and links[peer].own == UNKNOWN_END and peer not in unreachable
+            for peer in self._requests
+        )
 
     def send_requests(self, now: float) -> float:
         """Return when to call again."""
         context, requests = self._context, {}
-        for peer in self._iterate_asked():
+        for peer in self._list_asked():
             count, first_at, due_at = self._requests.get(peer, (0, now, now))
             if now >= first_at + context.options.peer_timeout_s and peer not in context.peers.unreachable:
                 context.peers.mark_unresponsive(peer, now)
                 continue
             if now >= due_at:
                 count, due_at = count + 1, now + _RETRY_BACKOFF.get_delay_s(count + 1)
-                request = CopyRequest(self._committed.header.state_epoch, self._find_own_end(peer))
+                state_epoch = self._committed.header.state_epoch
+                request = CopyRequest(state_epoch, self._find_own_end(peer), self._record_stamp)
                 context.output.peer_messages.append((peer, request))
             requests[peer] = (count, first_at, due_at)
         self._requests = requests
@@ -123,7 +149,7 @@ class LinkCopier:
             return None
         unanswered, unreachable = self._list_unanswered(), self._context.peers.unreachable
         if recorded is None:
-            is_exact = frozen.is_certain and not committed.header.state_epoch
+            is_exact = frozen.is_certain and not (committed.header.state_epoch or frozen.lost_revision.number)
         else:
             is_latest = recorded.revision.identifier == frozen.lost_revision.identifier
             is_exact = is_latest and not recorded.omitted_pages
@@ -137,5 +163,5 @@ class LinkCopier:
             committed.header.values,
             tuple(unanswered),
             tuple(peer for peer in unanswered if peer not in unreachable),
-            is_exact,
+            is_exact and not frozen.has_pending_save,
         )

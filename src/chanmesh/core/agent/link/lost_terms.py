@@ -5,6 +5,8 @@ record. Without one, they come from the neighbour's handshake, which precedes an
 or from the draft if that neighbour has lost its copy too.
 """
 
+from collections.abc import Iterable
+
 from msgspec import Struct
 
 from chanmesh.core.agent.storage.committed import CommittedState
@@ -48,6 +50,11 @@ class LostTerms:
         if frozen is not None and frozen.replacement and recorded is not None:
             ends = recorded.declarations.items()
             self._adopt_entries({peer: list_end_entries(end) for peer, end in ends}, frozen.replacement)
+
+    def adopt_drafted_terms(self, peers: Iterable[str]) -> None:
+        """A vote can fit the recorded ends of `peers`, which send no handshake."""
+        for peer in peers if self._committed.tracker.frozen is not None else ():
+            self.adopt_returned_terms(peer, None)
 
     def adopt_returned_terms(self, peer: str, origin: EndOrigin | None) -> bool:
         """`origin` is from a full handshake of `peer`. Return whether it changes the own declaration."""

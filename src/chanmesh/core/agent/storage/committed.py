@@ -37,7 +37,7 @@ from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.consent.binding import bind_constraints, find_unbound
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.recovery.draft import DraftEnds
-from chanmesh.core.recovery.record import RecordSealer
+from chanmesh.core.recovery.record import RecordedIndex, RecordSealer
 from chanmesh.core.recovery.stamps import StampLog
 from chanmesh.core.recovery.tracker import StoreTracker
 from chanmesh.core.transaction import Table, Transaction
@@ -75,6 +75,7 @@ class CommittedState:
         """The registry has the rows of the record, as of the last update."""
         self._sealer = RecordSealer(self.header.secret)
         self._indexes: dict[Revision, DeclarationIndex] = {}
+        self._recorded_index: RecordedIndex | None = None
         self.superseded = SupersededLog(transaction, revisions, self.links)
         self.index = self.get_index(self.held_revision)
         self.unverified: dict[str, None] = {}
@@ -127,6 +128,14 @@ class CommittedState:
         if (recorded := self.tracker.recorded) is None or not recorded.has_peer(peer):
             return None
         return build_end(recorded.get_declaration(peer, self.header.secret), recorded.channels)
+
+    def find_recorded_index(self) -> RecordedIndex | None:
+        """Return None unless the store holds no state, and has adopted the record."""
+        if (recorded := self.tracker.recorded) is None:
+            self._recorded_index = None
+        elif self._recorded_index is None or self._recorded_index.recorded is not recorded:
+            self._recorded_index = RecordedIndex(self.index.document.operator, recorded, self.header.secret)
+        return self._recorded_index
 
     def is_named(self, peer: str) -> bool:
         """Return whether the state in force is known to share a cell with `peer`."""

@@ -61,8 +61,7 @@ class LogReplayer:
             # Otherwise a crash and a lost registry would take back a result that the operator acts on.
             self._context.transaction.require_sync()
         self._recovery.on_update_applied(update, applied + 1)
-        is_outdated = is_diverged or committed.has_missed_entries
-        return is_removed or is_outdated or committed.tracker.needs_replacement
+        return is_removed or is_diverged or committed.has_missed_entries
 
     def _apply_entries(self, update: Update, applied: int) -> bool:
         """Return whether an epoch took this member out of force."""
