@@ -188,7 +188,9 @@ class StoreRecovery:
         else:
             was_suspect, adoption = tracker.is_suspect, tracker.adoption
             draft_epoch = self._start_draft(update, gap) if was_suspect else 0
-            tracker.apply_answer(answer, epoch, update, draft_epoch)
+            has_pending_save = self._context.revisions.saved.number > header.in_force.number
+            has_pending_save |= self._committed.is_partial
+            tracker.apply_answer(answer, epoch, update, draft_epoch, has_pending_save)
             if tracker.frozen is None and tracker.recorded is not None:
                 restore_variant(self._context, answer.in_force, tracker.recorded.channels)
             self._context.counters["lost_revision_count"] += was_suspect and tracker.needs_replacement
