@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from benchmarks.instances import INSTANCES
-from benchmarks.matrix.rows import Case
+from benchmarks.matrix.rows import DISTRICT_OPERATOR_COUNT, DISTRICT_REGION_COUNT, Case
 from chanmesh.checkers.problem import Problem, is_satisfied
 from chanmesh.model.document import Document
 from chanmesh.testing.launcher.layout import count_cores
@@ -48,7 +48,7 @@ def is_region_cell(name: str) -> bool:
 def build_inputs(
     case: Case, seed: int, scale: float, timeout_s: float, shared_directory: Path, cache_directory: Path
 ) -> Inputs:
-    operator_count = round(FULL_OPERATOR_COUNT * scale)
+    operator_count = DISTRICT_OPERATOR_COUNT if case.is_district else round(FULL_OPERATOR_COUNT * scale)
     if case.kind in SCENARIO_KINDS:
         return Inputs(generate_workload(case.kind, operator_count, seed).documents, "solved")
     if case.kind in CONTRADICTION_KINDS:
@@ -63,6 +63,7 @@ def build_inputs(
         case.kind,
         None if case.is_alone else operator_count,
         seed,
+        region_count=DISTRICT_REGION_COUNT if case.is_district else None,
         span=case.span,
         cache=GrowthCache(cache_directory, count_cores()),
     )

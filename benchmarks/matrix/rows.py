@@ -10,6 +10,7 @@ from chanmesh.testing.workloads.regions.kinds import HELD_OUT_KINDS, REGION_KIND
 Start = Literal["cold", "current", "change"]
 """What is timed: a solve from no values, a solve from valid `current` channels, or the changes after that."""
 
+DISTRICT_OPERATOR_COUNT, DISTRICT_REGION_COUNT = 2_500, 3
 EASY_CADICAL_S = 1.0
 BASELINE_S = {"medium": 5.6, "tight": 8.8, "duplex": 12.4}
 """Cold solves of 0.2.0 at 20,000 operators: one run of seed 1 on four 8-core virtual machines."""
@@ -39,6 +40,8 @@ class Case(NamedTuple):
     is_alone: bool = False
     """Without the rural network."""
     is_held_out: bool = False
+    is_district: bool = False
+    """With `DISTRICT_OPERATOR_COUNT` operators and the towns of 6,000, at any scale."""
 
     @property
     def name(self) -> str:
@@ -62,6 +65,7 @@ def list_family(
 
 def list_cases() -> list[Case]:
     nothing, rings, overfull = Row("nothing", 600, 120), Row("rings", 60, 10), Row("overfull", 60, 5)
+    on_air, districts = Row("onair", 600, 120, retuning_factor=2), Row("districts", 600, 120)
     private, planted = Row("private", 120, 15), Row("planted", 600, 600)
     public, fcc = Row("public", 600, 60, allowed_miss_count=1), Row("fcc", 600, 600, allowed_miss_count=2)
     easy = [each for each in INSTANCES if each.cadical_s is not None and each.cadical_s <= EASY_CADICAL_S]
@@ -69,9 +73,13 @@ def list_cases() -> list[Case]:
     overfull_files += ["clique_9_unequal_lists", "one_operator_13_cells"]
     return [
         *(Case(Row("cold", 1.25 * time_s, time_s / 2), kind) for kind, time_s in BASELINE_S.items()),
-        *list_family(Row("onair", 600, 120, retuning_factor=2), "onair"),
-        *list_family(nothing, "country"),
-        *list_family(nothing, "city"),
+        *(case for family in ("onair", "firstnight") for case in list_family(on_air, family)),
+        *(case for family in ("country", "hubs", "linked", "city") for case in list_family(nothing, family)),
+        *(
+            case._replace(is_district=True)
+            for family in ("firstnight", "hubs", "linked")
+            for case in list_family(districts, family)
+        ),
         *(Case(nothing, kind) for kind in ("geographic", "very-tight", "small-operators")),
         *list_family(Row("additions", 600, 60, must_median_s=10, retuning_factor=3), "additions", "change"),
         *list_family(Row("withdrawal", 600, 60, aim_metric="all_decided_s"), "withdrawal", "change"),

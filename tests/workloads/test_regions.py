@@ -1,3 +1,6 @@
+from collections import Counter
+from itertools import permutations
+
 import msgspec
 import pytest
 from click.testing import CliRunner
@@ -9,7 +12,7 @@ from chanmesh.errors import InputError
 from chanmesh.model.document import Document
 from chanmesh.testing.workloads.central import flatten_documents, solve_centrally
 from chanmesh.testing.workloads.changes import apply_changes
-from chanmesh.testing.workloads.regions import country, kinds, towns
+from chanmesh.testing.workloads.regions import country, kinds, links, towns
 from chanmesh.testing.workloads.regions.cache import Area, GrowthCache
 
 
@@ -91,6 +94,44 @@ def test_on_air_country_is_the_country_with_one_to_two_percent_of_its_cells_in_c
     assert 0.01 <= len(list_conflicting_cells(documents)) / len(problem.cells) <= 0.02
     region_sets = [{name.partition("_")[0] for name in each.cells if "_" in name} for each in documents]
     assert sum(len(regions) == 5 for regions in region_sets) == len(country.HUB_SHARES)
+
+
+def count_neighbour_regions(documents):
+    """Return the region of each cell, "" if it is rural, and each cell's relations by the other's region."""
+    problem = flatten_documents(documents)
+    labels = [name.partition("_")[0] if "_" in name else "" for _, name in problem.cells]
+    counts = [Counter() for _ in labels]
+    for relation in problem.relations:
+        for cell, other in permutations(relation.cells):
+            counts[cell][labels[other]] += 1
+    return labels, counts
+
+
+def test_first_night_has_hub_cells_in_and_between_its_towns_and_an_imperfect_plan():
+    documents = kinds.generate_embedding("firstnight-disk", 1000, seed=1).workload.documents
+    labels, counts = count_neighbour_regions(documents)
+    cells = list(zip(labels, counts, strict=True))
+    assert len({label for label, count in cells if label and count[""] >= links.HUB_CELL_DEGREE}) == 2
+    assert (
+        sum(not label and count[""] >= links.HUB_CELL_DEGREE and len(count) > 2 for label, count in cells)
+        >= 10
+    )
+    assert 0.01 <= len(list_conflicting_cells(documents)) / len(labels) <= 0.02
+    cold_documents = kinds.generate_embedding("hubs-disk", 1000, seed=1).workload.documents
+    assert flatten_documents(documents) == flatten_documents(cold_documents)
+
+
+def test_each_linked_town_has_constraints_with_several_others():
+    labels, counts = count_neighbour_regions(
+        kinds.generate_embedding("linked-disk", 400, 1).workload.documents
+    )
+    town_labels = set(labels) - {""}
+    assert len(town_labels) == country.LINKED_TOWNS_PER_FULL_TOWN
+    for town in town_labels:
+        total = sum((count for label, count in zip(labels, counts, strict=True) if label == town), Counter())
+        others = total.keys() - {"", town}
+        assert len(others) >= 4
+        assert sum(total[other] for other in others) >= links.REGION_LINK_COUNTS[0]
 
 
 @pytest.mark.parametrize("model", ["sectors", "buildings"])

@@ -1,6 +1,6 @@
 """Whole countries: a rural network with many towns, in each of which the same three hubs own cells."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import NamedTuple
 
@@ -18,10 +18,12 @@ from chanmesh.testing.workloads.regions.embedding import (
     extract_changes,
     place_regions,
 )
+from chanmesh.testing.workloads.regions.links import add_hub_links, add_region_links
 from chanmesh.testing.workloads.regions.region import Hub, Region, Relation
 
 OPERATORS_PER_FULL_TOWN = 2_000
 OPEN_TOWNS_PER_FULL_TOWN = 3
+LINKED_TOWNS_PER_FULL_TOWN = 7
 CORRIDOR_CELLS_PER_FULL_TOWN = 150
 HUB_SHARES = (0.06, 0.04, 0.02)
 """The fraction of each region's cells that each of the largest hubs owns."""
@@ -78,12 +80,35 @@ def generate_country(options: CountryOptions) -> Embedding:
 
 
 def generate_on_air_country(options: CountryOptions) -> Embedding:
-    """Return the network of `generate_country`, with current channels of which some conflict.
+    """Return the network of `generate_country`, with current channels of which some conflict."""
+    return _build_on_air_embedding(_place_country(options, has_corridor=True))
+
+
+def generate_hub_country(options: CountryOptions) -> Embedding:
+    """Return full and dense towns and a corridor, with hub cells in and between them, without channels."""
+    return Embedding(_build_workload(_place_hub_country(options), None), [])
+
+
+def generate_first_night(options: CountryOptions) -> Embedding:
+    """Return the network of `generate_hub_country`, with current channels of which some conflict."""
+    return _build_on_air_embedding(_place_hub_country(options))
+
+
+def generate_linked_towns(options: CountryOptions) -> Embedding:
+    """Return dense towns that have constraints with each other, without current channels."""
+    numbers = range(options.count_towns() * LINKED_TOWNS_PER_FULL_TOWN)
+    areas = [Area(towns.grow_dense_town, options.model, options.seed, number) for number in numbers]
+    placement = _place_with_hubs([each.build_region() for each in options.cache.grow_areas(areas)], options)
+    add_region_links(placement)
+    return Embedding(_build_workload(placement, None), [])
+
+
+def _build_on_air_embedding(placement: Placement) -> Embedding:
+    """Return the network of `placement` with an imperfect plan as its current channels.
 
     The latest cells of the full towns took their least conflicting channel, without a retuning. Then random
     cells moved to a conflicting channel, until `CONFLICT_FRACTION` of all cells were in a conflict.
     """
-    placement = _place_country(options, has_corridor=True)
     network, random = placement.network, placement.network.random
     plan, cell_count = ChannelPlan(network, network.planted), len(network.owners)
     conflicted: set[int] = set()
@@ -110,7 +135,7 @@ def generate_additions(options: CountryOptions) -> Embedding:
         [Area(towns.grow_town, options.model, options.seed, n) for n in numbers]
     )
     regions = [towns.build_crowded_town(growth, ADDITIONS_PER_TOWN) for growth in growths]
-    network, step_lists, _ = _place_with_hubs(regions, options)
+    network, step_lists, *_ = _place_with_hubs(regions, options)
     duration_s = sum(map(len, step_lists)) / options.rate if options.rate else ADDITION_DURATION_S
     schedule = [
         entry
@@ -155,12 +180,22 @@ def _draw_times(count: int, duration_s: float, random: Random) -> list[float]:
     return sorted(round(random.uniform(0, duration_s), 3) for _ in range(count))
 
 
-def _place_country(options: CountryOptions, has_corridor: bool) -> Placement:
+def _place_hub_country(options: CountryOptions) -> Placement:
+    placement = _place_country(options, has_corridor=True, grow_other_town=towns.grow_dense_town)
+    add_hub_links(placement)
+    return placement
+
+
+def _place_country(
+    options: CountryOptions,
+    has_corridor: bool,
+    grow_other_town: Callable[..., towns.Growth] = towns.grow_open_town,
+) -> Placement:
     full_count = options.count_towns()
     town_count = full_count * (1 + OPEN_TOWNS_PER_FULL_TOWN)
     areas = [
         Area(
-            towns.grow_town if number < full_count else towns.grow_open_town,
+            towns.grow_town if number < full_count else grow_other_town,
             options.model,
             options.seed,
             number,

@@ -34,6 +34,8 @@ class Placement(NamedTuple):
     """For each region, in the network's cell numbers."""
     final_channels: list[int]
     """For each cell, its channel after the last step."""
+    cells: list[range]
+    """For each region, its cell numbers. The rural cells precede them."""
 
 
 def embed_regions(
@@ -67,7 +69,7 @@ def place_regions(regions: Sequence[Region], operator_count: int | None, random:
         network = generate_scale_free(RURAL_LEVEL, operator_count, random)
     free_operators = random.sample(range(len(hubs), len(network.operator_cells)), owner_count)
     rural_cells = [list(cells) for cells in network.operator_cells]
-    placement = Placement(network, [], list(network.planted))
+    placement = Placement(network, [], list(network.planted), [])
     for region, owners in zip(regions, owner_lists, strict=True):
         # Without a rural network, an operator that was left out here would have no cell.
         hub_count = 0 if operator_count is None else min(HUBS_PER_REGION, len(owners) - 1)
@@ -89,6 +91,7 @@ def _add_region(
     network, random, index = placement.network, placement.network.random, len(placement.steps)
     cells: dict[int, int] = {}
     tied_operators: set[int] = set()
+    placement.cells.append(range(len(network.owners), len(network.owners) + len(operators)))
     for cell in random.sample(range(len(operators)), len(operators)):
         operator = operators[cell]
         cells[cell] = network.add_cell(operator, region.domains[cell], f"x{index}_{len(cells)}")

@@ -25,6 +25,9 @@ GROWN_FAMILIES: dict[str, tuple[Callable[..., towns.Growth], Callable[[towns.Gro
 COUNTRY_FAMILIES: dict[str, Callable[[country.CountryOptions], Embedding]] = {
     "country": country.generate_country,
     "onair": country.generate_on_air_country,
+    "hubs": country.generate_hub_country,
+    "firstnight": country.generate_first_night,
+    "linked": country.generate_linked_towns,
     "additions": country.generate_additions,
     "withdrawal": country.generate_withdrawal,
 }

@@ -104,6 +104,11 @@ def grow_open_town(model_type: type[PropagationModel], random: Random) -> Growth
     return _grow_area(model_type(nominal_size, random), round(nominal_size * random.uniform(*OPEN_OCCUPANCY)))
 
 
+def grow_dense_town(model_type: type[PropagationModel], random: Random) -> Growth:
+    """Return a town that is as dense as a city, and so easier than a full one."""
+    return _grow_area(model_type(random.choice(TOWN_SIZES), random), None)
+
+
 def grow_city(model_type: type[PropagationModel], random: Random) -> Growth:
     return _grow_area(model_type(random.choice(CITY_SIZES), random), None)
 
