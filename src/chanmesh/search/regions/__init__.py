@@ -4,8 +4,13 @@ A cell is in at most one region, and every cell outside it is frozen at its cand
 started a region is its *root*. Waves collect the totals of the region at the root and spread its next plan.
 
 A region grows only by the frozen cells that its lanes keep violating, and by retuned cells, up to its size
-limit. Of two regions that need one cell, the larger gets it. A region ends by handing a lane to the
-candidate, and only if that lane has fewer conflicts. So a solved region stays solved.
+limit. `admission` decides which region gets a cell. A region ends by handing a lane to the candidate, and
+only if that lane has fewer conflicts.
+
+A *cluster* is a region whose members have many relations with each other, such as a town. It does not grow
+into other clusters. Instead it may release a frozen edge (`local_search.boundary`), and leave that conflict
+to the other end. A cell does so in at most `max_release_count` results. Its later regions are no clusters:
+they release nothing and grow without that restriction, so one region ends up with all of a contradiction.
 
 Regions only add implied nogoods and suggest values. Nothing of them is stored, and any of it may be lost.
 """

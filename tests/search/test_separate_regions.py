@@ -1,0 +1,150 @@
+"""Towns stay in separate regions, and no region is stuck with a frozen boundary."""
+
+from collections import defaultdict
+from dataclasses import replace
+from itertools import combinations
+
+import pytest
+
+from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
+from chanmesh.wire.search.local_search import LaneValues
+from chanmesh.wire.search.regions import Phase, Probe
+from tests.support.random_instances import (
+    DIFFERENT,
+    assert_central_verdict,
+    build_documents,
+    check_derivations,
+)
+from tests.support.search_network import SearchNetwork
+
+OPTIONS = SearchOptions(
+    has_counting=False,
+    scheduler=SchedulerOptions(global_stall_level=1, min_conflicts_tick_count=0, max_suspension_s=600),
+    regions=RegionOptions(dense_cell_count=6, dense_degree=5, heavy_weight=20, heavy_weight_half_life=4),
+    lanes=LaneOptions(count=32, max_count=32),
+    spaces=SpaceOptions(count=0),
+)
+"""Small clusters and few lanes. Backtracking gets no turn in a cluster."""
+
+
+class Instance:
+    """Cell i belongs to operator `op{i}`."""
+
+    def __init__(self):
+        self.domains, self.edges = [], []
+
+    def add_cell(self, domain, neighbours=()):
+        self.edges += [(len(self.domains), each, DIFFERENT) for each in neighbours]
+        self.domains.append(domain)
+        return len(self.domains) - 1
+
+    def add_clique(self, cell_count, domain):
+        cells = [self.add_cell(domain) for _ in range(cell_count)]
+        self.edges += [(*pair, DIFFERENT) for pair in combinations(cells, 2)]
+        return cells
+
+    def add_hub_cell(self, domain, neighbours, leaf_domains):
+        hub = self.add_cell(domain, neighbours)
+        for leaf_domain in leaf_domains:
+            self.add_cell(leaf_domain, [hub])
+        return hub
+
+    def add_partite_graph(self, part_count, part_size):
+        """Return the parts of a complete multipartite graph. A solution gives each part one channel."""
+        parts = []
+        for _ in range(part_count):
+            earlier = [cell for part in parts for cell in part]
+            parts.append([self.add_cell(range(part_count), earlier) for _ in range(part_size)])
+        return parts
+
+    def start_network(self, seed, options=OPTIONS, has_current=False):
+        """With `has_current`, each cell is on the air on the first channel of its domain."""
+        owners = [f"op{index}" for index in range(len(self.domains))]
+        network = SearchNetwork(build_documents(owners, self.domains, self.edges), options, seed)
+        for index, owner in enumerate(owners) if has_current else ():
+            network.context_fields[owner] = {"preferred": {f"c{index}": self.domains[index][0]}}
+        return network.start()
+
+
+def record_regions(network):
+    """Return the cells that have sent lane values in each region, and each region's last plan."""
+    members, plans = defaultdict(set), {}
+
+    def record_frame(sender, receiver, items):
+        for item in items:
+            if isinstance(item, LaneValues):
+                members[item.region].add(int(item.cell[1:]))
+            elif isinstance(item, Probe):
+                plans[item.region] = item.plan
+        return items
+
+    network.on_frame = record_frame
+    return members, plans
+
+
+def build_two_towns():
+    """Return two unsatisfiable towns, whose regions therefore never end."""
+    instance = Instance()
+    return instance, instance.add_clique(12, range(11)), instance.add_clique(12, range(11))
+
+
+def assert_separate_regions(instance, towns, seed):
+    network = instance.start_network(seed)
+    assert network.run(8.0) == "timeout"
+    members, _ = record_regions(network)
+    assert network.run(12.0) == "timeout"
+    for town, other in (towns, towns[::-1]):
+        (cells,) = (cells for cells in members.values() if cells.issuperset(town))
+        assert cells.isdisjoint(other)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_two_towns_that_are_joined_by_hub_cells_stay_in_separate_regions(seed):
+    instance, *towns = build_two_towns()
+    for index in range(4):
+        instance.add_hub_cell((index, index + 1), [town[index] for town in towns], [(20, 21)] * 8)
+    assert_separate_regions(instance, towns, seed)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_two_towns_with_constraints_between_them_stay_in_separate_regions(seed):
+    instance, *towns = build_two_towns()
+    instance.edges += [(towns[0][index], towns[1][index], DIFFERENT) for index in range(3)]
+    assert_separate_regions(instance, towns, seed)
+
+
+def solve_blocked_town(seed, blocker_neighbour_count):
+    """The hub's cell must leave the town's channels, and three outside cells are on its only other one."""
+    instance = Instance()
+    hub = instance.add_cell((0, 50), instance.add_clique(9, range(9)))
+    for _ in range(3):
+        instance.add_hub_cell((50, 51), [hub], [(60,)] * blocker_neighbour_count)
+    network = instance.start_network(seed, has_current=True)
+    members, plans = record_regions(network)
+    assert assert_central_verdict(network, 60.0) == "solved"
+    (cluster,) = (each.region for each in plans.values() if each.is_cluster and each.phase is Phase.ADOPT)
+    return len(members[cluster]), network.get_total("released_edge_count")
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_cluster_takes_in_the_sparse_cells_that_make_it_unsatisfiable(seed):
+    assert solve_blocked_town(seed, blocker_neighbour_count=0) == (13, 0)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_cluster_releases_the_hub_cells_that_make_it_unsatisfiable(seed):
+    assert solve_blocked_town(seed, blocker_neighbour_count=12) == (10, 3)
+
+
+def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
+    instance = Instance()
+    first, second = instance.add_partite_graph(4, 4), instance.add_partite_graph(4, 4)
+    instance.edges += [(cell, part[0], DIFFERENT) for cell, part in zip(first[0], second, strict=True)]
+    regions = replace(OPTIONS.regions, space_delay_s=0.4, space_period_s=90)
+    options = replace(OPTIONS, regions=regions, spaces=SpaceOptions(count=32, max_count=32))
+    network = instance.start_network(0, options)
+    members, plans = record_regions(network)
+    assert network.run(90.0) == "unsatisfiable"
+    assert network.get_total("released_edge_count") > 0
+    assert {len(members[region]) for region, plan in plans.items() if plan.round_number} >= {32}
+    check_derivations(network)
