@@ -21,25 +21,47 @@ ALLOWED_IMPORTS = {
     "testing.history": {"errors", "checkers"},
     "search": FOUNDATION | {"wire.fields", "wire.search"},
     "wire": FOUNDATION,
-    "core.timeline": set(),
+    "core.timeline": {"core.transaction"},
     "core.io": {"wire"},
     "core.transaction": {"core.io"},
     "core.options": {"search.options"},
+    "core.consent": CORE | {"search.interface"},
+    "core.sealing": {"errors"},
+    "core.recovery": CORE | {"core.consent", "core.sealing"},
     "core.agent": CORE
+    | {"core.consent", "core.recovery", "core.sealing"}
     | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
     "core.leader": UTILITIES
     | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
-    "migration": CORE | {"core.agent", "core.leader.rows", "search.derivation"},
+    "migration": CORE
+    | {
+        "core.agent",
+        "core.consent",
+        "core.leader.rows",
+        "core.recovery",
+        "core.sealing",
+        "search.derivation",
+    },
     "net": FOUNDATION | {"wire"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
-    "control_protocol": CORE | {"coordinator.directory_layout", "net"},
+    "control_protocol": CORE | {"net"},
     "control_client": CORE | {"control_protocol", "net"},
-    "coordinator": CORE | {"control_client", "control_protocol", "core.leader", "migration.registry", "net"},
+    "coordinator": CORE
+    | {
+        "control_client",
+        "control_protocol",
+        "core.leader",
+        "migration.registry",
+        "migration.replica_state",
+        "net",
+    },
     "agent": CORE
     | {
         "core.agent",
-        "migration.consent",
+        "core.consent",
+        "core.recovery",
+        "migration.converting_agent",
         "migration.store",
         "net",
         "control_client",
@@ -51,6 +73,8 @@ ALLOWED_IMPORTS = {
     "testing.launcher": FOUNDATION
     | {
         "agent.directory",
+        "agent.recovery_key",
+        "agent.store_setup",
         "checkers",
         "client",
         "control_client",
@@ -87,7 +111,6 @@ UNRESTRICTED = {
     "testing.__init__",
     "testing.decision_log",
     "testing.injection",
-    "testing.next_release",
     "testing.stored_results",
     "testing.stuck_disk",
 }

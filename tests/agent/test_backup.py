@@ -2,27 +2,14 @@ import contextlib
 import stat
 
 import pytest
-from click.testing import CliRunner
 
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.store import Store
-from chanmesh.cli.main import main
+from chanmesh.core.agent import Agent
+from chanmesh.model.document import Cell, Document
 from chanmesh.net import pki
-from chanmesh.testing.launcher.keys import provision_operator
-
-
-def run_command(*arguments):
-    return CliRunner().invoke(main, [str(argument) for argument in arguments])
-
-
-AUTHORITY = pki.Authority.create()
-
-
-def provision_directory(path, operator):
-    provision_operator(AUTHORITY, operator, path, ["127.0.0.1:1"])
-    directory = OperatorDirectory(path)
-    directory.create_token()
-    return directory
+from tests.support.data_directories import provision_directory, run_command
+from tests.support.hosts import create_first_store
 
 
 def write_value(store, value):
@@ -39,9 +26,13 @@ def read_value(path):
 def store(tmp_path):
     """An open store that was backed up to `backup` at value 1, and now holds value 2."""
     directory = provision_directory(tmp_path / "a", "a")
+    create_first_store(directory.path, "a")
     with contextlib.closing(Store(directory.store_path, "a")) as store:
         write_value(store, b"1")
         assert run_command("backup", tmp_path / "backup", "--data-dir", directory.path).exit_code == 0
+        agent = Agent("a", store)
+        agent.save_document(Document("a", {"x": Cell((1,))}))
+        store.stage([], agent.step(0.0).writes)
         write_value(store, b"2")
         yield store
 

@@ -33,7 +33,6 @@ def test_acceptance_commits_beside_an_offline_declarer_with_one_retuning():
     assert [cooperative.read_latest(name).channels["x"] for name in "ab"] == [1, 5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withdrawal waits for its revision")
 def test_withdrawn_consent_does_not_move_a_cell_behind_a_refuted_revision():
     document = create_document("b", [2, 3], "a")
     document["cells"]["x"]["current"] = 2
@@ -100,7 +99,6 @@ def test_restart_of_a_participant_does_not_repeat_a_refutation():
         assert cooperative.sum_counters()["failed_audit_count"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new leader waits for every member")
 def test_offline_member_delays_no_unrelated_change_in_a_failover():
     cooperative = create_pair(create_document("unrelated", [1]))
     cooperative.stop_agent("unrelated")

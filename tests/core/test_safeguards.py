@@ -1,7 +1,7 @@
 """Each safeguard of the epoch protocol has a race that passes with it and fails without it."""
 
+import dataclasses
 from functools import partial
-from unittest.mock import ANY
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +13,6 @@ from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
 from chanmesh.core.agent.audit import exclusions
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.core.agent.leader_session import LeaderSession
-from chanmesh.core.agent.link import copies
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.state_machine import Agent
 from chanmesh.core.agent.storage.committed import CommittedState
@@ -273,21 +272,21 @@ def ignore_truncation(receive_control, self, update):
 @register_race("truncation check", wrap_method(Agent, "receive_control", ignore_truncation), "P1")
 def old_disk_lacks_a_truncated_link_update(_):
     cooperative = create_star()
-    backup = dict(cooperative.agents["h"].store.rows)
+    backup = cooperative.take_backup("h")
     move_beside_the_offline_hub(cooperative)
     cooperative.run_for(15)
-    cooperative.stop_agent("h", backup)
+    cooperative.roll_back_store("h", backup)
     cooperative.start_agent("h")
     check_that_the_hub_cannot_move(cooperative)
 
 
-@register_race("unknown vote check", replace_result(StoreRecovery, "on_gap", None), "lacks the vote|P1|P2")
+@register_race("unknown vote check", replace_result(StoreRecovery, "open_gap", None), "lacks the vote|P1|P2")
 def old_disk_lacks_a_vote(_):
     cooperative = create_star()
-    backup = dict(cooperative.agents["h"].store.rows)
+    backup = cooperative.take_backup("h")
     cooperative.set_channels("a", [2])
     cooperative.run_for(1)
-    cooperative.stop_agent("h", backup)
+    cooperative.roll_back_store("h", backup)
     cooperative.check_promises()
     assert cooperative.read_latest("h").assignment == {"a": 3, "b": 2, "c": 2}, "h still lacks the vote"
 
@@ -313,15 +312,14 @@ def hub_loses_power_after_applying_its_log(_):
 # Votes
 
 
-def add_candidate_without_sync(add_candidate, self, *arguments):
-    needs_sync = self._transaction.needs_sync
-    add_candidate(self, *arguments)
-    self._transaction.needs_sync = needs_sync
+def cast_vote_without_sync(cast_vote, self, *arguments):
+    transaction = self._context.transaction
+    needs_sync, vote = transaction.needs_sync, cast_vote(self, *arguments)
+    transaction.needs_sync = needs_sync
+    return vote
 
 
-@register_race(
-    "durable vote", wrap_method(CommittedState, "add_candidate", add_candidate_without_sync), "behind"
-)
+@register_race("durable vote", wrap_method(VoteBuilder, "cast_vote", cast_vote_without_sync), "behind|P")
 def voter_loses_power(_):
     cooperative = create_star()
     updates = cooperative.hold_messages(LEADER, "h")
@@ -495,20 +493,19 @@ def rejoin_with_an_offline_neighbour(patch):
     cooperative.set_channels("h", [2, 3])
     cooperative.run_for(1)
     cooperative.stop_agent("c")
-    cooperative.stop_agent("h", rows={})
+    cooperative.lose_disk("h")
     cooperative.start_agent("h")
     cooperative.patch_document("h", patch)
     cooperative.run_for(5)
     return cooperative
 
 
-def confirm_every_guess(monkeypatch):
-    """A wrong guess defers the link, which the other end would otherwise list."""
-    replace_result(copies, "compute_fingerprint", ANY)(monkeypatch)
-    replace_result(RegistryState, "_update_deferrers", None)(monkeypatch)
+def take_every_end_for_the_recorded_one(monkeypatch):
+    replace_result(vote_builder, "has_same_effect", True)(monkeypatch)
+    replace_result(CommittedState, "list_unverified", ())(monkeypatch)
 
 
-@register_race("fingerprint", confirm_every_guess, "P1")
+@register_race("recorded end", take_every_end_for_the_recorded_one, "P1")
 def replacement_consents_to_more_than_the_lost_document(_):
     cooperative = rejoin_with_an_offline_neighbour({"cells": {"x": {"shared_with": ["a", "c"]}}})
     cooperative.check_promises()
@@ -551,28 +548,33 @@ def deposed_leader_is_asked_for_a_read_index(_):
     cooperative.check_promises()
 
 
-@register_race(
-    "registry check", replace_result(RegistryRecovery, "is_registry_behind", False), "did not recover"
-)
-@register_race(
-    "minimum epoch", wrap_method(RegistryState, "__init__", lambda call, *rest: call(*rest[:-1], 0)), "P2"
-)
+def remove_clock_floor(monkeypatch):
+    initialize = Leader.__init__
+
+    def start_leader(self, stored, now, start, *arguments, **options):
+        initialize(self, stored, now, dataclasses.replace(start, minimum_epoch=0), *arguments, **options)
+
+    monkeypatch.setattr(Leader, "__init__", start_leader)
+
+
+@register_race("cold start", replace_result(RegistryRecovery, "start_cold", None), "P|did not recover")
+@register_race("minimum epoch", remove_clock_floor, "P2")
 def old_registry_decides_before_the_member_that_knows_better_returns(_):
     cooperative = create_pair()
     cooperative.stop_agent("b")
-    backup = dict(cooperative.cluster.registry)
+    backup = cooperative.take_registry_backup()
     cooperative.set_channels("a", [3])
     cooperative.run_for(1)
     cooperative.agents["a"].store.sync()
     cooperative.stop_agent("a")
-    cooperative.replace_registry(backup)
+    cooperative.roll_back_registry(backup)
     cooperative.start_agent("b")
-    cooperative.set_channels("b", [4])
+    cooperative.patch_document("b", {"cells": {"private": {"channels": [4]}}})
     assert cooperative.wait_for_commit("b", 10)
     earlier_count = len(cooperative.list_messages(Vote))
     cooperative.check_promises()
     assignments = [getattr(cooperative.read_latest(operator), "assignment", None) for operator in "ab"]
-    assert assignments == [{"x": 3}, {"x": 4}], "the registry did not recover"
+    assert assignments == [{"x": 3}, {"x": 2, "private": 4}], "the registry did not recover"
     new_states = [vote for vote in cooperative.list_messages(Vote)[earlier_count:] if vote.summary]
     assert not new_states, "the registry did not recover the state of a, which had to search again"
 

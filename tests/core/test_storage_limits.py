@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.storage.marks import build_join_rows
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.store import SimulatedStore
@@ -13,7 +14,10 @@ from tests.support.cooperative import Cooperative, create_document, create_separ
 
 
 def test_only_the_last_1000_idempotency_keys_are_kept_across_restarts():
-    store, document = SimulatedStore(), parse_document(create_document("a", [1]))
+    store, document = (
+        SimulatedStore(build_join_rows(bytes(32), is_first=True)),
+        parse_document(create_document("a", [1])),
+    )
     for revisions in (range(1, 1003), range(1003, 1006)):
         agent = Agent("a", store)
         for revision in revisions:
@@ -55,7 +59,8 @@ def test_log_of_a_member_is_bounded_and_only_a_member_that_missed_an_entry_rejoi
     cooperative.cluster.leader_options = replace(cooperative.cluster.leader_options, max_log_bytes=2_000)
     if is_offline:
         cooperative.stop_agent("h")
-        cooperative.clients.forget_saves("h")  # For the checkers, the deleted entries are lost state.
+        # For the checkers, the deleted entries are lost state.
+        cooperative.roll_back_store("h", cooperative.take_backup("h"))
     for channel in range(10, 40):
         if channel % 10 == 0:
             cooperative.replace_leader()

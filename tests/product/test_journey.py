@@ -39,6 +39,8 @@ class Shell:
             "CHANMESH_API_LISTEN": "127.0.0.1:0",
         }
         self.jobs = {}
+        self.epochs = {}
+        """The documented number of an epoch to that of this run."""
         self.substitutions = {":7410": f":{coordinator_port}", ":7402": ":0", ":7403": ":0"}
 
     def start_process(self, arguments, **options):
@@ -62,6 +64,7 @@ class Shell:
     def run_line(self, line):
         for old, new in self.substitutions.items():
             line = line.replace(old, new)
+        line = re.sub(r"(?<=diff )\d+", lambda match: self.epochs[match[0]], line)
         program, *arguments = shlex.split(line, comments=True)
         if program == "export":
             self.environment.update(argument.split("=") for argument in arguments)
@@ -102,6 +105,10 @@ def test_quickstart(shell):
         output = shell.run_line(command)
         missing = set(map(normalize_line, expected_lines)) - set(map(normalize_line, output.splitlines()))
         assert not missing, f"{command}\n{output}"
+        for documented, actual in zip(
+            *(re.findall(r"Epoch (\d+),", text) for text in (step, output)), strict=False
+        ):
+            shell.epochs.setdefault(documented, actual)
 
     with (shell.directory / "channels.csv").open(encoding="utf-8-sig", newline="") as file:
         rows = list(csv.DictReader(file))
@@ -134,10 +141,12 @@ def test_quickstart(shell):
     for path in (shell.directory / "birch").glob("store.sqlite*"):
         path.unlink()
     shell.run_line("chanmesh agent --data-dir birch 2> birch.log &")
-    while "Lost" not in shell.run_line("chanmesh status --data-dir birch"):
+    while "frozen" not in shell.run_line("chanmesh status --data-dir birch"):
         time.sleep(0.1)
-    shell.run_line("chanmesh apply birch.toml --data-dir birch --wait")
-    # The file predates the consent, which the agent recovers from the neighbour.
+    refusal = shell.run_line("chanmesh apply birch.toml --data-dir birch # exit code 2")
+    assert "removes alder from shared_with of 'east'" in refusal  # The file predates `share`.
+    shell.run_line("chanmesh apply birch.toml --data-dir birch --force --wait")
+    # The file predates the consent, which the agent takes from its record.
     assert "ridge" in shell.run_line("chanmesh get neighbour-constraints --data-dir birch")
     shell.run_line("chanmesh get --wait")
     shell.run_line("chanmesh get")

@@ -4,13 +4,12 @@ import pytest
 
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.net.pki import Credentials
-from tests.product.test_watch import join_again
 from tests.support.live import poll_until
 
 
 def test_member_outside_the_band_plan_is_also_listed_under_the_old_authority(live):
     client = live.cooperative.client
-    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    alder = live.add_operator("alder", cells={"x": {"channels": [1], "shared_with": ["birch"]}})
     live.run_coroutine(client.publish_band_plan(BandPlan(100, (Band(2, 2),)), is_confirmed=True))
     poll_until(lambda: "outside_band_plan" in live.run_coroutine(client.get_status()).conditions)
     alder.stop_agent()
@@ -38,7 +37,7 @@ def test_running_agent_reaches_its_neighbour_after_a_new_join(live, has_left):
     )
     if has_left:
         alder.run_command("leave --yes")
-    join_again(live, alder, is_replacement=True)
+    alder.join_again(is_replacement=True)
     credentials, identity = alder.host._control.files.credentials, Credentials.load(alder.directory).identity
     poll_until(lambda: credentials["alder"].identity == identity)
     poll_until(lambda: alder.read_json("status", None)["connectivity"]["coordinator"] == "connected")

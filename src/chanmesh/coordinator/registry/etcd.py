@@ -24,14 +24,14 @@ import contextlib
 import logging
 from base64 import b64decode
 from collections import OrderedDict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway, EtcdRefusalError
-from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Lease, RegistryError
+from chanmesh.coordinator.registry.interface import FORMAT_VERSION, WATCH_INTERVAL_S, Lease, RegistryError
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +48,7 @@ _PAGE_KEY_COUNT = 64
 _MIN_PAGE_KEY_COUNT = 7
 """So many chunks fit in 4 MiB, the largest reply that the gateway of some etcd 3.4 releases relays."""
 _RENEWAL_INTERVAL_S = 0.5
+_WATCH_RETRY_INTERVAL_S = 0.1
 _REQUEST_DEADLINE_S = 6.0
 """Outlasts an election in etcd, and ends the term of a leader that is cut off from it."""
 _MIN_UPLOAD_BYTES_PER_S = 8 * 2**10
@@ -101,6 +102,14 @@ class EtcdRegistry:
                 # etcd refuses the request if another replica has revoked the lease meanwhile.
                 with contextlib.suppress(EtcdRefusalError):
                     await self.gateway.call("lease/revoke", {"ID": pair["lease"]}, 1.0)
+
+    async def watch_reachability(self, on_reached: Callable[[], None]) -> None:
+        while True:
+            with contextlib.suppress(RegistryError):
+                await self.gateway.call("kv/range", {"key": self._prefix + b"leader"}, 1.0)
+                on_reached()
+                await asyncio.sleep(WATCH_INTERVAL_S - _WATCH_RETRY_INTERVAL_S)
+            await asyncio.sleep(_WATCH_RETRY_INTERVAL_S)
 
     async def report_leaderless(self, address: str, operator_count: int) -> None:
         grant = await self.gateway.call("lease/grant", {"TTL": DEFAULT_LEASE_TTL_S}, 1.0)
@@ -186,7 +195,8 @@ class EtcdLease:
     async def confirm(self) -> None:
         # etcd serves a read-only transaction as a read. Deleting a missing key puts it in the Raft log.
         deletion = {"request_delete_range": {"key": self._log_key}}
-        reply = await self._call("kv/txn", {"compare": self._fence_comparisons, "success": [deletion]})
+        comparisons = [*self._fence_comparisons, *([self._compare_head()] if self._is_loaded else [])]
+        reply = await self._call("kv/txn", {"compare": comparisons, "success": [deletion]})
         if not reply.get("succeeded"):
             raise RegistryError("the leader lease was lost")
 
@@ -278,18 +288,18 @@ class EtcdLease:
         self._head, self._head_value = head, head_value
         return revision
 
+    def _compare_head(self) -> dict[str, Any]:
+        """A comparison of values fails for a missing key, whose creation revision compares as 0."""
+        if self._head_value is None:
+            return {"key": self._head_key, "target": "CREATE", "create_revision": 0}
+        return {"key": self._head_key, "target": "VALUE", "value": self._head_value}
+
     async def _write(
         self, operations: Sequence[Mapping[str, Any]], new_head_value: bytes | None = None
     ) -> int:
         """Run a fenced transaction, and return a revision at which it had been applied."""
-        # A comparison of values fails for a missing key, whose creation revision compares as 0.
-        head_comparison: dict[str, Any] = (
-            {"key": self._head_key, "target": "CREATE", "create_revision": 0}
-            if self._head_value is None
-            else {"key": self._head_key, "target": "VALUE", "value": self._head_value}
-        )
         transaction = {
-            "compare": [*self._fence_comparisons, head_comparison],
+            "compare": [*self._fence_comparisons, self._compare_head()],
             "success": operations,
             "failure": [{"request_range": {"key": self._head_key}}],
         }

@@ -9,11 +9,12 @@ from chanmesh.core.agent.attempt.search_pool import SearchPool
 from chanmesh.core.agent.peers import PeerDirectory
 from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.committed import CommittedState
-from chanmesh.core.agent.storage.disclosure import DisclosureLog
+from chanmesh.core.agent.storage.disclosure import BudgetStamp, DisclosureLog
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import AgentOptions
+from chanmesh.core.recovery.stamps import StampLog
 from chanmesh.core.transaction import Transaction
 
 
@@ -30,14 +31,20 @@ class AgentContext:
         operator, random_bytes, options = self.operator, self.random_bytes, self.options
         self.counters: Counter[str] = Counter()
         self.vote_count = 0
+        self.leader_number = 0
+        """The number of the last update. A session that begins after that update has a higher id."""
         self.has_event = True
         """The next step must run all parts, and not only the open attempts."""
         self.output = AgentOutput()
         """That of the running step, or of the next one."""
         self.transaction = transaction = Transaction(self.store)
-        self.revisions = RevisionLog(operator, transaction, random_bytes)
+        self.stamps = StampLog(transaction, random_bytes)
+        self.revisions = RevisionLog(operator, transaction)
         self.disclosure = DisclosureLog(transaction)
-        self.committed = CommittedState(transaction, self.revisions, self.disclosure, random_bytes)
+        self.budget_stamp = BudgetStamp(transaction, self.stamps)
+        self.committed = CommittedState(
+            transaction, self.revisions, self.disclosure, self.stamps, random_bytes
+        )
         self.history = History(operator, transaction, options.history_length)
         self.rows = AttemptRows(transaction)
         self.peers = PeerDirectory()

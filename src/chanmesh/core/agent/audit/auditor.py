@@ -8,13 +8,12 @@ from weakref import WeakKeyDictionary
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.exclusions import ExclusionSealer
-from chanmesh.core.agent.audit.retraction import Retraction, is_audit_message
+from chanmesh.core.agent.audit.retraction import Retraction
 from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.transaction import Table
-from chanmesh.model.restrictions import BAND_PLAN_RULE_PREFIX
 from chanmesh.wire.control import AuditResult, ProofNotice, ProofReport, Revision
 from chanmesh.wire.peer import (
     FIRST_AUDIT_ROUND,
@@ -100,13 +99,7 @@ class Auditor:
         if isinstance(message, NonceMessage):
             self.sealer.receive_nonce(sender, message)
         elif self._has_known_solution(message.attempt):
-            if (state := self._attempts.join_attempt(message.attempt, now)) is None:
-                return
-            if is_audit_message(message):
-                # The sender has stopped for good, and a leader of 0.5.0 retries only once the audit ends.
-                result = AuditResult(FIRST_AUDIT_ROUND, bytes(16), 0, is_failed=True)
-                self.proofs[state.id.number] = Proof(state.id, UnsatCore(), result=result)
-            else:
+            if (state := self._attempts.join_attempt(message.attempt, now)) is not None:
                 self._get_retraction(state).receive_message(sender, message, now)
         elif not isinstance(message, TraceRequest):
             if (proof := self.proofs.get(message.attempt.number)) and proof.trace:
@@ -188,7 +181,7 @@ class Auditor:
                 tuple(each for each in revisions if self._is_contained(proof, each)),
                 proof.empty_nogood_id is not None,
                 proof.result,
-                any(name.startswith(BAND_PLAN_RULE_PREFIX) for name in proof.core.rules),
+                committed.restrictions.plan is not None,  # The rules of the core may be about a private cell.
             )
             for proof in self._list_reported()
         )
@@ -218,7 +211,7 @@ class Auditor:
 
     def _is_contained(self, proof: Proof, revision: Revision) -> bool:
         committed, document = self._context.committed, self._context.revisions.find_document(revision)
-        if committed.header.lost_revision or not revision.number or document is None:
+        if committed.tracker.needs_replacement or not revision.number or document is None:
             return False
         if revision == committed.header.in_force and not committed.is_in_force:
             return False  # Without its channels, the member cannot stay at that revision.

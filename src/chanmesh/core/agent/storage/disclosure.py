@@ -10,20 +10,21 @@ from chanmesh.core.agent.storage.revisions import IDENTIFIER_PREFIX
 from chanmesh.core.agent.storage.rows import (
     HEADER_KEY,
     LINK_PREFIX,
-    RESTORED_KEY,
     VOTE_PREFIX,
     Candidate,
     Header,
 )
 from chanmesh.core.io import StoreReader
+from chanmesh.core.recovery.stamps import StampLog
+from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.what_if import BUDGET_WINDOW_S, WhatIfBudget
-from chanmesh.wire.control import Standing, Update
+from chanmesh.wire.control import Update
 
 RESTORED_WITH_DISCLOSURE = b"disclosure"
-"""The value of `RESTORED_KEY` if the store has the rows of `collect_disclosure_rows`."""
+"""The value of `MARK_KEY` if the store has the rows of `collect_disclosure_rows`."""
 _CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY = "disclosure/", "what-if/", "disclosure-loss"
-_ORIGIN_KEY = "disclosure-origin"
+_ORIGIN_KEY, _STAMP_KEY = "disclosure-origin", "what-if-stamp"
 _UNKNOWN_ANSWER_COUNT = 1 << 40
 """Above every limit."""
 
@@ -44,7 +45,7 @@ class DisclosureOrigin(Struct, frozen=True, array_like=True, gc=False):
     def is_latest(self, update: Update) -> bool:
         """Return whether an intact registry knows of no later disk."""
         numbers = (update.in_force.number, update.refuted.number, update.saved.number)
-        is_intact = bool(update.epoch) and update.standing is not Standing.UNREPORTED
+        is_intact = bool(update.epoch) and update.is_certain
         entries = (each for each in update.entries if each.epoch > self.epoch)
         has_votes = all(each.votes.keys() <= self.vote_ids for each in entries)
         has_epochs = update.truncated_epoch <= self.epoch
@@ -53,7 +54,7 @@ class DisclosureOrigin(Struct, frozen=True, array_like=True, gc=False):
 
 def find_origin(transaction: Transaction) -> DisclosureOrigin | None:
     """Return None unless the store is a restored one with the rows of `collect_disclosure_rows`."""
-    has_rows = transaction.store.get(RESTORED_KEY) == RESTORED_WITH_DISCLOSURE
+    has_rows = transaction.store.get(MARK_KEY) == RESTORED_WITH_DISCLOSURE
     return transaction.load(_ORIGIN_KEY, DisclosureOrigin) if has_rows else None
 
 
@@ -73,15 +74,46 @@ def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str
     except (DecodeError, ValueError):
         return None
     is_successor = new and old and new.secret == old.secret and new.applied_epoch >= old.applied_epoch
-    if not is_successor or store.get(RESTORED_KEY) not in (None, RESTORED_WITH_DISCLOSURE):
+    if not is_successor or store.get(MARK_KEY) not in (None, RESTORED_WITH_DISCLOSURE):
         return None
-    rows = dict(row for prefix in (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY) for row in store.scan(prefix))
+    prefixes = (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY, _STAMP_KEY)
+    rows = dict(row for prefix in prefixes for row in store.scan(prefix))
     return rows | transaction.take_disclosure_writes() | {_ORIGIN_KEY: encode(origin)}
 
 
 def build_loss_rows(wall_time: float) -> dict[str, bytes]:
     """Return the rows that mark the counts of a restored store as lower bounds from its first start."""
     return {_LOSS_KEY: encode(wall_time)}
+
+
+class BudgetStamp:
+    """A what-if commits nothing, so the registry keeps this stamp to reveal a store that lacks its charge."""
+
+    def __init__(self, transaction: Transaction, stamps: StampLog) -> None:
+        self._transaction, self._stamps = transaction, stamps
+        self.value = transaction.load(_STAMP_KEY, bytes) or b""
+        self._checked = self.value
+        """The registry's last stamp. A restore may have kept `value` from a store that issued it."""
+        self._attempt_number: int | None = None
+
+    def on_budget_charged(self, attempt_number: int) -> None:
+        """Issue one stamp for each attempt, so that the registry does not learn the number of answers."""
+        if attempt_number != self._attempt_number:
+            self._attempt_number = attempt_number
+            self._issue_stamp()
+
+    def check_stamp(self, stamp: bytes) -> bool:
+        """Return whether the registry's `stamp` is of a charge that this store lacks. Each counts once."""
+        is_foreign = stamp != self._checked and not self._stamps.contains(stamp)
+        self._checked = stamp
+        if is_foreign:
+            self._issue_stamp()  # Otherwise the next sync would put an old stamp into the registry.
+        return is_foreign
+
+    def _issue_stamp(self) -> None:
+        self.value = self._stamps.issue()
+        self._transaction.put(_STAMP_KEY, self.value)
+        self._transaction.require_sync(delays_report=True)
 
 
 class DisclosureLog:

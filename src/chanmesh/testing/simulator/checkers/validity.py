@@ -1,13 +1,19 @@
 """P1: the channels in force satisfy the revisions in force, and each status says what is left out."""
 
 from collections.abc import Hashable, Iterator
+from itertools import islice, product
 from math import inf
+from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
-from chanmesh.testing.simulator.history import Epoch, History
+from chanmesh.testing.simulator.fault_model import has_undetectable_fault
+from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
+
+_MAX_VIEW_COUNT = 64
+"""Further combinations of lost commits are not tried, so an answer that needs one is reported."""
 
 
 def check_validity(history: History) -> Iterator[str]:
@@ -17,23 +23,65 @@ def check_validity(history: History) -> Iterator[str]:
     for snapshot in history.settled:
         for operator, result in snapshot.results.items():
             peers = [name.removesuffix("/*") for name in result.excluded if name.endswith("/*")]
-            if not all(snapshot.has_lost_end(operator, peer) for peer in peers):
+            if not snapshot.frozen.issuperset(peers):
                 yield f"{operator} reports excluded {result.excluded}, although all members are online"
 
 
 def _find_channels(history: History, operator: str, epoch: Epoch) -> dict[str, int] | None:
     """Return None unless the registry's present history has committed them, or their agent gave them."""
     state = next(history.iterate_states(operator, epoch), None)
-    is_known = state and (state.epoch.history_id, state.revision) == (
+    is_known = state and (state.epoch.history_id, state.revision.save_index) == (
         epoch.history_id,
-        epoch.in_force[operator],
+        epoch.in_force[operator].save_index,
     )
     return state.channels if state and is_known else None
 
 
+class _View(NamedTuple):
+    """The problem of an epoch's revisions in force, and that with the refuted ones in their place."""
+
+    in_force: Problem
+    whole: Problem
+
+
+def _list_views(history: History, epoch: Epoch) -> list[_View]:
+    """Return each problem that the answers for `epoch` may be about.
+
+    After a registry fault, a member that has yet to report has the state that it stored, and not that of
+    its record. After a lost disk, some earlier terms may bind or not.
+    """
+    outdated = {
+        name: states
+        for name in (history.saves if epoch.history_id else ())
+        if (states := history.list_current_states(name, epoch))
+        and states[0].epoch.history_id < epoch.history_id
+    }
+    is_record_possible = {
+        name: not history.is_final(name, states[-1], epoch)
+        or history.was_revoked(name, states[-1].epoch.time, epoch.time)
+        or has_undetectable_fault(history, name, states[-1].epoch.time, inf)
+        for name, states in outdated.items()
+    }
+    options: list[list[SavedRevision | None]] = [
+        [*(state.revision for state in states), *[epoch.in_force.get(name)] * is_record_possible[name]]
+        for name, states in outdated.items()
+    ]
+    views = []
+    for choice in islice(product(*options), _MAX_VIEW_COUNT):
+        chosen = epoch.in_force | dict(zip(outdated, choice, strict=True))
+        in_force = {name: each for name, each in chosen.items() if each is not None}
+        sections = (in_force.values(), (in_force | epoch.refuted).values())
+        views.append(_View(*(build_problem(each.document for each in revisions) for revisions in sections)))
+        if any(each.document != each.strictest for revisions in sections for each in revisions):
+            views.append(
+                _View(*(build_problem(each.strictest for each in revisions) for revisions in sections))
+            )
+    return views
+
+
 def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
     problem = build_problem(revision.document for revision in epoch.in_force.values())
-    whole = build_problem(each.document for each in (epoch.in_force | epoch.refuted).values())
+    views = _list_views(history, epoch)
     assignments = {operator: _find_channels(history, operator, epoch) for operator in epoch.in_force}
     for operator, revision in epoch.in_force.items():
         if (assignment := assignments[operator]) is not None and (
@@ -43,16 +91,10 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
         for result in history.results.get((operator, epoch.number), ())[:1]:
             yield from _check_channels(history, epoch, result, assignment)
             for peer in result.unverified:
-                is_deferred = peer in revision.deferred or (
-                    peer in epoch.in_force
-                    and operator in epoch.in_force[peer].deferred
-                    and peer in list_named_neighbours(revision.document)
-                )
-                is_explained = is_deferred or history.may_hide_state(peer, epoch.time)
-                if not (is_explained or _has_lost_state(history, epoch, (operator, peer))):
+                if not _may_list(history, epoch, operator, peer):
                     yield f"{operator} has an unverified link to {peer}, but no state was lost"
             if operator not in epoch.refuted:
-                yield from _check_status(epoch, result, problem, whole)
+                yield from min((list(_check_status(history, epoch, result, each)) for each in views), key=len)
     channels = [(assignments[operator] or {}).get(cell) for operator, cell in problem.cells]
     for (operator, cell), domain, channel in zip(problem.cells, problem.domains, channels, strict=True):
         if channel is not None and channel not in domain:
@@ -63,15 +105,12 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
 def _check_channels(
     history: History, epoch: Epoch, result: Result, assignment: dict[str, int] | None
 ) -> Iterator[str]:
-    """Only its disk holds the channels of an operator's private cells, so they can be lost with it."""
+    """A frozen member has no channels to give, also if its replacement is refuted."""
     operator = result.operator
     if result.channels is None:
-        saved_at = history.get_save_time(operator, epoch.in_force[operator])
-        # A registry that goes back forgets a revocation or a reset. P12 checks the channels that were told.
-        is_lost = history.was_disk_lost(operator, saved_at, inf) or history.was_registry_lost(
-            saved_at, epoch.time
-        )
-        if operator not in epoch.refuted or not is_lost:
+        saved_at = history.get_save(operator, epoch.in_force[operator]).time
+        is_frozen = any(time >= saved_at for time in history.freezes.get(operator, ()))
+        if operator not in epoch.refuted or not (is_frozen or history.was_disk_lost(operator, saved_at, inf)):
             yield f"{operator} reports no channels for its revision in force"
         return
     earlier = next((each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None)
@@ -81,40 +120,70 @@ def _check_channels(
         yield f"{operator} reports {result.channels}, but the epochs have committed {assignment}"
 
 
-def _has_lost_state(history: History, epoch: Epoch, ends: tuple[str, str]) -> bool:
-    return history.was_registry_lost(0.0, epoch.time) or any(
-        history.was_disk_lost(name, 0.0, epoch.time) or history.was_revoked(name, 0.0, epoch.time)
-        for name in ends
+def _find_verification_time(history: History, epoch: Epoch, operator: str, peer: str) -> float:
+    """Return a time before `epoch` after which clients read at both ends that their link was verified."""
+    times: dict[str, float] = {}
+    for started_at, ended_at, result, _ in history.reads:
+        other = {operator: peer, peer: operator}.get(result.operator)
+        if other and result.epoch < epoch.number and ended_at < epoch.time and result.channels:
+            if other in result.unverified:
+                times.clear()
+            else:
+                times[result.operator] = started_at
+    return min(times.get(name, 0.0) for name in (operator, peer))
+
+
+def _may_list(history: History, epoch: Epoch, operator: str, peer: str) -> bool:
+    """A listing needs a deferral, or a fault since the link was last verified at both ends.
+
+    A neighbour that has lost its disk is no cause while its certain record binds it.
+    """
+    revision, other = epoch.in_force[operator], epoch.in_force.get(peer)
+    is_named = peer in list_named_neighbours(revision.document)
+    if peer in revision.deferred or (is_named and other is not None and operator in other.deferred):
+        return True
+    since = _find_verification_time(history, epoch, operator, peer)
+    commit_times = [
+        each.time for each in history.epochs if peer in each.committed and each.time <= epoch.time
+    ]
+    return (
+        history.has_cold_start(since, epoch.time)
+        or history.was_disk_lost(operator, since, epoch.time)
+        or history.was_disk_lost(peer, since, max(commit_times, default=0.0))
+        or any(
+            history.was_revoked(name, since, epoch.time)
+            or has_undetectable_fault(history, name, 0.0, epoch.time)
+            for name in (operator, peer)
+        )
     )
 
 
-def _check_status(epoch: Epoch, result: Result, problem: Problem, whole: Problem) -> Iterator[str]:
+def _check_status(history: History, epoch: Epoch, result: Result, view: _View) -> Iterator[str]:
     operator = result.operator
     revision = epoch.in_force[operator]
-    declared = (revision.whole or revision).document.get("constraints", {})
+    declared = history.get_save(operator, revision).revision.document.get("constraints", {})
     deferred = {name for name, each in declared.items() if get_neighbour(each) in revision.deferred}
     if not (deferred.issubset(result.unbound) and set(revision.deferred).issubset(result.unverified)):
         yield f"{result} does not list the deferred {revision.deferred} and their constraints"
     reported, expected = (
         sorted(name for name in names if get_neighbour(declared[name]) not in result.unverified)
-        for names in (result.unbound, problem.unbound.get(operator, ()))
+        for names in (result.unbound, view.in_force.unbound.get(operator, ()))
     )
     if reported != expected:
         yield f"{operator} reports unbound {reported}, expected {expected}"
-    left_out = _list_constraints(whole, operator) - _list_constraints(problem, operator)
     unnamed = {name.removesuffix("/*") for name in result.excluded if name.endswith("/*")}
     inexact = unnamed | set(result.unverified)
-    expected = sorted(name for peer, name, _ in left_out if peer not in inexact)
     reported = sorted(
         name
         for name in result.excluded
         if (name.split("/")[0] if "/" in name else get_neighbour(declared[name])) not in inexact
     )
+    left_out = _list_constraints(view.whole, operator) - _list_constraints(view.in_force, operator)
+    expected = sorted(name for peer, name, _ in left_out if peer not in inexact)
     if reported != expected or not all(_may_leave_out(epoch, operator, peer) for peer in unnamed):
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
-    if result.status != (
-        "incomplete" if result.unbound or result.excluded or result.unverified else "solved"
-    ):
+    is_incomplete = result.unbound or result.excluded or result.unverified or result.outside_band_plan
+    if result.status != ("incomplete" if is_incomplete else "solved"):
         yield f"the status of {result} contradicts its lists"
 
 

@@ -1,0 +1,121 @@
+"""A failed or restarted replica delays little, and a failover makes no record uncertain."""
+
+import time
+
+import pytest
+
+from chanmesh.coordinator.leadership import balancing
+from chanmesh.coordinator.registry.etcd import EtcdLease, EtcdRegistry
+from chanmesh.coordinator.registry.interface import RegistryError
+from chanmesh.coordinator.replica import continuity
+from chanmesh.wire.control import Presence
+from tests.support.control_plane import Cooperative, wait_until
+from tests.support.coordinator import RestorableCooperative, solve_channels, wait_for_result
+from tests.support.transport import run_async
+
+
+class LongLeaseCooperative(Cooperative):
+    def open_registry(self, index=0):
+        return EtcdRegistry(self._etcd.urls, self._etcd.tls_directory, f"{self.path}/", lease_ttl_s=3600)
+
+
+async def crash_leader(cooperative, monkeypatch):
+    """Stop the leader without releasing its lease, and return its index."""
+
+    async def keep_lease(lease):
+        pass
+
+    index = await cooperative.find_leader()
+    await wait_until(
+        lambda: all(replica.router.has_leader.is_set() for replica in cooperative.replicas.values())
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(EtcdLease, "release", keep_lease)
+        await cooperative.stop_replica(index)
+    return index
+
+
+@run_async
+async def test_follower_ends_the_lease_of_a_leader_that_has_exited(tmp_path, etcd, monkeypatch):
+    async with LongLeaseCooperative(tmp_path, 2, etcd) as cooperative:
+        index = await crash_leader(cooperative, monkeypatch)
+        assert await cooperative.find_leader() == 1 - index
+
+
+@run_async
+async def test_restarted_replica_ends_the_lease_of_its_previous_process(tmp_path, etcd, monkeypatch):
+    async with LongLeaseCooperative(tmp_path, 1, etcd) as cooperative:
+        await cooperative.start_replica(await crash_leader(cooperative, monkeypatch))
+        assert await cooperative.find_leader() == 0
+
+
+@run_async
+async def test_hosts_move_to_a_restarted_replica_without_going_offline(tmp_path, etcd, monkeypatch):
+    monkeypatch.setattr(balancing, "MIN_HOST_COUNT", 2)
+    async with Cooperative(tmp_path, 2, etcd) as cooperative:
+        await cooperative.stop_replica(1)
+        names = [f"op{index}" for index in range(16)]
+        for name in names:
+            await cooperative.connect_host(cooperative.provision(name))
+        observer = await cooperative.connect_host(
+            cooperative.provision("observer"), coordinators=cooperative.addresses
+        )
+        for name in names:
+            await observer.wait_for_entry(name, presence=Presence.JOINING)
+        observer.changes.clear()
+        await cooperative.start_replica(1)
+        await wait_until(
+            lambda: sum(bool(host.sessions) for host in cooperative.replicas[1].router.hosts) >= 7
+        )
+        assert (await cooperative.client.get_status()).online_count == 17
+        assert observer.changes == []
+        assert observer.client.replica_address == cooperative.addresses[0]
+
+
+@run_async
+async def test_failover_lists_no_offline_neighbour_and_pins_no_link(tmp_path, etcd, monkeypatch):
+    monkeypatch.setattr(continuity, "MAX_GAP_S", 60)  # All replicas share this test's event loop.
+    async with RestorableCooperative(tmp_path, 2, etcd) as cooperative:
+        alder, _ = await cooperative.start_pair()
+        await cooperative.stop_agent("birch")
+        for _ in range(2):
+            leader = await cooperative.find_leader()
+            await wait_until(cooperative.replicas[1 - leader].router.has_leader.is_set)
+            await cooperative.stop_replica(leader)
+            assert (await solve_channels(alder, "north", [3 + leader])).status == "solved"
+            assert (await cooperative.client.get_status()).registry == "confirmed"
+            await cooperative.start_replica(leader)
+
+
+@run_async
+async def test_failover_after_an_outage_of_the_registry_is_a_cold_start(tmp_path, etcd, monkeypatch):
+    async def fail_call(*arguments):
+        raise RegistryError("no route")
+
+    async with RestorableCooperative(tmp_path, 2, etcd) as cooperative:
+        alder, _ = await cooperative.start_pair()
+        await cooperative.stop_agent("birch")
+        leader = await cooperative.find_leader()
+        follower = cooperative.replicas[1 - leader]
+        with monkeypatch.context() as patch:
+            patch.setattr(follower._registry.gateway, "call", fail_call)
+            await cooperative.stop_replica(leader)
+            await wait_until(lambda: not follower._continuity.is_intact)
+        await wait_for_result(alder, "incomplete", ("birch",))
+        assert (await cooperative.client.get_status()).registry == "unconfirmed"
+
+
+@pytest.mark.parametrize("clock", ["monotonic", "time"])
+def test_pause_of_the_process_or_its_machine_ends_continuity(monkeypatch, clock):
+    tracker, read_clock = continuity.Continuity(), getattr(time, clock)
+    tracker.on_fenced_step()
+    tracker.on_registry_reached()
+    assert tracker.is_intact
+    monkeypatch.setattr(time, clock, lambda: read_clock() + continuity.MAX_GAP_S + 1)
+    assert not tracker.is_intact
+    tracker.on_registry_reached()
+    tracker.on_fenced_step()  # Its frame may have waited in a socket since before the pause.
+    assert not tracker.is_intact
+    tracker.on_election_polled()
+    tracker.on_fenced_step()
+    assert tracker.is_intact
