@@ -1,0 +1,73 @@
+"""What an agent tells its operator about the air: each cell's state, and the runs of instructions."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+ClearanceMode = Literal["manual", "whole", "per_cell"]
+"""How the radios learn their channels.
+
+manual: from the cells' states. The operator may use any target, so every target stays claimed.
+whole: from runs, each of which retunes all cells that are on an old channel.
+per_cell: from runs, in which a cell waits only for the cells that an own rule ties to it.
+"""
+CellState = Literal[
+    "on_air", "retune_due", "failed", "waiting", "scheduled", "needs_consent", "off", "unknown"
+]
+RunOutcome = Literal["done", "failed", "delivered"]
+"""`delivered` means that a person was told, and confirms later. The agent repeats only a `failed` run."""
+
+
+class Blocker(Struct, frozen=True, order=True):
+    """A cell that another one waits for. It may be an own cell."""
+
+    operator: str
+    cell: str
+    constraint: str = ""
+    """A neighbour's constraint is named "operator/name". Empty for an own cell or an unverified link."""
+    cause: Literal["channel", "no_report", "consent", "own_cell"] = "channel"
+    """channel: `cell` may still be on a conflicting channel.
+    no_report: `operator` has not said which channels `cell` may be on.
+    consent: `constraint` is unbound, and the waiting cell has never been on the air.
+    own_cell: both cells must retune in one run, and `cell` is not ready.
+    """
+
+
+class CellStatus(Struct, frozen=True):
+    state: CellState
+    target: int | None
+    """The channel in the applied epoch. None for a removed cell that is not confirmed off."""
+    on_air: int | None
+    """The last confirmed channel. None if the cell is off, or its state is `unknown`."""
+    may_transmit: bool
+    """Whether the cell may use `target` now. Outside the mode `manual`, a run must have said so."""
+    must_stop: bool = False
+    """The cell must go off now: it was removed, or it breaks a cycle of cells that wait for each other."""
+    waiting_for: tuple[Blocker, ...] = ()
+    since: float | None = None
+    """When the cell stopped being on its target, in seconds since 1970."""
+    opens_at: float | None = None
+    """When its closed window opens, in seconds since 1970."""
+
+
+class ClearanceStatus(Struct, frozen=True):
+    mode: ClearanceMode
+    epoch: int
+    """The applied epoch, which has the targets."""
+    sequence: int
+    """The number of the last run."""
+    cells: dict[str, CellStatus]
+
+
+class Run(Struct, frozen=True):
+    """Instructions that are cleared. No cell is in two runs that are in progress."""
+
+    sequence: int
+    changes: dict[str, tuple[int | None, int | None]]
+    """Cell to (last confirmed channel, channel to use). None is off. Both are equal after a failed run."""
+    groups: tuple[tuple[str, ...], ...]
+    """The cells of `changes`, in sets that the own rules allow to retune independently of each other."""
+    epoch: int
+    """The epoch that has all channels of `changes` and `assignment`."""
+    assignment: dict[str, int] | None = None
+    """In the mode `whole`: the cells that are on their channel of `epoch` after this run."""
