@@ -17,6 +17,8 @@ class Cell(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """The weight of retuning this cell, relative to the operator's other cells."""
     preferred: tuple[int, ...] = ()
     """The channels to try first when the cell has to move."""
+    window: str | None = None
+    """The daily range of time in which the cell may be retuned, in the notation of `model.window`."""
 
     @property
     def domain(self) -> tuple[int, ...]:

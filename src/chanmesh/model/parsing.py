@@ -23,6 +23,7 @@ from chanmesh.model.document import Cell, Document, split_reference
 from chanmesh.model.patched_section import collect_named_cells, estimate_json_bytes, patch_entries
 from chanmesh.model.rules import Constraint, Rule
 from chanmesh.model.terms import have_same_terms
+from chanmesh.model.window import parse_window
 
 EntryT = TypeVar("EntryT")
 StructT = TypeVar("StructT", bound=msgspec.Struct)
@@ -206,7 +207,10 @@ def parse_cell(name: str, data: object, operator: str) -> Cell:
             raise InputError(f"shared_with lists {operator!r}, which is this document's own operator")
     _check_retuning_fields(cell)
     preferred = tuple(dict.fromkeys(cell.preferred))
-    return msgspec.structs.replace(cell, channels=channels, shared_with=shared_with, preferred=preferred)
+    window = None if cell.window is None else str(parse_window(cell.window))
+    return msgspec.structs.replace(
+        cell, channels=channels, shared_with=shared_with, preferred=preferred, window=window
+    )
 
 
 def _parse_relation(name: str, data: object, types: Mapping[str, type[Rule]]) -> Rule:

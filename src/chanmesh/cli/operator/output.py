@@ -167,6 +167,7 @@ def print_cells(cells: Mapping[str, Cell], plan: BandPlan | None) -> None:
         "locked": [format_channel(cell.locked, plan) for cell in cells.values()],
         "retune cost": [cell.retune_cost if cell.retune_cost != 1 else None for cell in cells.values()],
         "preferred": [format_channels(cell.preferred, plan) or None for cell in cells.values()],
+        "window": [cell.window for cell in cells.values()],
     }
     columns: dict[str, Sequence[object]] = {
         "cell": list(cells),

@@ -23,6 +23,10 @@ _FIELD_OPTIONS = {
     "locked": ("CHANNEL", "The only channel that the cell may take."),
     "retune_cost": ("INTEGER", "The weight of retuning this cell, relative to your others (1)."),
     "preferred": ("CHANNELS", "The channels to try first when the cell has to move."),
+    "window": (
+        "'HH:MM-HH:MM [ZONE]'",
+        "Retune only at this time of day. ZONE is a name such as Asia/Shanghai, by default the agent's.",
+    ),
 }
 
 add_cells_argument = click.argument("cells", metavar="CELL...", nargs=-1, required=True)
@@ -46,6 +50,8 @@ def parse_retuning_fields(
             fields[field] = None
         elif field == "preferred":
             fields[field] = notation.parse_channels(text, numbers, field)
+        elif field == "window":
+            fields[field] = text
         elif field == "retune_cost":
             fields[field] = notation.parse_integer(field, text)
         else:
@@ -66,10 +72,12 @@ async def set_command(
     options: ChangeOptions,
     **texts: str | None,
 ) -> ExitCode:
-    """Set cells' current channel, lock, retuning cost or preferred channels. The value "none" clears one."""
+    """Set cells' current channel, lock, retuning cost, preferred channels or window. "none" clears one."""
     fields = parse_retuning_fields(texts, notation.NumberFormat(await client.get_band_plan(), comma=comma))
     if not fields:
-        raise click.UsageError("pass at least one of --current, --locked, --retune-cost and --preferred")
+        raise click.UsageError(
+            "pass at least one of --current, --locked, --retune-cost, --preferred and --window"
+        )
     return await submit_change(
         client, options, lambda saved: editing.update_cells(saved, dict.fromkeys(cells, fields))
     )

@@ -32,6 +32,7 @@ TRUE_WORDS = ("yes", "y", "true", "x", "是")
 FALSE_WORDS = ("no", "n", "false", "否")
 NOBODY_WORDS = ("no", "false", "none", "nobody", "n/a", "-", "否", "无")
 EVERYBODY_WORDS = ("all", "any", "everyone", "everybody")
+_ANY_TIME_WORDS = ("any", "any time", "anytime", "always")
 _SENTENCE_WORDS = {
     *EVERYBODY_WORDS,
     "no",
@@ -123,6 +124,8 @@ def build_cell(
             fields[name] = _parse_shared_with(text)
         elif name == "retune_cost":
             fields[name] = notation.parse_integer(name, text)
+        elif name == "window":
+            fields[name] = None if text.casefold() in (*NOBODY_WORDS, *_ANY_TIME_WORDS) else text
         elif name == "current":
             fields[name] = notation.parse_channel(name, text, column)
         elif name == "locked":

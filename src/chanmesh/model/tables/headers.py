@@ -19,7 +19,10 @@ MAX_TITLE_ROW_COUNT = 100
 COLUMNS = {
     "constraints": (("constraint", "type", "cell", "neighbour_cell"), ("neighbour", *RULE_PARAMETERS)),
     "rules": (("rule", "type", "cells"), tuple(RULE_PARAMETERS)),
-    "cells": (("cell", "channels"), ("shared_with", "current", "locked", "retune_cost", "preferred")),
+    "cells": (
+        ("cell", "channels"),
+        ("shared_with", "current", "locked", "retune_cost", "preferred", "window"),
+    ),
 }
 FREQUENCY_COLUMNS = ("channels", "current", "locked", "preferred", "distance", "tuples")
 NOTE_HEADERS = ("note", "notes", "comment", "comments", "remark", "remarks", "description", "备注")
