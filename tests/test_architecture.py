@@ -29,6 +29,7 @@ ALLOWED_IMPORTS = {
     | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
     "core.leader": UTILITIES
     | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
+    "clearance": CORE | {"core.agent.committed_view"},
     "migration": CORE | {"core.agent", "core.leader.rows", "search.derivation"},
     "net": FOUNDATION | {"wire"},
     "client": FOUNDATION | {"net.http_client"},
@@ -38,6 +39,7 @@ ALLOWED_IMPORTS = {
     "coordinator": CORE | {"control_client", "control_protocol", "core.leader", "migration.registry", "net"},
     "agent": CORE
     | {
+        "clearance",
         "core.agent",
         "migration.consent",
         "migration.store",
@@ -47,7 +49,15 @@ ALLOWED_IMPORTS = {
     },
     "testing.held_leader": {"core.leader", "model.result", "wire.control"},
     "testing.simulator": CORE
-    | {"testing.held_leader", "core", "search", "checkers", "testing.workloads", "net.conditions"},
+    | {
+        "testing.held_leader",
+        "clearance",
+        "core",
+        "search",
+        "checkers",
+        "testing.workloads",
+        "net.conditions",
+    },
     "testing.launcher": FOUNDATION
     | {
         "agent.directory",
@@ -91,7 +101,7 @@ UNRESTRICTED = {
     "testing.stored_results",
     "testing.stuck_disk",
 }
-SANS_IO_PACKAGES = ("search", "wire", "core")
+SANS_IO_PACKAGES = ("search", "wire", "core", "clearance")
 IO_MODULES = {
     "aiohttp",
     "asyncio",

@@ -1,4 +1,4 @@
-"""Drives one sans-I/O `Agent`: feeds it events, steps it, commits its writes and sends its messages.
+"""Drives one sans-I/O `Agent` and its `Clearance`: steps them, commits their writes and sends messages.
 
 The core does not step while one of its commits is in flight. Any failure of a commit or of the core is
 handled as a crash of this agent alone: staged writes and held messages are dropped, waiting clients get
@@ -23,6 +23,7 @@ from chanmesh.agent.memory import EngineLimit
 from chanmesh.agent.scheduler import Job, Scheduler
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.backoff import Backoff
+from chanmesh.clearance import Clearance
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.history import History
@@ -33,6 +34,7 @@ from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
 from chanmesh.migration.consent import ConvertingAgent
 from chanmesh.migration.store import convert_store
 from chanmesh.model.result import InForce
+from chanmesh.wire.clearance import ClearanceMessage
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence, Sync
 from chanmesh.wire.peer import PeerMessage
 
@@ -57,7 +59,7 @@ COMMIT_TIMEOUT_S = 5.0
 MAX_STAGED_BYTES = 4 << 20
 RESTART_BACKOFF = Backoff(0.05, 5.0)
 
-_peer_decoder = msgspec.msgpack.Decoder(PeerMessage)
+_peer_decoder = msgspec.msgpack.Decoder(PeerMessage | ClearanceMessage)
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -81,6 +83,9 @@ class Runtime:
 
 
 class AgentRunner:
+    _clearance: Clearance
+    """Built with each core, and valid while `core` is not None."""
+
     def __init__(self, operator: str, store: Store, runtime: Runtime) -> None:
         self.operator = operator
         self.core: Agent | None = None
@@ -138,6 +143,11 @@ class AgentRunner:
             raise self._error
         return self.core
 
+    def get_clearance(self) -> Clearance:
+        """After a change through it, await `wait_until_durable` before replying to the client."""
+        self.get_core()
+        return self._clearance
+
     def receive_peer(self, sender: str, payload: bytes) -> None:
         """`sender` is authenticated. The core retransmits whatever a full inbox drops."""
         if len(self.inbox) >= MAX_INBOX_MESSAGE_COUNT or self._inbox_bytes >= MAX_INBOX_BYTES:
@@ -164,9 +174,12 @@ class AgentRunner:
 
     def set_presence(self, peer: str, presence: Presence) -> None:
         self._notify_core(lambda core: core.set_presence(peer, presence))
+        if presence is Presence.ONLINE:
+            self._notify_core(lambda _: self._clearance.on_peer_reconnected(peer))
 
     def on_peer_reconnected(self, peer: str) -> None:
         self._notify_core(lambda core: core.on_peer_reconnected(peer))
+        self._notify_core(lambda _: self._clearance.on_peer_reconnected(peer))
 
     def on_peer_transfer(self, peer: str) -> None:
         self._notify_core(lambda core: core.attempts.on_peer_transfer(peer, time.monotonic()))
@@ -222,7 +235,7 @@ class AgentRunner:
         self._durable_epoch, self._durable_state = core.applied_epoch, core.in_force
 
     async def wait_for_progress(self) -> None:
-        """Return when the core's epoch, read index, revision or session changes, or the core is replaced."""
+        """Return when the epoch, read index, revision, session or a cell changes, or the core is replaced."""
         waiter = asyncio.get_running_loop().create_future()
         self._progress_waiters.add(waiter)
         try:
@@ -298,6 +311,7 @@ class AgentRunner:
             core.load.is_cpu_busy = runtime.scheduler.is_busy(now)
             has_backlog = not may_search or (bool(self.inbox) and now < self._drain_deadline)
             output = core.step(now, has_backlog)
+            self._send_messages(self._clearance.step(now, output), [])
             self._apply_output(output, now)
         except Exception as error:
             self._handle_failure(error)
@@ -323,6 +337,7 @@ class AgentRunner:
             core.saved_revision,
             core.is_ready,
             core.what_ifs.finished_count,
+            self._clearance.version,
         )
         if progress != self._progress:
             self._progress = progress
@@ -340,6 +355,9 @@ class AgentRunner:
                 message = _peer_decoder.decode(payload)
             except (msgspec.DecodeError, ChanmeshError, ValueError, RecursionError):
                 self._runtime.metrics["malformed_message_count"] += 1
+                continue
+            if isinstance(message, ClearanceMessage):
+                self._clearance.receive_peer(sender, message)
             else:
                 core.receive_peer(sender, message, len(payload))
 
@@ -370,7 +388,9 @@ class AgentRunner:
             self._lazy_commit_deadline = now + MAX_LAZY_COMMIT_DELAY_S
             self._schedule_lazy_commit(now)
 
-    def _send_messages(self, peer: list[tuple[str, PeerMessage]], control: list[AgentMessage]) -> None:
+    def _send_messages(
+        self, peer: Iterable[tuple[str, PeerMessage | ClearanceMessage]], control: list[AgentMessage]
+    ) -> None:
         transport = self._runtime.transport
         for receiver, peer_message in peer:
             transport.send_peer(self.operator, receiver, _encoder.encode(peer_message))
@@ -478,6 +498,7 @@ class AgentRunner:
             wall_clock=time.time,
             has_failed_write=isinstance(self._error, StorageError),
         )
+        self._clearance = Clearance(self.core.view, self._store, self.request_step, time.monotonic, time.time)
         if self._history is not None:
             self.core.history.keep_results(self._history, self.core.applied_epoch)
         self._history = self.core.history

@@ -48,6 +48,17 @@ class CellStatus(Struct, frozen=True):
     """When the cell stopped being on its target, in seconds since 1970."""
     opens_at: float | None = None
     """When its closed window opens, in seconds since 1970."""
+    claims: tuple[int, ...] = ()
+    """Every channel that the cell may be on. Empty if it is off or `unknown`."""
+
+
+class RetuningCounts(Struct, frozen=True):
+    overdue_count: int
+    """The shared cells that still claim an old channel, five minutes after they could first retune."""
+    overdue_age_s: float
+    """How long the first of them has been overdue, or 0."""
+    failed_count: int
+    unknown_count: int
 
 
 class ClearanceStatus(Struct, frozen=True):

@@ -18,6 +18,7 @@ from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import build_explanation
 from chanmesh.core.agent.change import ChangeScheduler
+from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
@@ -88,6 +89,7 @@ class Agent:
         self._change = ChangeScheduler(context, attempts, self._completions)
         self.what_ifs = WhatIfTable(context, attempts)
         self.session = LeaderSession(context, attempts, self._auditor, self._change, recovery)
+        self.view = CommittedView(context, self.session)
         self._read_deadline = -inf
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from msgspec import msgpack
 
 from chanmesh.backoff import Backoff
+from chanmesh.clearance import Clearance
 from chanmesh.core.agent import Agent
 from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.model.band_plan import BandPlan
@@ -16,6 +17,7 @@ from chanmesh.model.document import Document
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
 from chanmesh.testing.simulator.store import SimulatedStore
+from chanmesh.wire.clearance import ClearanceMessage
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
 from chanmesh.wire.peer import PeerMessage
 
@@ -24,7 +26,7 @@ if TYPE_CHECKING:
     from chanmesh.testing.simulator.leader_driver import LeaderDriver
 
 _encode = msgpack.Encoder().encode
-_decode_peer_message = msgpack.Decoder(PeerMessage).decode
+_decode_peer_message = msgpack.Decoder(PeerMessage | ClearanceMessage).decode
 _decode_leader_message = msgpack.Decoder(LeaderMessage).decode
 
 _RECONNECT_INTERVAL_S = 0.5
@@ -34,7 +36,8 @@ _RESTART_BACKOFF = Backoff(0.05, 5.0)
 
 class AgentDriver(Process):
     agent: Agent
-    """Valid while `is_running`."""
+    clearance: Clearance
+    """Both are valid while `is_running`."""
 
     def __init__(self, cluster: "Cluster", operator: str) -> None:
         super().__init__(cluster.scheduler)
@@ -70,6 +73,10 @@ class AgentDriver(Process):
             cluster.agent_options,
             self._request_vote,
             has_failed_write=has_failed_write,
+        )
+        clocks = (self.read_clock, lambda: self.scheduler.now)
+        self.clearance = Clearance(
+            self.agent.view, self.store, self.request_step, *clocks, cluster.random.randbytes
         )
         self.agent.set_band_plan(*self.band_plan)
         self.is_running, self._batched_attempts, self._durable_epoch = True, [], self.agent.applied_epoch
@@ -132,6 +139,11 @@ class AgentDriver(Process):
         self.request_step()
         return revision
 
+    def call_when_durable(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once everything that the agent has accepted is on disk, unless it crashes first."""
+        self._saves.append(callback)
+        self.request_step()
+
     def call_after_steps(self, callback: Callable[[], bool]) -> None:
         """Call `callback` after each step until it returns true or the agent crashes."""
         self._step_callbacks.append(callback)
@@ -172,6 +184,8 @@ class AgentDriver(Process):
                 presence = self.session.presence.get(peer, Presence.ABSENT)
             if presence is not None:
                 self.agent.set_presence(peer, presence)
+                if presence is Presence.ONLINE:
+                    self.clearance.on_peer_reconnected(peer)
                 self.request_step()
 
     def fetch_band_plan(self) -> None:
@@ -185,6 +199,7 @@ class AgentDriver(Process):
     def notify_reconnected(self, peer: str) -> None:
         if self.is_running:
             self.agent.on_peer_reconnected(peer)
+            self.clearance.on_peer_reconnected(peer)
             self.request_step()
 
     def _connect(self, generation: int) -> None:
@@ -231,12 +246,15 @@ class AgentDriver(Process):
         for sender, payload in inbox:
             if sender == COORDINATOR:
                 agent.receive_control(_decode_leader_message(payload))
+            elif isinstance(message := _decode_peer_message(payload), ClearanceMessage):
+                self.clearance.receive_peer(sender, message)
             else:
-                agent.receive_peer(sender, _decode_peer_message(payload))
+                agent.receive_peer(sender, message)
         self.received_count += len(inbox)
         del self._inbox[: len(inbox)]
         agent.load.is_cpu_busy = bool(self._inbox)
         output = agent.step(self.read_clock(), bool(self._inbox))
+        self._send(self.clearance.step(self.read_clock(), output), [])
         cpu_s = perf_counter() - started_at
         self.cpu_s += cpu_s
 
@@ -266,7 +284,7 @@ class AgentDriver(Process):
         self._send([] if output.delays_peer_messages else output.peer_messages, output.control_messages)
         self._run_step_callbacks()
         timing = self.cluster.timing
-        if output.needs_sync or self._needs_sync:
+        if output.needs_sync or self._needs_sync or saves:
             self.scheduler.call_later(timing.sync_s, self._finish_sync, generation, output, saves)
         else:
             self._finish_step(output, saves)
@@ -302,7 +320,9 @@ class AgentDriver(Process):
             on_saved()
 
     def _send(
-        self, peer_messages: list[tuple[str, PeerMessage]], control_messages: list[AgentMessage]
+        self,
+        peer_messages: Iterable[tuple[str, PeerMessage | ClearanceMessage]],
+        control_messages: list[AgentMessage],
     ) -> None:
         cluster, operator = self.cluster, self.operator
         network = cluster.network

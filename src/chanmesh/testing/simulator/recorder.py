@@ -33,6 +33,7 @@ from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.written_documents import read_superseded_terms, read_written_document
+from chanmesh.wire.clearance import ClearanceMessage
 from chanmesh.wire.control import AgentMessage, LeaderMessage, LogEntry, Revision, Standing, Sync
 from chanmesh.wire.fields import Codebook
 from chanmesh.wire.peer import Frame, PeerMessage
@@ -42,13 +43,18 @@ from chanmesh.wire.search.spaces import SpaceNogoods, SpaceValues
 Trace = Callable[[str], None]
 
 
-def decode_message(sender: str, receiver: str, payload: bytes) -> PeerMessage | AgentMessage | LeaderMessage:
+def decode_message(
+    sender: str, receiver: str, payload: bytes
+) -> PeerMessage | ClearanceMessage | AgentMessage | LeaderMessage:
     if sender == COORDINATOR:
         return msgpack.decode(payload, type=LeaderMessage)
     if receiver == COORDINATOR:
         message: AgentMessage = msgpack.decode(payload, type=AgentMessage)
         return message
-    return msgpack.decode(payload, type=PeerMessage)
+    peer_message: PeerMessage | ClearanceMessage = msgpack.decode(
+        payload, type=PeerMessage | ClearanceMessage
+    )
+    return peer_message
 
 
 def convert_document(document: Document) -> JsonObject:

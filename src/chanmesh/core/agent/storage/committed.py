@@ -15,6 +15,7 @@ from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_rec
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, build_end, compute_link_digest
+from chanmesh.core.agent.storage.commit_feed import CommitFeed, OwnState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.revisions import RevisionLog
@@ -60,6 +61,7 @@ class CommittedState:
         self.header = header or Header(FORMAT_VERSION, random_bytes(32))
         self._stored_header = copy(header)
         self.links = Table(transaction, LINK_PREFIX, str, Link)
+        self.feed = CommitFeed()
         self.candidates = Table(transaction, VOTE_PREFIX, bytes.fromhex, Candidate)
         self.held_ends = Table(transaction, "held_end/", str, HeldEnds)
         """For the links that a gap has left unverified."""
@@ -277,6 +279,14 @@ class CommittedState:
             for link in self.links.values()
         )
 
+    def get_own_state(self) -> OwnState | None:
+        """Return the state in force, also while the leader has yet to compare it after a gap."""
+        is_held = self.header.state_epoch and self.header.standing is not Standing.LOST
+        return OwnState(self.index, self.header.values) if is_held and self.held_revision.number else None
+
+    def close_epoch(self, epoch: int) -> None:
+        self.feed.close_epoch(epoch, self.get_own_state(), self.links)
+
     def take_changes(self) -> tuple[dict[str, None], bool]:
         """Return the peers whose links have changed since the last call, and whether the own state has."""
         changes = (self._changed_peers, self._is_state_changed)
@@ -345,6 +355,7 @@ class CommittedState:
             link = replace(link, own=build_end(self.index.get_declaration(peer), self.header.values))
         if (previous := self.links.get(peer)) is not None:
             self._disclosure.on_link_replaced(peer, previous, link)
+        self.feed.add_link(peer, previous)
         if link is not None and (link.state or not link.is_empty):
             self.links.put(peer, link)
             # A copy from a release before 0.6.0 lacks the other end, which shows the terms that bound.

@@ -97,6 +97,7 @@ class LogReplayer:
         self._recovery.on_new_state(0)
         committed.reset_state(NO_REVISION, {})
         committed.header.refuted, committed.header.unconfirmed = NO_REVISION, ()
+        committed.close_epoch(first_epoch)
 
     def _apply_entry(self, entry: LogEntry) -> None:
         committed, header, recovery = self._committed, self._committed.header, self._recovery
@@ -139,6 +140,7 @@ class LogReplayer:
             self._revise_results(max(entry.unknown_epoch, header.applied_epoch + 1), entry)
         if header.standing is not Standing.UNREPORTED:
             self._record_result(entry.epoch, tuple(moves), entry.refuted_count)
+        committed.close_epoch(entry.epoch)
 
     def _revise_results(self, unknown_epoch: int, entry: LogEntry) -> None:
         """Drop the results from `unknown_epoch` on. From `entry.listed_epoch` on, add the listing."""

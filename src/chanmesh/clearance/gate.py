@@ -1,0 +1,130 @@
+"""Decides which cells are clear now, and describes the others."""
+
+from collections.abc import Callable, Iterator
+from itertools import chain
+from math import inf
+
+from chanmesh.clearance.blockers import BlockerTable
+from chanmesh.clearance.groups import Groups, list_couplings
+from chanmesh.clearance.own_cells import OwnCells
+from chanmesh.clearance.rows import Stage
+from chanmesh.core.agent.committed_view import CommittedView
+from chanmesh.model.clearance import Blocker, CellState, CellStatus
+from chanmesh.model.window import Window, parse_window
+
+Edge = tuple[str, str, str]
+"""(peer, its cell, the own cell that waits for it)."""
+
+
+def get_window(view: CommittedView, cells: OwnCells, cell: str) -> Window | None:
+    """A window applies from its save on, before that revision is in force. A removed cell has none."""
+    if cell not in cells.state.targets:
+        return None
+    text = (view.saved_document.cells.get(cell) or cells.state.document.cells[cell]).window
+    return None if text is None else parse_window(text)
+
+
+class Gate:
+    def __init__(
+        self, view: CommittedView, cells: OwnCells, blockers: BlockerTable, wall_clock: Callable[[], float]
+    ) -> None:
+        self._view = view
+        self._cells = cells
+        self._blockers = blockers
+        self._wall_clock = wall_clock
+        self._change_count = -1
+        self.stale: dict[str, set[int] | None] = {}
+        """As in `OwnCells.find_stale_claims`."""
+        self.groups = Groups({}, {}, (), False)
+        self._unready: set[str] = set()
+        self._openings: dict[str, float] = {}
+        """For each cell whose window keeps it from retuning: when that window opens."""
+
+    def update_cells(self) -> float:
+        """Call it after any change, before the other methods. Return when a window next opens or closes."""
+        cells = self._cells
+        if self._change_count != cells.change_count:
+            self._change_count, self.stale = cells.change_count, cells.find_stale_claims()
+            targets = {cell: cells.state.targets[cell] for cell in cells.rows if cell in cells.state.targets}
+            removed = (each for row in cells.rows.values() for each in row.couplings)
+            couplings = chain(list_couplings(cells.state.document), removed)
+            self.groups = Groups(targets, self.stale, couplings, cells.header.mode == "whole")
+        self._openings, wall_time, boundary = {}, self._wall_clock(), inf
+        for cell in self.stale:  # A cell that is off may start at any time.
+            if (window := get_window(self._view, cells, cell)) is None or cells.rows[cell].is_forced:
+                continue
+            if window.is_open(wall_time):
+                boundary = min(boundary, window.get_next_closing(wall_time))
+            else:
+                self._openings[cell] = window.get_next_opening(wall_time)
+        self._unready = {
+            cell for cell in cells.rows if self._is_occupied(cell) or self._get_blockers_by_peer(cell)
+        }
+        return min((boundary, *self._openings.values()))
+
+    def _is_occupied(self, cell: str) -> bool:
+        """Return whether `cell` cannot be instructed now, whatever the neighbours do."""
+        row = self._cells.rows[cell]
+        return row.is_unknown or row.stage is Stage.RUNNING or cell in self._openings
+
+    def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:
+        is_exempt = self._cells.rows[cell].is_forced or cell not in self._cells.state.targets
+        return {} if is_exempt else self._blockers.by_cell.get(cell, {})
+
+    def _iterate_blockers(self, cell: str) -> Iterator[Blocker]:
+        return chain.from_iterable(self._get_blockers_by_peer(cell).values())
+
+    def get_group(self, cell: str) -> frozenset[str]:
+        """A removed cell goes off alone."""
+        return self.groups.get_group(cell) if cell in self._cells.state.targets else frozenset((cell,))
+
+    def is_clear(self, cell: str) -> bool:
+        """Return whether `cell`, which has a row, may take its target in one run with its group."""
+        return self._view.is_current and self._unready.isdisjoint(self.get_group(cell))
+
+    def find_edges(self, group: frozenset[str]) -> frozenset[Edge]:
+        """Return the neighbours' cells that `group` waits for. It is empty if anything else delays it too."""
+        edges = set()
+        for cell in group:
+            if self._is_occupied(cell) or cell not in self._cells.state.targets:
+                return frozenset()
+            for each in self._iterate_blockers(cell):
+                if each.cause != "channel":
+                    return frozenset()
+                edges.add((each.operator, each.cell, cell))
+        return frozenset(edges)
+
+    def describe_cell(self, cell: str, has_stop: bool) -> CellStatus:
+        """With `has_stop`, a probe has found that `cell` must go off."""
+        row, target = self._cells.rows.get(cell), self._cells.get_target(cell)
+        if row is None:
+            return CellStatus("on_air", target, target, True, claims=(self._cells.state.targets[cell],))
+        if row.is_unknown:
+            return CellStatus("unknown", target, None, may_transmit=False, since=row.since)
+        claims = tuple(sorted(row.collect_claims()))
+        is_told = row.stage in (Stage.RUNNING, Stage.DELIVERED)
+        must_stop = target is None or has_stop or (is_told and row.last_channel is None)
+        if is_told and row.last_channel == target:
+            return CellStatus(
+                "retune_due", target, row.confirmed, not must_stop, must_stop, (), row.since, None, claims
+            )
+        is_clear, group = self.is_clear(cell), self.get_group(cell)
+        own = (Blocker(self._view.operator, each, "", "own_cell") for each in group & self._unready - {cell})
+        blockers = tuple(sorted(chain(self._iterate_blockers(cell), own)))
+        opens_at = max((self._openings[each] for each in self._openings.keys() & group), default=None)
+        state: CellState = "waiting"
+        if row.stage is Stage.FAILED:
+            state = "failed"
+        elif is_clear or must_stop:
+            state = "retune_due"
+        elif any(each.cause == "consent" for each in blockers):
+            state = "needs_consent"
+        elif opens_at is not None:
+            state = "scheduled"
+        elif row.confirmed is None and not row.is_new:
+            state = "off"
+        may_transmit = is_clear and target is not None and self._cells.header.mode == "manual"
+        must_stop &= not may_transmit
+        return CellStatus(
+            state, target, row.confirmed, may_transmit, must_stop, blockers, row.since, opens_at, claims
+        )

@@ -1,0 +1,237 @@
+"""The own cells' claims: the channels that each radio may be on.
+
+A channel is claimed before any client can learn that the cell may use it, and only a confirmation releases
+it. Each change requires a sync, which precedes the client's reply and the reports to the neighbours.
+"""
+
+from collections.abc import Callable, Mapping
+from copy import copy
+
+from msgspec.structs import replace
+
+from chanmesh.clearance.groups import list_couplings
+from chanmesh.clearance.rows import CELL_PREFIX, HEADER_KEY, CellRow, Header, Instruction, Stage
+from chanmesh.core.agent.committed_view import StateView
+from chanmesh.core.transaction import Table, Transaction
+from chanmesh.model.clearance import ClearanceMode
+from chanmesh.model.document import Document
+
+NO_STATE = StateView({}, Document("", {}), {})
+
+
+def _add_channels(channels: tuple[int, ...], *added: int | None) -> tuple[int, ...]:
+    return tuple(sorted({*channels, *(each for each in added if each is not None)}))
+
+
+class OwnCells:
+    def __init__(
+        self, transaction: Transaction, state: StateView | None, epoch: int, wall_clock: Callable[[], float]
+    ) -> None:
+        self._transaction = transaction
+        self._wall_clock = wall_clock
+        self._stored_header = transaction.load(HEADER_KEY, Header)
+        self.is_stored = self._stored_header is not None
+        self.header = copy(self._stored_header) or Header()
+        self.rows = Table(transaction, CELL_PREFIX, str, CellRow)
+        self.state = state or NO_STATE
+        self.state_epoch = epoch
+        """No later epoch has changed a target or a rule."""
+        self.is_witnessed = False
+        """Since the start, a client has compared its last run with the store's."""
+        self.change_count = 0
+        self.retargeted_cells: dict[str, None] = {}
+        """The cells whose blockers may have changed, until the reader takes them."""
+        self.report_peers: dict[str, bool] = {}
+        """The neighbours that are owed a report, each with whether it needs an acknowledgement."""
+
+    def get_target(self, cell: str) -> int | None:
+        return self.state.targets.get(cell)
+
+    def get_reported_channels(self, cell: str) -> set[int] | None:
+        """Return the claims and the target of `cell`, or None if its channel is unknown."""
+        row, target = self.rows.get(cell), self.get_target(cell)
+        if row is not None and row.is_unknown:
+            return None
+        return (row.collect_claims() if row else set()) | (set() if target is None else {target})
+
+    def save_header(self) -> None:
+        if self.header != self._stored_header and (self.state is not NO_STATE or self.header != Header()):
+            self._stored_header = copy(self.header)
+            self._transaction.put(HEADER_KEY, self._stored_header)
+
+    def _read_clock_ms(self) -> int:
+        return int(self._wall_clock() * 1000)
+
+    def _put_row(self, cell: str, row: CellRow, previous: set[int] | None) -> None:
+        """Store `row`. `previous` is the result of `get_reported_channels` before the change."""
+        target, old_row = self.get_target(cell), self.rows.get(cell)
+        is_settled = row.confirmed == target and not (row.is_unknown or row.instructions)
+        if is_settled and row.collect_claims() <= {target}:
+            self.rows.remove(cell)
+        else:
+            self.rows.put(cell, row)
+        if old_row is None or cell not in self.rows or old_row.is_new != row.is_new:
+            self.retargeted_cells[cell] = None
+        self.change_count += 1
+        self._transaction.require_sync()
+        # The clock keeps the versions of a replaced store above those of the lost one.
+        self.header.version = max(self.header.version + 1, self._read_clock_ms())
+        if (channels := self.get_reported_channels(cell)) is None:
+            return
+        needs_ack = previous is None or not channels <= previous
+        if needs_ack or channels != previous:
+            for peer in row.peers or self.state.peers_by_cell.get(cell, ()):
+                self.report_peers[peer] = needs_ack or self.report_peers.get(peer, False)
+
+    def _update_row(self, cell: str, row: CellRow) -> None:
+        self._put_row(cell, row, self.get_reported_channels(cell))
+
+    # Epochs
+
+    def apply_state(self, state: StateView | None, epoch: int) -> None:
+        old = self.state
+        if self.header.is_lost or state is None:
+            self.header.is_lost |= old is not NO_STATE
+            self.state = NO_STATE
+            return
+        changed = {
+            cell: self.get_reported_channels(cell)
+            for cell in ({**old.targets, **state.targets} if state.targets != old.targets else ())
+            if old.targets.get(cell) != state.targets.get(cell)
+        }
+        if changed and self.header.mode == "whole" and not self.find_stale_claims():
+            self.record_whole_epoch(self.state_epoch)
+        if changed or state.document.rules != old.document.rules:
+            self.state_epoch, self.change_count = epoch, self.change_count + 1
+        self.state = state
+        for cell, previous in changed.items():
+            row, target = self._retarget_cell(cell, old), state.targets.get(cell)
+            if previous is not None:  # The neighbours learn the new target from the log.
+                previous |= set() if cell in old.targets else row.collect_claims()  # It is shared anew.
+                previous |= set() if target is None else {target}
+            self.retargeted_cells[cell] = None
+            self._put_row(cell, row, previous)
+
+    def _retarget_cell(self, cell: str, old: StateView) -> CellRow:
+        row, old_target = self.rows.get(cell), old.targets.get(cell)
+        current = self.state.document.cells[cell].current if old_target is None else None
+        if row is None and old_target is None:
+            return CellRow(current, self._wall_clock(), is_new=current is None)
+        row = replace(row or CellRow(old_target, self._wall_clock()), is_forced=False, peers=(), couplings=())
+        if old_target is None:  # It is added again before its removal was confirmed.
+            row = replace(row, manual_targets=_add_channels(row.manual_targets, current))
+        elif old_target != row.confirmed and self.header.mode == "manual":
+            row = replace(row, manual_targets=_add_channels(row.manual_targets, old_target))
+        elif old_target != row.confirmed and not self.is_witnessed:
+            row = replace(row, unwitnessed_targets=_add_channels(row.unwitnessed_targets, old_target))
+        if cell in self.state.targets:
+            return row
+        couplings = tuple(each for each in list_couplings(old.document) if cell in each.cells)
+        return replace(row, peers=tuple(old.peers_by_cell.get(cell, ())), couplings=couplings)
+
+    def record_whole_epoch(self, epoch: int) -> None:
+        self.header.whole_epoch, self.header.whole_targets = epoch, dict(self.state.targets)
+
+    def find_stale_claims(self) -> dict[str, set[int] | None]:
+        """Return the channels other than its target that each cell may be on. None stands for any."""
+        stale = {
+            cell: None if row.is_unknown else row.collect_claims() - {self.get_target(cell)}
+            for cell, row in self.rows.items()
+        }
+        return {cell: channels for cell, channels in stale.items() if channels is None or channels}
+
+    # Losses
+
+    def record_loss(self, epoch: int) -> None:
+        """The store is old or empty, so its rows may lack any instruction and confirmation."""
+        self.header.loss_epoch, self.header.is_lost, self.state = epoch, True, NO_STATE
+        self.change_count += 1
+
+    def regain_state(self, state: StateView, epoch: int) -> None:
+        self.header.is_lost, self.state, self.state_epoch = False, state, epoch
+        self.rows.remove(*[cell for cell, row in self.rows.items() if not row.peers or cell in state.targets])
+        self.mark_unknown(self._read_clock_ms())
+
+    def mark_unknown(self, min_sequence: int) -> None:
+        """Make every cell unknown, and continue the runs above `min_sequence`."""
+        self.header.sequence = max(self.header.sequence, min_sequence)
+        self._transaction.require_sync()
+        for cell in {**self.state.targets, **self.rows}:
+            row = self.rows.get(cell) or CellRow(None, 0.0)
+            unknown = CellRow(None, self._wall_clock(), is_new=True, is_unknown=True)
+            self._update_row(cell, replace(unknown, peers=row.peers, couplings=row.couplings))
+
+    # Clients
+
+    def set_mode(self, mode: ClearanceMode) -> None:
+        was_manual = self.header.mode == "manual"
+        if mode == self.header.mode:
+            return
+        self.header.mode, self.change_count = mode, self.change_count + 1
+        self._transaction.require_sync()
+        for cell, row in list(self.rows.items()) if was_manual or mode == "manual" else ():
+            channels = (self.get_target(cell),) if was_manual else (each.channel for each in row.instructions)
+            targets = _add_channels(row.manual_targets, *channels)
+            self._update_row(cell, replace(row, instructions=(), manual_targets=targets))
+
+    def witness_sequence(self, last_sequence: int) -> None:
+        """Compare the store with a client that has seen the runs up to `last_sequence`."""
+        if last_sequence > self.header.sequence:
+            self.mark_unknown(max(last_sequence, self._read_clock_ms()))
+        was_witnessed, self.is_witnessed = self.is_witnessed, True
+        for cell, row in () if was_witnessed else list(self.rows.items()):
+            if row.unwitnessed_targets:
+                self._update_row(cell, replace(row, unwitnessed_targets=()))
+
+    def issue_instructions(self, channels: Mapping[str, int | None]) -> int:
+        """Claim `channels` for a new run, and return its sequence."""
+        sequence = self.header.sequence = self.header.sequence + 1
+        for cell, channel in channels.items():
+            row, first_sequence = self.rows[cell], sequence
+            earlier = row.instructions
+            if earlier and earlier[-1].channel == channel:
+                first_sequence, earlier = earlier[-1].first_sequence, earlier[:-1]
+            instruction = Instruction(channel, first_sequence, sequence)
+            self._update_row(cell, replace(row, instructions=(*earlier, instruction)))
+        return sequence
+
+    def list_run_cells(self, sequence: int) -> list[str]:
+        return [
+            cell
+            for cell, row in self.rows.items()
+            if any(sequence in (each.first_sequence, each.sequence) for each in row.instructions)
+        ]
+
+    def confirm_instruction(self, cell: str, sequence: int) -> None:
+        """The radio has followed run `sequence`. The instructions of later runs stay claimed."""
+        row = self.rows.get(cell)
+        for index, each in enumerate(row.instructions if row else ()):
+            if row and each.first_sequence <= sequence <= each.sequence:
+                self._confirm_channel(cell, row, each.channel, row.instructions[index + 1 :])
+
+    def confirm_channel(self, cell: str, channel: int | None) -> None:
+        """The radio is on `channel`. A run in progress can still move it."""
+        row = self.rows.get(cell) or CellRow(self.get_target(cell), self._wall_clock())
+        is_pending = row.stage is Stage.RUNNING and row.last_channel != channel
+        self._confirm_channel(cell, row, channel, row.instructions[-1:] if is_pending else ())
+
+    def _confirm_channel(
+        self, cell: str, row: CellRow, channel: int | None, remaining: tuple[Instruction, ...]
+    ) -> None:
+        is_new, peers = row.is_new and channel is None, row.peers
+        confirmed = CellRow(channel, row.since, is_new, is_forced=row.is_forced, instructions=remaining)
+        self._update_row(cell, replace(confirmed, peers=peers, couplings=row.couplings))
+
+    def end_instruction(self, cell: str, sequence: int, stage: Stage) -> bool:
+        """Return whether the last instruction of `cell` is that of run `sequence`, and has changed."""
+        row = self.rows.get(cell)
+        last = row and row.last_instruction
+        if not row or not last or last.sequence != sequence or last.stage is stage:
+            return False
+        self._update_row(
+            cell, replace(row, instructions=(*row.instructions[:-1], replace(last, stage=stage)))
+        )
+        return True
+
+    def force_cell(self, cell: str) -> None:
+        self._update_row(cell, replace(self.rows[cell], is_forced=True))

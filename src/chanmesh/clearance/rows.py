@@ -1,0 +1,119 @@
+"""The stored state of clearance. A cell without a row is on its target, and claims nothing else."""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from chanmesh.model.clearance import ClearanceMode
+from chanmesh.model.rules import Constraint
+
+PREFIX = "clearance/"
+HEADER_KEY = f"{PREFIX}header"
+CELL_PREFIX = f"{PREFIX}cell/"
+PEER_PREFIX = f"{PREFIX}peer/"
+UNACKNOWLEDGED_PREFIX = f"{PREFIX}unacknowledged/"
+
+
+class Header(Struct, gc=False, omit_defaults=True):
+    mode: ClearanceMode = "manual"
+    has_client: bool = False
+    """A client has asked for a run or for the cells' states. Until then, no neighbour is asked anything."""
+    sequence: int = 0
+    """The number of the last run."""
+    version: int = 0
+    """As in `ClaimReport`."""
+    loss_epoch: int = 0
+    """The last `CommittedView.loss_epoch` that was handled."""
+    is_lost: bool = False
+    """The cells of the next state in force are unknown."""
+    whole_epoch: int = 0
+    whole_targets: dict[str, int] = {}
+    """In the mode `whole`: the targets of `whole_epoch`, the last epoch to which all cells were cleared."""
+
+
+class Stage(IntEnum):
+    RUNNING = 0
+    DELIVERED = 1
+    FAILED = 2
+    LOST = 3
+    """The client no longer executes the run, and has not reported its outcome."""
+
+
+class Instruction(Struct, frozen=True, array_like=True, gc=False):
+    channel: int | None
+    first_sequence: int
+    sequence: int
+    """The first and the last of the consecutive runs of this cell that had `channel`."""
+    stage: Stage = Stage.RUNNING
+
+
+class Coupling(Struct, frozen=True, array_like=True, gc=False):
+    """What an own rule means for the order of retunings."""
+
+    cells: tuple[str, ...]
+    distance: int | None
+    """The distance of a `separation`. Any other rule ties its cells together on all channels."""
+
+
+class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
+    confirmed: int | None
+    since: float
+    is_new: bool = False
+    """The cell has never been on the air."""
+    is_unknown: bool = False
+    is_forced: bool = False
+    instructions: tuple[Instruction, ...] = ()
+    """The unconfirmed ones, oldest first."""
+    manual_targets: tuple[int, ...] = ()
+    """Earlier targets that the operator may have used without an instruction."""
+    unwitnessed_targets: tuple[int, ...] = ()
+    """Targets replaced between a start and its first client. A rolled-back store may have issued them."""
+    peers: tuple[str, ...] = ()
+    couplings: tuple[Coupling, ...] = ()
+    """For a removed cell, `peers` are the neighbours that it was shared with, and these are its rules."""
+
+    @property
+    def last_instruction(self) -> Instruction | None:
+        return self.instructions[-1] if self.instructions else None
+
+    @property
+    def stage(self) -> Stage | None:
+        return self.instructions[-1].stage if self.instructions else None
+
+    @property
+    def last_channel(self) -> int | None:
+        return self.instructions[-1].channel if self.instructions else self.confirmed
+
+    def collect_claims(self) -> set[int]:
+        """Return the channels that the cell may be on, unless `is_unknown`."""
+        channels = (self.confirmed, *(each.channel for each in self.instructions))
+        claims = {each for each in channels if each is not None}
+        return claims.union(self.manual_targets, self.unwitnessed_targets)
+
+
+class PeerCell(Struct, frozen=True, array_like=True, gc=False):
+    """The channels that a neighbour's cell may be on, besides its target."""
+
+    epoch: int
+    """The epoch of the last report of this cell."""
+    channels: dict[int, int]
+    """Channel to the first epoch whose report can release it."""
+
+
+class Tombstone(Struct, frozen=True, array_like=True, gc=False):
+    """A constraint that bound until `epoch` took `peer_cell` off the link. That cell may be on the air."""
+
+    epoch: int
+    own_cell: str
+    peer_cell: str
+    constraint: Constraint
+    name: str
+    is_own: bool
+
+
+class PeerRow(Struct, frozen=True, array_like=True, gc=False):
+    report: tuple[int, int] = (0, 0)
+    """(epoch, version) of the newest report."""
+    cells: dict[str, PeerCell] = {}
+    """A cell that is missing may be on any channel."""
+    tombstones: tuple[Tombstone, ...] = ()

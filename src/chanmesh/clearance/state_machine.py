@@ -1,0 +1,363 @@
+"""One operator's clearance. A driver builds it with each `Agent`, and steps it after that agent's steps.
+
+Two linked cells never start into a conflict. Of their two instructions, take the one of the later epoch. Its
+agent has applied the other's epoch, so its bound on the other cell has that instruction's channel, unless a
+report shows that the cell has left the channel or will never take it. Instructions of one epoch fit by P1.
+
+The rows share the agent's transactions, so they always describe the stored epoch. A driver replies to a
+client only once the writes of the next step are durable.
+"""
+
+import os
+from collections.abc import Callable, Collection, Mapping
+from math import inf
+
+from chanmesh import limits
+from chanmesh.clearance.blockers import BlockerTable
+from chanmesh.clearance.cycles import CycleBreaker
+from chanmesh.clearance.exchange import ClaimExchange
+from chanmesh.clearance.gate import Gate
+from chanmesh.clearance.neighbour_claims import NeighbourClaims
+from chanmesh.clearance.overdue import find_overdue
+from chanmesh.clearance.own_cells import OwnCells
+from chanmesh.clearance.rows import PREFIX, Stage
+from chanmesh.clearance.runs import RunScheduler
+from chanmesh.core.agent.committed_view import CommittedView
+from chanmesh.core.io import AgentOutput, StoreReader
+from chanmesh.core.transaction import MemoryRows, Transaction
+from chanmesh.errors import ConflictError, InputError
+from chanmesh.model.clearance import (
+    CellStatus,
+    ClearanceMode,
+    ClearanceStatus,
+    RetuningCounts,
+    Run,
+    RunOutcome,
+)
+from chanmesh.wire.clearance import ClaimAck, ClaimReport, ClaimRequest, ClearanceMessage, Probe, ProbeAnswer
+
+CLIENT_TIMEOUT_S = 60.0
+"""For this long after a client has asked for a run, the cells count as ready to follow an instruction."""
+MAX_WINDOW_SLEEP_S = 60.0
+"""The wall clock can jump, so a window is checked at least this often."""
+MAX_WAITING_MESSAGE_COUNT = 50_000
+
+
+class Clearance:
+    def __init__(
+        self,
+        view: CommittedView,
+        store: StoreReader,
+        request_step: Callable[[], None],
+        clock: Callable[[], float],
+        wall_clock: Callable[[], float],
+        random_bytes: Callable[[int], bytes] = os.urandom,
+    ) -> None:
+        """`clock` is the clock of the steps. Call it before the agent's first step."""
+        self.version = 0
+        """Grows whenever `get_status` or `issue_run` may give another result."""
+        self._view = view
+        self._request_step = request_step
+        self._clock = clock
+        self._wall_clock = wall_clock
+        self._transaction = transaction = Transaction(MemoryRows(store.scan(PREFIX)))
+        self._cells = cells = OwnCells(transaction, view.get_state(), view.applied_epoch, wall_clock)
+        self._neighbours = neighbours = NeighbourClaims(transaction, view)
+        self._blockers = BlockerTable(view, cells, neighbours)
+        self._gate = Gate(view, cells, self._blockers, wall_clock)
+        self._runs = RunScheduler(cells, self._gate)
+        self._exchange = ClaimExchange(transaction, view, cells, neighbours, self._queue_message)
+        self._cycles = CycleBreaker(view, cells, neighbours, self._gate, random_bytes, self._queue_message)
+        self._inbox: list[tuple[str, ClearanceMessage]] = []
+        self._held_messages: dict[tuple[object, ...], tuple[int, str, ClaimRequest | Probe]] = {}
+        """(epoch, sender, message) until that epoch is applied. A repeated request replaces the last one."""
+        self._outbox: list[tuple[str, ClearanceMessage]] = []
+        self._synced_outbox: list[tuple[str, ClearanceMessage]] = []
+        self._changed_peers: dict[str, bool] = {}
+        """The peers whose blockers must be found again, each with whether more than a report has changed."""
+        self._has_event = True
+        self._seen: object = None
+        self._evaluated: object = None
+        self._client_deadline = self._evaluate_at = -inf
+        self._wake_at = inf
+        if not cells.is_stored:  # Only the rows that are written with a state can say otherwise.
+            neighbours.assume_targets()
+        if cells.header.has_client:
+            self._changed_peers = dict.fromkeys(view.list_linked_peers(), True)
+
+    # Events
+
+    def receive_peer(self, sender: str, message: ClearanceMessage) -> None:
+        if len(self._inbox) < MAX_WAITING_MESSAGE_COUNT:
+            self._inbox.append((sender, message))
+            self._has_event = True
+
+    def on_peer_reconnected(self, peer: str) -> None:
+        """Call it also when `peer` comes online."""
+        if self._cells.header.has_client:
+            self._exchange.on_peer_reconnected(peer, self._clock())
+            self._has_event = True
+
+    # The operator's requests
+
+    def is_settling(self) -> bool:
+        """Return whether the first request or probe of a waiting cell is unanswered."""
+        self._evaluate_for_client()
+        return self._is_current and self._has_open_query
+
+    @property
+    def _has_open_query(self) -> bool:
+        blocked = self._blockers.waits_for_report
+        return self._cycles.has_first_wave or any(map(blocked, self._exchange.unanswered))
+
+    def get_status(self) -> ClearanceStatus:
+        self._evaluate_for_client()
+        cells, header, stops = self._cells, self._cells.header, self._cycles.stops
+        if header.is_lost:
+            statuses = dict.fromkeys(
+                self._view.saved_document.cells, CellStatus("unknown", None, None, False)
+            )
+        else:
+            names = {**cells.state.targets, **cells.rows}
+            statuses = {name: self._gate.describe_cell(name, name in stops) for name in names}
+        return ClearanceStatus(header.mode, self._view.applied_epoch, header.sequence, statuses)
+
+    def issue_run(
+        self,
+        mode: ClearanceMode,
+        running: Collection[int],
+        last_sequence: int = 0,
+        is_confirming: bool = False,
+    ) -> Run | None:
+        """Return the cells that are clear and due, if there are any.
+
+        `running` has the runs that the client still executes, and `last_sequence` is the last that it saw.
+        With `is_confirming`, the cells of runs that were only delivered are cleared again.
+        """
+        if mode == "manual":
+            raise InputError("mode is 'manual'; expected 'whole' or 'per_cell'")
+        now, cells = self._clock(), self._cells
+        self._client_deadline = now + CLIENT_TIMEOUT_S
+        cells.set_mode(mode)
+        if self._is_current:
+            cells.witness_sequence(last_sequence)
+            self._runs.abandon_runs(running, is_confirming)
+        self._evaluate_for_client()
+        epoch = self._view.applied_epoch
+        run = self._runs.issue_run(self._cycles.stops, epoch, now) if self._is_current else None
+        if self._transaction.needs_sync:
+            self._schedule_step()
+        return run
+
+    def finish_run(self, sequence: int, outcome: RunOutcome, cells: Collection[str] | None = None) -> None:
+        """Record the outcome for `cells`, by default all of the run. A repeated call changes nothing."""
+        names = self._cells.list_run_cells(sequence) if cells is None else cells
+        self._runs.finish_run(sequence, outcome, names, self._clock())
+        self._schedule_step()
+
+    def confirm_channels(self, channels: Mapping[str, int | None]) -> None:
+        """Record what is really on the air. None is off."""
+        for cell, channel in channels.items():
+            self._check_cell(cell)
+            if channel is not None and not 0 <= channel <= limits.MAX_CHANNEL:
+                raise InputError(f"cell {cell!r}: channel is {channel}; expected 0 to {limits.MAX_CHANNEL}")
+        for cell, channel in channels.items():
+            self._cells.confirm_channel(cell, channel)
+        self._schedule_step()
+
+    def confirm_assignment(self, assignment: Mapping[str, int]) -> None:
+        """Record that every cell is on its channel of `assignment`, and off if that has none."""
+        self._check_state()
+        names = {**self._cells.state.targets, **self._cells.rows}
+        self.confirm_channels({cell: assignment.get(cell) for cell in names})
+
+    def force_cell(self, cell: str) -> None:
+        """Clear `cell` for its present target, whatever its window and its neighbours' claims and consent."""
+        self._check_cell(cell)
+        if (row := self._cells.rows.get(cell)) is not None and row.is_unknown:
+            raise ConflictError(f"the channel of cell {cell!r} is unknown; confirm it first")
+        if row is not None:
+            self._cells.force_cell(cell)
+            self._schedule_step()
+
+    def count_retunings(self) -> RetuningCounts:
+        """Unlike `get_status`, it makes the agent ask no neighbour."""
+        wall_time, rows = self._wall_clock(), self._cells.rows.values()
+        overdue = find_overdue(self._view, self._cells, wall_time)
+        unknown_count = sum(row.is_unknown for row in rows)
+        return RetuningCounts(
+            overdue.cell_count,
+            max(wall_time - overdue.since, 0.0),
+            sum(row.stage is Stage.FAILED for row in rows),
+            len(self._view.saved_document.cells) if self._cells.header.is_lost else unknown_count,
+        )
+
+    def set_manual_mode(self) -> None:
+        self._cells.set_mode("manual")
+        self._schedule_step()
+
+    def _check_state(self) -> None:
+        if self._cells.header.is_lost:
+            raise ConflictError("the agent has no channels in force; repeat the request once it has")
+
+    def _check_cell(self, cell: str) -> None:
+        self._check_state()
+        if cell not in self._cells.rows and self._cells.get_target(cell) is None:
+            raise InputError(f"cell {cell!r} is not in the document in force")
+
+    def _evaluate_for_client(self) -> None:
+        version = self.version
+        if not self._cells.header.has_client:
+            self._cells.header.has_client = True
+            self._changed_peers = dict.fromkeys(self._view.list_linked_peers(), True)
+        self._evaluate(self._clock())
+        if self.version != version:
+            self._schedule_step()
+
+    def _schedule_step(self) -> None:
+        self._has_event = True
+        self._request_step()
+
+    # Stepping
+
+    @property
+    def _is_current(self) -> bool:
+        return self._view.is_current and not self._cells.header.is_lost
+
+    def _queue_message(self, peer: str, message: ClearanceMessage) -> None:
+        self._outbox.append((peer, message))
+
+    def step(self, now: float, output: AgentOutput) -> list[tuple[str, ClearanceMessage]]:
+        """Add to the `output` of the agent's step, and return the messages that may be sent at once."""
+        view, messages = self._view, self._synced_outbox
+        self._apply_commits()
+        seen = (view.applied_epoch, view.is_current, view.saved_revision)
+        if self._has_event or now >= self._wake_at or seen != self._seen:
+            self._seen, self._synced_outbox = seen, []
+            self._handle_events(now)
+            self._cells.save_header()
+            disclosure_writes, self._exchange.disclosure_writes = self._exchange.disclosure_writes, {}
+            output.disclosure_writes |= disclosure_writes
+            output.writes |= self._transaction.take_writes()
+            output.needs_sync |= self._transaction.needs_sync
+            self._transaction.needs_sync = False
+            if output.needs_sync or output.disclosure_writes:  # The next step begins after the sync.
+                self._synced_outbox = self._outbox
+            else:
+                messages += self._outbox
+            self._outbox, self._has_event = [], False
+            if self._synced_outbox or view.is_catching_up:
+                self._wake_at = now
+        if self._wake_at < (inf if output.wake_at is None else output.wake_at):
+            output.wake_at = self._wake_at
+        return messages
+
+    def _apply_commits(self) -> None:
+        view, cells = self._view, self._cells
+        if view.loss_epoch > cells.header.loss_epoch:
+            self._has_event = True
+            cells.record_loss(view.loss_epoch)
+        for epoch, state, links in view.take_commits():
+            cells.apply_state(state, epoch)
+            for peer, old, new in links:
+                self._neighbours.apply_link(peer, old, new, epoch)
+                if cells.header.has_client:
+                    self._changed_peers[peer] = True
+            self._has_event = True
+        if cells.header.is_lost and view.is_current and (state := view.get_state()) is not None:
+            cells.regain_state(state, view.applied_epoch)
+            self._neighbours.forget_reports(view.applied_epoch)
+            self._changed_peers = dict.fromkeys(view.list_linked_peers(), True)
+            self._has_event = True
+
+    def _handle_events(self, now: float) -> None:
+        inbox, self._inbox = self._inbox, []
+        for sender, message in inbox:
+            if isinstance(message, ClaimReport):
+                self._exchange.receive_report(sender, message)
+                if self._cells.header.has_client:
+                    self._changed_peers.setdefault(sender, False)
+            elif isinstance(message, ClaimAck):
+                self._exchange.receive_ack(sender, message)
+            elif (
+                not isinstance(message, ProbeAnswer) and len(self._held_messages) < MAX_WAITING_MESSAGE_COUNT
+            ):
+                self._hold_message(sender, message)
+        self._evaluate(now)
+        self._exchange.record_owed_reports(now)
+        self._wake_at = self._evaluate_at
+        if not self._is_current:
+            return
+        self._answer_messages(now)
+        for sender, message in inbox:
+            if isinstance(message, ProbeAnswer):
+                self._cycles.receive_answer(sender, message)
+                self._evaluate(now)
+        self._cycles.start_waves(now)
+        self._exchange.send_messages(now)
+        self._evaluate(now)
+        self._wake_at = min(
+            self._evaluate_at, self._exchange.get_wake_time(), self._cycles.timers.get_next_time()
+        )
+
+    def _hold_message(self, sender: str, message: ClaimRequest | Probe) -> None:
+        if isinstance(message, ClaimRequest):
+            epoch, key = message.epoch, (sender, "", 0)
+        else:
+            epoch, key = message.wave.epoch, (sender, message.cell, message.visit_id)
+        self._held_messages[key] = (epoch, sender, message)
+        if epoch > self._view.applied_epoch:
+            self._view.request_catch_up()
+
+    def _answer_messages(self, now: float) -> None:
+        for key, (epoch, sender, message) in list(self._held_messages.items()):
+            if epoch > self._view.applied_epoch:
+                continue
+            del self._held_messages[key]
+            if isinstance(message, ClaimRequest):
+                self._exchange.receive_request(sender)
+            else:
+                self._cycles.receive_probe(sender, message, now)
+
+    def _evaluate(self, now: float) -> None:
+        """Bring the blockers, the gate and the cycles up to date. Without a client, nothing reads them."""
+        view, cells = self._view, self._cells
+        retargeted, cells.retargeted_cells = cells.retargeted_cells, {}
+        if not cells.header.has_client:
+            self._evaluate_at = inf
+            return
+        redeclared = view.take_redeclared_peers()
+        peers, self._changed_peers = self._changed_peers, {}
+        peers |= dict.fromkeys(redeclared or (), True)
+        for cell in retargeted:
+            named = view.list_declared_peers(cell) if cell in cells.rows else ()
+            peers |= dict.fromkeys((*named, *self._blockers.by_cell.get(cell, ())), True)
+        is_changed = redeclared is not None or now >= self._evaluate_at
+        for peer, is_new_need in peers.items():
+            link = view.get_link(peer)
+            is_changed |= self._blockers.update_peer(peer, link) or is_new_need
+            is_needed = (
+                link is not None
+                and link.is_verified
+                and (self._blockers.waits_for_report(peer) or self._neighbours.lacks_report(peer, link))
+            )
+            self._exchange.set_report_needed(peer, is_needed, is_new_need, now)
+        is_ready = self._is_current and (cells.header.mode == "manual" or now < self._client_deadline)
+        evaluated = (
+            cells.change_count,
+            self._is_current,
+            is_ready,
+            len(self._cycles.stops),
+            self._has_open_query,
+        )
+        if not is_changed and evaluated == self._evaluated:
+            return
+        window_delay_s = self._gate.update_cells() - self._wall_clock()
+        self._cycles.update_cells(is_ready, now)
+        self._evaluated = (*evaluated[:3], len(self._cycles.stops), self._has_open_query)
+        self._evaluate_at = min(
+            now + min(max(window_delay_s, 0.001), MAX_WINDOW_SLEEP_S) if window_delay_s < inf else inf,
+            self._runs.get_retry_time(now),
+            self._client_deadline if cells.rows and now < self._client_deadline else inf,
+        )
+        self.version += 1

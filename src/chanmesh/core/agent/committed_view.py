@@ -1,0 +1,161 @@
+"""All that `chanmesh.clearance` sees of an agent. Nothing here changes an epoch, a vote or a result."""
+
+from collections.abc import Iterator, Mapping
+from functools import cached_property
+from typing import NamedTuple
+
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.state import Link, map_values
+from chanmesh.core.agent.storage.commit_feed import OwnState
+from chanmesh.model.document import Document
+from chanmesh.model.rules import Constraint
+from chanmesh.model.terms import have_same_terms
+from chanmesh.search.interface import BoundConstraint
+from chanmesh.wire.control import Standing
+
+__all__ = ["BoundConstraint", "Commit", "CommittedView", "LinkView", "StateView"]
+
+
+class StateView(NamedTuple):
+    """An operator's state in force."""
+
+    targets: Mapping[str, int]
+    document: Document
+    peers_by_cell: Mapping[str, list[str]]
+
+
+class LinkView:
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self.is_verified = not link.state
+        self.own_cells = link.own.declaration.cells
+
+    @cached_property
+    def peer_targets(self) -> dict[str, int]:
+        return map_values(self._link.peer)
+
+    @cached_property
+    def constraints(self) -> list[BoundConstraint]:
+        return bind_constraints(self._link.own.declaration, self._link.peer.declaration)
+
+    def has_same_peer_end(self, other: "LinkView") -> bool:
+        return self._link.peer == other._link.peer and self.is_verified == other.is_verified
+
+
+class Commit(NamedTuple):
+    epoch: int
+    state: StateView | None
+    links: list[tuple[str, LinkView | None, LinkView | None]]
+    """(peer, previous link, link) for each link that `epoch` has changed."""
+
+
+def _view_state(state: OwnState | None) -> StateView | None:
+    return state and StateView(state.values, state.declarations.document, state.declarations.peers_by_cell)
+
+
+def _view_link(link: Link | None) -> LinkView | None:
+    return None if link is None else LinkView(link)
+
+
+class CommittedView:
+    def __init__(self, context: AgentContext, session: LeaderSession) -> None:
+        self.operator = context.operator
+        self._context = context
+        self._committed = context.committed
+        self._session = session
+        self._taken = (self._committed.header.values, self._committed.index)
+        self._compared: tuple[DeclarationIndex, DeclarationIndex] | None = None
+        self._compared_revision = context.revisions.saved
+
+    @property
+    def applied_epoch(self) -> int:
+        return self._committed.header.applied_epoch
+
+    @property
+    def is_current(self) -> bool:
+        """Whether a state is in force, and a leader has found since the start that this store holds it."""
+        return bool(self._session.id) and self._committed.is_in_force
+
+    @property
+    def loss_epoch(self) -> int:
+        """The last epoch in which this store was found to be old or empty. 0 if it never was."""
+        return self.applied_epoch if self._committed.header.standing is Standing.LOST else 0
+
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether the agent's next step sends a request to the leader."""
+        return self._session.is_sync_requested and self._session.is_connected
+
+    @property
+    def saved_revision(self) -> object:
+        return self._context.revisions.saved
+
+    @property
+    def saved_document(self) -> Document:
+        return self._context.revisions.saved_document
+
+    def get_state(self) -> StateView | None:
+        return _view_state(self._committed.get_own_state())
+
+    def get_link(self, peer: str) -> LinkView | None:
+        return _view_link(self._committed.links.get(peer))
+
+    def list_linked_peers(self) -> list[str]:
+        return list(self._committed.links)
+
+    def take_commits(self) -> list[Commit]:
+        """Return the changes since the last call. One outside the log is dated by the applied epoch."""
+        committed = self._committed
+        feed, (values, index) = committed.feed, self._taken
+        is_changed = values is not committed.header.values or index is not committed.index
+        if not (feed.entries or is_changed or feed.has_open_changes):
+            return []
+        committed.close_epoch(self.applied_epoch)
+        entries, feed.entries, self._taken = feed.entries, [], (committed.header.values, committed.index)
+        return [
+            Commit(epoch, _view_state(state), [(peer, _view_link(a), _view_link(b)) for peer, a, b in links])
+            for epoch, state, links in entries
+        ]
+
+    # The constraints that the saved document or the one in force declares
+
+    def _get_indexes(self) -> tuple[DeclarationIndex, DeclarationIndex]:
+        return self._committed.index, self._committed.get_index(self._context.revisions.saved)
+
+    def take_redeclared_peers(self) -> list[str] | None:
+        """Return the peers whose declarations have changed since the last call, or None without a change."""
+        previous, saved = self._compared, self._context.revisions.saved
+        if previous and previous[0] is self._committed.index and saved == self._compared_revision:
+            return None
+        self._compared, self._compared_revision = self._get_indexes(), saved
+        if previous is None:
+            return [peer for index in self._compared for peer in index.declarations]
+        return [
+            peer for a, b in zip(previous, self._compared, strict=True) for peer in b.find_changed_peers(a)
+        ]
+
+    def list_declared_peers(self, cell: str) -> list[str]:
+        return [peer for index in self._get_indexes() for peer in index.peers_by_cell.get(cell, ())]
+
+    def iterate_unbound(self, peer: str, link: LinkView | None) -> Iterator[tuple[str, Constraint]]:
+        """Yield the own constraints on `peer` whose terms do not bind on `link`, from both documents."""
+        bound = {each.name: each.constraint for each in link.constraints if each.is_own} if link else {}
+        for index in self._get_indexes():
+            declaration = index.declarations.get(peer)
+            for name, constraint in declaration.constraints if declaration else ():
+                if not have_same_terms(bound.get(name), constraint):
+                    yield name, constraint
+
+    # The only two effects
+
+    def request_catch_up(self) -> None:
+        """The next step asks the leader for the latest epoch."""
+        self._session.request_catch_up()
+
+    def record_disclosure(self, peer: str, cell: str, channel: int) -> dict[str, bytes]:
+        """Return the rows that must be durable before `peer` is shown `channel`. Call it between steps."""
+        self._context.disclosure.add_channel(peer, cell, channel)
+        return self._context.transaction.take_disclosure_writes()

@@ -1,0 +1,64 @@
+"""Messages between neighbours about what may be on the air. Any of them may be lost, repeated or late."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from chanmesh import limits
+from chanmesh.wire.fields import CellName, Channel, Counter
+
+Claims = Annotated[tuple[Channel, ...], Meta(max_length=2 * limits.MAX_CHANNEL_COUNT)]
+
+
+class ClaimRequest(Struct, frozen=True, array_like=True, tag=32, gc=False):
+    """Asks for a `ClaimReport` of `epoch` or later."""
+
+    epoch: Counter
+
+
+class ClaimReport(Struct, frozen=True, array_like=True, tag=33, gc=False):
+    """From now on, each cell is only on a channel of `claims`, or on its target of an epoch after `epoch`."""
+
+    epoch: Counter
+    version: Counter
+    """Orders the reports of one epoch."""
+    claims: Annotated[dict[CellName, Claims | None], Meta(max_length=2 * limits.MAX_CELL_COUNT)]
+    """For each shared cell, and each removed one that may be on the air. None if its channel is unknown."""
+    needs_ack: bool = False
+    """It has a channel that the earlier reports may exclude, so it is repeated until a `ClaimAck`."""
+
+
+class ClaimAck(Struct, frozen=True, array_like=True, tag=34, gc=False):
+    version: Counter
+
+
+class Wave(Struct, frozen=True, array_like=True, gc=False):
+    """One search for a cycle of cells that wait for each other. It names neither a cell nor an operator."""
+
+    token: Counter
+    """The initiator's priority. The cell of a cycle with the highest token goes off."""
+    number: Counter
+    """Random."""
+    epoch: Counter
+
+
+class Probe(Struct, frozen=True, array_like=True, tag=35, gc=False):
+    """The sender's `waiting_cell` waits for the receiver's `cell`, and for nothing but other cells."""
+
+    wave: Wave
+    visit_id: Counter
+    """Random. It stands for the sender's cell that forwards the wave, which may be private."""
+    waiting_cell: CellName
+    cell: CellName
+
+
+class ProbeAnswer(Struct, frozen=True, array_like=True, tag=36, gc=False):
+    visit_id: Counter
+    cell: CellName
+    is_agreed: bool
+    """`cell`, and every cell that it waits for, retunes as soon as its channel is free."""
+    has_cycle: bool = False
+    """One of those cells waits for the initiator."""
+
+
+ClearanceMessage = ClaimRequest | ClaimReport | ClaimAck | Probe | ProbeAnswer
