@@ -34,6 +34,7 @@ from chanmesh.model.replies import ErrorReply, WriteReply
 from chanmesh.model.result import AgentStatus, ConsentRequest, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.net.http_client import Reply, create_session, send_signed_request
+from chanmesh.radio_client import RadioClient
 
 T = TypeVar("T")
 
@@ -92,6 +93,7 @@ class AgentClient:
             raise InputError("token must be printable ASCII text")
         self.url = url.rstrip("/")
         self.operator = validate_operator_name(operator)
+        self.radios = RadioClient(self._send_request)
         self._token = token
         self._find_url = find_url
         self._session = session

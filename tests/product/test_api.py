@@ -102,6 +102,11 @@ def test_every_operation_succeeds_with_the_token_only(url, backend, method, temp
         "consent": {"decision": "accept", "constraints": []},
         "what-if": {"document": DOCUMENT},
         "channels": {"text": "1-3"},
+        "instructions": {},
+        "confirm": {"channels": {"north": None}},
+        "clear": {"cell": "north", "force": True},
+        "mode": {"mode": "manual"},
+        "release": {"watcher": "w"},
     }
     path = template.format(operator="alder")
     body = None if method == "GET" else bodies.get(path.rpartition("/")[2], DOCUMENT)

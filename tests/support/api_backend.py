@@ -16,6 +16,7 @@ from chanmesh.model.consent import ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.replies import WriteReply
 from chanmesh.model.result import AgentStatus, InForce, Result
+from tests.support.memory_radios import MemoryRadios
 
 DOCUMENT = {
     "operator": "alder",
@@ -35,6 +36,7 @@ class MemoryBackend:
         self.operator = operator
         self.token = f"token-of-{operator}"
         self.is_ready = True
+        self.radios = MemoryRadios(self)
         self.revision = 0
         self.document = Document(operator, {})
         self.results = [Result(operator, 0, 0, "pending", saved_revision=0)]

@@ -64,6 +64,13 @@ def add_durable_state(runner: AgentRunner, status: AgentStatus) -> AgentStatus:
     )
 
 
+def add_stored_lists(core: Agent, result: Result) -> Result:
+    """Give a pending `result` the unbound and excluded constraints of its epoch."""
+    if result.status == "pending" and (stored := core.history.find_result(result.epoch)) is not None:
+        return replace(result, unbound=stored.unbound, excluded=stored.excluded)
+    return result
+
+
 async def read_result(
     runner: AgentRunner, epoch: int | None, after: int | None, revision: int | None, timeout_s: float | None
 ) -> Result:
@@ -74,8 +81,7 @@ async def read_result(
     """
     result = await _find_result(runner, epoch, after, revision, timeout_s)
     core = runner.get_core()
-    if result.status == "pending" and (stored := core.history.find_result(result.epoch)) is not None:
-        result = replace(result, unbound=stored.unbound, excluded=stored.excluded)
+    result = add_stored_lists(core, result)
     await runner.wait_for_durable_epoch(result.epoch)
     if runner.core is core:
         return result

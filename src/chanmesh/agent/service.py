@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from chanmesh.agent import consent, protections
 from chanmesh.agent.api.backend import Edit, Idempotency
 from chanmesh.agent.memory import estimate_growth_bytes, require_memory, translate_memory_error
+from chanmesh.agent.radio_service import RadioService
 from chanmesh.agent.reads import add_durable_state, establish_read, list_durable_retunings, read_result
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.write_effects import load_changes, store_changes
@@ -102,6 +103,7 @@ class AgentService:
     ) -> None:
         self.operator = runner.operator
         self.token = token
+        self.radios = RadioService(runner, self.get_band_plan)
         self._runner = runner
         self._directory = directory
         self._get_connectivity = get_connectivity

@@ -141,7 +141,7 @@ def answer_locally(
         if doubt:
             return replace(result, declarers={}, reason=doubt)
         if is_first and index.declarations:
-            result = replace(result, status="fits_alone", unbound=())
+            result = replace(result, status="fits_alone")
         else:
             result = replace(result, status="fits")
         return add_retunings(replace(result, assignment=outcome), document, values)

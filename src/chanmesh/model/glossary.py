@@ -45,6 +45,23 @@ RETUNING_CAUSES = {
     "unknown": "an unrecorded cause",
 }
 
+CELL_STATES = {
+    "on_air": "confirmed on its target",
+    "retune_due": "no other cell is in the way, and the retuning is not confirmed yet",
+    "failed": "its retuning failed, so its old and new channels both stay reserved",
+    "waiting": "another cell may still be on a conflicting channel",
+    "scheduled": "it waits for a retuning window",
+    "needs_consent": "it has never been on the air, and a constraint that it declares is unbound",
+    "off": "switched off until its target is free",
+    "unknown": "the agent has lost what it transmits, so it needs a confirmation",
+}
+
+CLEARANCE_MODES = {
+    "manual": "nothing stops a radio that takes a target before it may transmit, which can start a conflict",
+    "whole": "the cells that are on an old channel are cleared together",
+    "per_cell": "each cell is cleared by itself",
+}
+
 MEMBER_CONDITIONS = {
     "unavailable": "cannot write to its disk, or has lost its data",
     "outside_band_plan": "transmits on a channel outside the band plan",
@@ -64,6 +81,8 @@ GLOSSARY = {
     "UNVERIFIED_ADVICE": UNVERIFIED_ADVICE,
     "CONSENT_STATES": CONSENT_STATES,
     "RETUNING_CAUSES": RETUNING_CAUSES,
+    "CELL_STATES": CELL_STATES,
+    "CLEARANCE_MODES": CLEARANCE_MODES,
     "MEMBER_CONDITIONS": MEMBER_CONDITIONS,
 }
 """The exports of the pages' module /common/glossary.js."""

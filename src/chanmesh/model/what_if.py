@@ -5,13 +5,17 @@ from math import ceil
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from chanmesh.model.consent import ConsentChange
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 
-WhatIfStatus = Literal["fits", "fits_alone", "retunes_neighbours", "unsatisfiable", "undecided"]
-"""`fits_alone`: the rules have a solution, and the neighbours' channels are unknown before the first save."""
+WhatIfStatus = Literal["fits", "fits_alone", "retunes_neighbours", "unchecked", "unsatisfiable", "undecided"]
+"""`fits_alone`: the rules have a solution, and the neighbours' channels are unknown before the first save.
+
+`unchecked`: the solution that was found leaves out the constraints in `WhatIfResult.unbound`.
+"""
 
 BUDGET_WINDOW_S = 7 * 86_400.0
 BUDGET_FRACTION = 0.25
@@ -34,11 +38,11 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     retuned: dict[str, tuple[int, int]] = {}
     """Cell to (channel in force, new channel), for the own cells that would move."""
     retuned_neighbour_count: int = 0
-    """With `retunes_neighbours`: how many other operators would retune."""
+    """With `retunes_neighbours` or `unchecked`: how many other operators would retune."""
     explanation: Explanation | None = None
     """With `unsatisfiable`, or a `reason` of `describe_swap`: this operator's part in the contradiction."""
     unbound: tuple[str, ...] = ()
-    """The own constraints that the answer leaves out, because the neighbour has not consented."""
+    """The own constraints that the answer leaves out, because consent to them is missing or unknown."""
     reason: str = ""
     """With `undecided`: the cause, as a sentence without a full stop."""
     is_local: bool = False
@@ -58,6 +62,11 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     requests: dict[str, NeighbourRequest] = {}
     released_neighbours: tuple[str, ...] = ()
     """The neighbours in a refuted or blocked change that a save can release, and that may retune cells."""
+
+
+def mark_unchecked(result: WhatIfResult) -> WhatIfResult:
+    """Return the answer for the operator. A solution without some constraints may not fit once they bind."""
+    return replace(result, status="unchecked") if result.assignment is not None and result.unbound else result
 
 
 def describe_swap(operators: Iterable[str]) -> str:

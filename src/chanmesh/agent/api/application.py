@@ -6,7 +6,7 @@ from functools import partial
 from aiohttp import web
 
 from chanmesh import limits
-from chanmesh.agent.api import documents
+from chanmesh.agent.api import documents, radios
 from chanmesh.agent.api.admission import Admission
 from chanmesh.agent.api.backend import Backend
 from chanmesh.agent.api.requests import check_query, parse_assignment_query
@@ -55,7 +55,7 @@ async def get_metrics(
     # Imported on demand: an agent that is never scraped saves the memory of prometheus_client.
     from chanmesh.agent.api.metrics import CONTENT_TYPE, render_metrics
 
-    body = render_metrics(service.get_status(), get_host_metrics())
+    body = render_metrics(service.get_status(), service.radios.count_retunings(), get_host_metrics())
     return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE})
 
 
@@ -103,6 +103,10 @@ def create_application(
             *(
                 web.get(f"{OPERATOR_PATH}/{name}", protect(partial(get_local_state, read)))
                 for name, read in LOCAL_READS.items()
+            ),
+            *(
+                web.route(method, f"{OPERATOR_PATH}/{name}", protect(handler))
+                for method, name, handler in radios.ROUTES
             ),
             web.get(f"{OPERATOR_PATH}/metrics", serve_metrics),
             web.get(f"{OPERATOR_PATH}/healthz", protect(get_readiness)),

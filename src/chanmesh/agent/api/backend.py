@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
+from chanmesh.agent.api.radio_backend import RadioBackend
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, ChangeKind, IncomingConstraint
 from chanmesh.model.document import Document
@@ -33,6 +34,9 @@ class Edit(NamedTuple):
 
 
 class Backend(Protocol):
+    @property
+    def radios(self) -> RadioBackend: ...
+
     @property
     def token(self) -> str: ...
 

@@ -26,6 +26,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS
 from chanmesh.model.parsing import check_fields, parse_document, require_object
 from chanmesh.model.replies import ErrorReply
+from chanmesh.model.what_if import mark_unchecked
 from chanmesh.net.responses import create_json_response
 
 DEFAULT_WHAT_IF_TIMEOUT_S = 30.0
@@ -203,7 +204,8 @@ async def run_what_if(request: web.Request, operator: str, service: Backend) -> 
     is_disclosing = parse_flag(request, "disclose")
     parse_edit = partial(_parse_what_if, operator, service.get_band_plan())
     edit = await _prepare_edit(service, await read_write_request(request), parse_edit)
-    return create_json_response(await service.run_what_if(edit, is_local, timeout_s, is_disclosing))
+    answer = await service.run_what_if(edit, is_local, timeout_s, is_disclosing)
+    return create_json_response(mark_unchecked(answer))
 
 
 async def convert_channels(request: web.Request, operator: str, service: Backend) -> web.Response:

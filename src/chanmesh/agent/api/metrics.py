@@ -7,6 +7,7 @@ from prometheus_client import PROCESS_COLLECTOR, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from chanmesh.model.clearance import RetuningCounts
 from chanmesh.model.result import AgentStatus
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -14,8 +15,20 @@ CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _STATES: tuple[str, ...] = get_args(get_type_hints(AgentStatus)["state"])
 
 
+def _list_retuning_gauges(counts: RetuningCounts) -> tuple[tuple[str, str, float], ...]:
+    return (
+        ("overdue_retunings", "Shared cells whose retuning is overdue.", counts.overdue_count),
+        ("overdue_retuning_age_seconds", "How long the first of them is overdue.", counts.overdue_age_s),
+        ("failed_retunings", "Cells whose last retuning failed.", counts.failed_count),
+        ("unknown_cells", "Cells whose channel on the air needs a confirmation.", counts.unknown_count),
+    )
+
+
 class StatusCollector(Collector):
-    def __init__(self, status: AgentStatus, host_metrics: Mapping[str, float]) -> None:
+    def __init__(
+        self, status: AgentStatus, retunings: RetuningCounts, host_metrics: Mapping[str, float]
+    ) -> None:
+        self._retunings = retunings
         self._host_metrics = host_metrics
         self._status = status
 
@@ -32,7 +45,7 @@ class StatusCollector(Collector):
             ("unbound_constraints", "Own constraints that do not bind.", len(status.unbound)),
             ("consent_requests", "Neighbours' constraints that need consent.", len(status.consent_requests)),
         )
-        for name, description, value in gauges:
+        for name, description, value in (*gauges, *_list_retuning_gauges(self._retunings)):
             gauge = GaugeMetricFamily(f"chanmesh_agent_{name}", description, labels=["operator"])
             gauge.add_metric([status.operator], value)
             yield gauge
@@ -54,5 +67,7 @@ class StatusCollector(Collector):
         yield from PROCESS_COLLECTOR.collect()
 
 
-def render_metrics(status: AgentStatus, host_metrics: Mapping[str, float]) -> bytes:
-    return generate_latest(StatusCollector(status, host_metrics))
+def render_metrics(
+    status: AgentStatus, retunings: RetuningCounts, host_metrics: Mapping[str, float]
+) -> bytes:
+    return generate_latest(StatusCollector(status, retunings, host_metrics))

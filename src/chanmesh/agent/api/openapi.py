@@ -6,6 +6,7 @@ from functools import cache
 import msgspec
 
 from chanmesh import limits
+from chanmesh.agent.api import radios_openapi
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, ConsentDecision, IncomingConstraint
 from chanmesh.model.document import Document
@@ -169,6 +170,21 @@ def _describe_conversion() -> Json:
     )
 
 
+def _describe_radio_operation(operation: radios_openapi.Operation, timeout: Json) -> Json:
+    fields: Json = (
+        {} if operation.body is None else {"requestBody": _describe_body(_refer_to(operation.body))}
+    )
+    if operation.timeout_description:
+        fields["parameters"] = [
+            _describe_parameter("query", "timeout", timeout, operation.timeout_description)
+        ]
+    reply = _describe_response("Its effects are durable.", _refer_to(operation.reply))
+    description = _describe_operation(
+        operation.identifier, operation.summary, reply, operation.errors, **fields
+    )
+    return {operation.method: description}
+
+
 def _describe_paths() -> Mapping[str, Json]:
     timeout: Json = {"type": "number", "exclusiveMinimum": 0, "maximum": limits.MAX_POLL_TIMEOUT_S}
     query = [
@@ -203,6 +219,9 @@ def _describe_paths() -> Mapping[str, Json]:
         **_describe_writes(),
         "what-if": {"post": _describe_what_if(timeout)},
         "channels": {"post": _describe_conversion()},
+        **{
+            name: _describe_radio_operation(each, timeout) for name, each in radios_openapi.OPERATIONS.items()
+        },
         **{name: {"get": read} for name, read in reads.items()},
     }
     operator = [_describe_parameter("path", "operator", {"type": "string"}, "The operator's name.")]
@@ -233,6 +252,7 @@ def build_description() -> Json:
         IncomingConstraint,
         Retuning,
         WhatIfResult,
+        *radios_openapi.STRUCTS,
     )
     _, schemas = msgspec.json.schema_components(structs, ref_template=_REFERENCE)
     return {

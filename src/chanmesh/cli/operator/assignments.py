@@ -1,7 +1,7 @@
 """`get`, `diff` and `export`: what is saved and what was decided."""
 
 import json
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -9,7 +9,7 @@ from typing import Any
 import click
 import msgspec
 
-from chanmesh.cli.operator import output
+from chanmesh.cli.operator import output, radio_output
 from chanmesh.cli.operator.changes import RESTORED_REASON, print_pending_protections
 from chanmesh.cli.operator.connection import (
     STATUS_EXIT_CODES,
@@ -23,6 +23,7 @@ from chanmesh.cli.operator.connection import (
     refresh_local_state,
     wait_for_revision,
 )
+from chanmesh.cli.operator.radios import print_instructions
 from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ChanmeshError, ExitCode, InputError, UndecidedError
@@ -30,8 +31,11 @@ from chanmesh.files import write_private_file
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section, refresh_current_channels
 from chanmesh.model.frequencies import UNIT_EXPONENTS, FrequencyUnit, format_decimal
+from chanmesh.model.instructions import RadioStatus
 from chanmesh.model.result import ConsentRequest, Result, compare_assignments
 from chanmesh.model.tables import format_csv
+
+MAX_READ_ATTEMPT_COUNT = 3
 
 
 async def read_last_known(client: AgentClient, timeout_s: float | None = None) -> Result:
@@ -54,6 +58,19 @@ async def _read_result(client: AgentClient, epoch: int | None, is_waiting: bool,
     if epoch is not None:
         raise click.UsageError("--wait cannot be combined with --epoch")
     return await wait_for_revision(client, (await client.get_status()).saved_revision, timeout_s)
+
+
+async def _read_cleared_result(
+    client: AgentClient, epoch: int | None, is_waiting: bool, timeout_s: float
+) -> tuple[Result, RadioStatus | None]:
+    """Return a result and, without `epoch`, the states of its targets. A commit in between repeats both."""
+    for _ in range(MAX_READ_ATTEMPT_COUNT):
+        result = await _read_result(client, epoch, is_waiting, timeout_s)
+        has_states = epoch is None and result.channels is not None
+        radios = await radio_output.try_read_radios(client) if has_states else None
+        if radios is None or radio_output.has_same_targets(radios, result):
+            break
+    return result, radio_output.select_matching_radios(radios, result)
 
 
 async def _list_requests(client: AgentClient) -> tuple[ConsentRequest, ...]:
@@ -125,6 +142,9 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         output.print_json(get_section(document, resource))
     elif resource == "cells":
         output.print_cells(document.cells, plan)
+        radios = await radio_output.try_read_radios(client)
+        radio_output.print_local_zone(radios, [cell.window for cell in document.cells.values()])
+        radio_output.print_cell_table(radios, plan)
     else:
         output.print_relations(resource.removesuffix("s"), getattr(document, resource).items(), plan)
         if resource == "constraints" and (incoming := await client.list_neighbour_constraints()):
@@ -144,7 +164,7 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
 @click.argument(
     "resource",
     default="assignment",
-    type=click.Choice(["assignment", "document", *SECTIONS, *CONSENT_SECTIONS, *_LISTINGS]),
+    type=click.Choice(["assignment", "instructions", "document", *SECTIONS, *CONSENT_SECTIONS, *_LISTINGS]),
 )
 @add_epoch_option
 @add_wait_option
@@ -154,15 +174,25 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
 async def get_command(
     client: AgentClient, resource: str, epoch: int | None, is_waiting: bool, timeout_s: float, is_json: bool
 ) -> ExitCode:
-    """Show the channels in force, the saved document, or what the neighbours ask and see."""
+    """Show the channels in force and on the air, the saved document, or what the neighbours ask and see.
+
+    `instructions` clears the cells that you can retune now, and lists them until you confirm them.
+    """
     if resource != "assignment":
         if epoch is not None or is_waiting:
             raise click.UsageError(f"--epoch and --wait apply to the assignment, not to the {resource}")
-        await _print_resource(client, resource, is_json)
+        if resource == "instructions":
+            await print_instructions(client, is_json)
+        else:
+            await _print_resource(client, resource, is_json)
         return ExitCode.DONE
-    result = await _read_result(client, epoch, is_waiting, timeout_s)
+    result, radios = await _read_cleared_result(client, epoch, is_waiting, timeout_s)
     plan, causes = await read_epoch_plan(client, epoch, is_json), await read_unbound_causes(client, result)
-    output.print_result(result, is_json, plan, causes)
+    radio_output.print_cleared_result(result, radios, is_json, plan, causes)
+    if epoch is not None and result.channels and not is_json:
+        output.print_line(
+            f"These are the targets of epoch {epoch}. `chanmesh get` says which may be used now."
+        )
     return STATUS_EXIT_CODES[result.status]
 
 
@@ -217,18 +247,31 @@ async def diff_command(
     return ExitCode.DONE
 
 
-def _format_export(result: Result, plan: BandPlan | None, unit: FrequencyUnit | None) -> str:
-    header = ("cell", "channel", "epoch", "status")
-    rows = [(*item, result.epoch, result.status) for item in sorted((result.channels or {}).items())]
-    if plan is None:
-        if unit is not None:
-            raise InputError(f"--unit is {unit}, but no band plan is known for epoch {result.epoch}")
-        return format_csv(header, rows)
-    unit = unit or plan.display_unit
-    return format_csv(
-        (*header, f"frequency ({unit})"),
-        ((*row, Decimal(format_decimal(plan.get_frequency(row[1]), unit))) for row in rows),
-    )
+def _format_export(
+    result: Result, radios: RadioStatus | None, plan: BandPlan | None, unit: FrequencyUnit | None
+) -> str:
+    names = sorted(channels := result.channels or {})
+    columns: dict[str, Sequence[Any]] = {
+        "cell": names,
+        "channel": [channels[name] for name in names],
+        "epoch": [result.epoch] * len(names),
+        "status": [result.status] * len(names),
+    }
+    if plan is not None:
+        unit = unit or plan.display_unit
+        frequencies = (plan.get_frequency(channels[name]) for name in names)
+        columns[f"frequency ({unit})"] = [Decimal(format_decimal(each, unit)) for each in frequencies]
+    elif unit is not None:
+        raise InputError(f"--unit is {unit}, but no band plan is known for epoch {result.epoch}")
+    if radios is not None:
+        cells = [radios.cells[name] for name in names]
+        columns |= {
+            "on_air": ["" if cell.on_air is None else cell.on_air for cell in cells],
+            "state": [cell.state for cell in cells],
+            "may_transmit": ["yes" if cell.may_transmit else "no" for cell in cells],
+            "waiting_for": [radio_output.describe_wait(cell) for cell in cells],
+        }
+    return format_csv(list(columns), zip(*columns.values(), strict=True))
 
 
 @click.command("export")
@@ -258,20 +301,22 @@ async def export_command(
     timeout_s: float,
     is_json: bool,
 ) -> ExitCode:
-    """Write the channels in force as CSV. Nothing is written if no revision is in force."""
-    result = await _read_result(client, epoch, is_waiting, timeout_s)
+    """Write the targets and the cells' states as CSV. Nothing is written if no revision is in force."""
+    result, radios = await _read_cleared_result(client, epoch, is_waiting, timeout_s)
     if result.status != "solved" or result.refuted_count:
         output.print_line(
             output.describe_result(result, await read_unbound_causes(client, result)), is_error=True
         )
     if result.channels is None:
         return STATUS_EXIT_CODES[result.status]
+    for sentence in radio_output.list_warnings(radios) if radios else ():
+        output.print_line(sentence, is_error=True)
     if is_json or (output_path is not None and output_path.suffix.lower() in (".json", ".jsonl")):
-        content = msgspec.json.encode(result) + b"\n"
+        content = msgspec.json.encode(radio_output.add_radio_fields(result, radios)) + b"\n"
     else:
         # Excel needs the byte order mark to read a file as UTF-8.
         encoding = "utf-8" if output_path is None else "utf-8-sig"
-        content = _format_export(result, await read_epoch_plan(client, epoch), unit).encode(encoding)
+        content = _format_export(result, radios, await read_epoch_plan(client, epoch), unit).encode(encoding)
     try:
         if output_path is None or str(output_path) == "-":
             click.echo(content, nl=False)

@@ -21,7 +21,8 @@ from chanmesh.cli.operator.connection import (
     refresh_local_state,
     wait_for_revision,
 )
-from chanmesh.cli.operator.output import escape_controls, format_names, print_json, print_line, print_result
+from chanmesh.cli.operator.output import escape_controls, format_names, print_json, print_line
+from chanmesh.cli.operator.radio_output import print_cleared_result, read_matching_radios
 from chanmesh.cli.operator.verdicts import (
     WHAT_IF_EXIT_CODES,
     ContradictionError,
@@ -408,7 +409,8 @@ async def submit_change(
         return ExitCode.UNDECIDED if is_pending else ExitCode.DONE
     result = await wait_for_revision(client, revision, options.timeout_s)
     plan, causes = await read_display_plan(client, options.is_json), await read_unbound_causes(client, result)
-    print_result(result, options.is_json, plan, causes)
+    radios = None if options.is_json else await read_matching_radios(client, result)
+    print_cleared_result(result, radios, options.is_json, plan, causes)
     if is_withdrawal or (may_withdraw and (await client.get_status()).pending_withdrawals):
         await print_pending_protections(client)
     return STATUS_EXIT_CODES[result.status]

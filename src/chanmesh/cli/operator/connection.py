@@ -52,14 +52,24 @@ class Endpoint:
     """Reads `url` again, if it is from the data directory."""
 
 
-def find_endpoint(data_directory: Path, url: str | None, operator: str | None, token: str | None) -> Endpoint:
-    """Read from the data directory whatever the other arguments leave open."""
+def find_endpoint(
+    data_directory: Path,
+    url: str | None,
+    operator: str | None,
+    token: str | None,
+    may_be_stopped: bool = False,
+) -> Endpoint:
+    """Read from the data directory whatever the other arguments leave open.
+
+    With `may_be_stopped`, a URL from the directory is read only by `find_url`.
+    """
     if url and operator and token:
         return Endpoint(url, operator, token)
     directory = find_operator_directory(data_directory, operator)
     owner = operator or directory.read_operator()
     find_url = None if url else functools.partial(_follow_api_url, directory)
-    return Endpoint(url or _read_api_url(directory), owner, token or directory.read_token(), find_url)
+    url = url or ("" if may_be_stopped else _read_api_url(directory))
+    return Endpoint(url, owner, token or directory.read_token(), find_url)
 
 
 def _read_api_url(directory: OperatorDirectory) -> str:
@@ -108,7 +118,8 @@ def pass_endpoint(command: Command) -> Command:
             url, token = None if "url" in overridden else url, None
             if "operator" in overridden and not (data_directory.expanduser() / (operator or "")).is_dir():
                 operator = None
-        command(find_endpoint(data_directory, url, operator, token), **arguments)
+        may_be_stopped = arguments.get("stale_after_s") is not None  # `watch` then reports a stopped agent.
+        command(find_endpoint(data_directory, url, operator, token, may_be_stopped), **arguments)
 
     return run_command
 

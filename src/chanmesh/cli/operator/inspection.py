@@ -10,7 +10,7 @@ from urllib.parse import urlencode
 
 import click
 
-from chanmesh.cli.operator import output
+from chanmesh.cli.operator import output, radio_output
 from chanmesh.cli.operator.connection import Endpoint, pass_client, pass_endpoint
 from chanmesh.cli.operator.verdicts import print_involved_entries
 from chanmesh.cli.parameters import add_json_option
@@ -88,7 +88,7 @@ def _describe_status(
 @add_json_option
 @pass_client
 async def status_command(client: AgentClient, is_json: bool) -> ExitCode:
-    """Show the agent's progress, whom it waits for, and consent requests."""
+    """Show the agent's progress, what is on the air, and consent requests."""
     status, result, explanation = await client.get_status(), None, None
     if status.state not in ("connecting", "recovering", "revoked"):
         # An agent that took no part in recent epochs learns of them only by a read.
@@ -96,11 +96,13 @@ async def status_command(client: AgentClient, is_json: bool) -> ExitCode:
             result = await client.get_assignment()
             explanation = await client.get_explanation() if result.refuted_count else None
         status = await client.get_status()
+    radios = await radio_output.try_read_radios(client)
     if is_json:
-        output.print_json(status)
+        output.print_json(radio_output.add_radio_fields(status, radios))
         return ExitCode.DONE
     for label, text in _describe_status(status, result, explanation):
         output.print_line(f"{label:<13}{text}")
+    radio_output.print_radio_status(radios, status.band_plan)
     if status.consent_requests:
         click.echo("\nThese constraints wait for your consent. Run `chanmesh accept` or `chanmesh decline`.")
         output.print_requests(status.consent_requests[: output.MAX_LISTED_NAME_COUNT], status.band_plan)

@@ -10,6 +10,8 @@ from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, sub
 from chanmesh.cli.operator.connection import REFRESH_TIMEOUT_S, pass_client
 from chanmesh.cli.operator.files import add_comma_option
 from chanmesh.cli.operator.output import print_line
+from chanmesh.cli.operator.radio_output import print_local_zone, try_read_radios
+from chanmesh.cli.operator.radios import confirm_current
 from chanmesh.cli.parameters import Command
 from chanmesh.client import AgentClient
 from chanmesh.errors import ConflictError, ExitCode, InputError, UndecidedError
@@ -19,7 +21,10 @@ from chanmesh.model.feasibility import find_start_values
 from chanmesh.model.separators import CommaMeaning
 
 _FIELD_OPTIONS = {
-    "current": ("CHANNEL", "The channel on the air, used until the cell has a committed one."),
+    "current": (
+        "CHANNEL",
+        "The channel on the air. A new cell starts from it, and for another it is a confirmation.",
+    ),
     "locked": ("CHANNEL", "The only channel that the cell may take."),
     "retune_cost": ("INTEGER", "The weight of retuning this cell, relative to your others (1)."),
     "preferred": ("CHANNELS", "The channels to try first when the cell has to move."),
@@ -78,9 +83,14 @@ async def set_command(
         raise click.UsageError(
             "pass at least one of --current, --locked, --retune-cost, --preferred and --window"
         )
-    return await submit_change(
+    exit_code = await submit_change(
         client, options, lambda saved: editing.update_cells(saved, dict.fromkeys(cells, fields))
     )
+    if isinstance(channel := fields.get("current"), int) and not options.is_dry_run:
+        await confirm_current(client, cells, channel)
+    if isinstance(window := fields.get("window"), str):
+        print_local_zone(await try_read_radios(client), [window])
+    return exit_code
 
 
 async def _read_channels_in_force(client: AgentClient) -> dict[str, int]:

@@ -16,6 +16,7 @@ WHAT_IF_EXIT_CODES = {
     "fits": ExitCode.DONE,
     "fits_alone": ExitCode.DONE,
     "retunes_neighbours": ExitCode.DONE,
+    "unchecked": ExitCode.INCOMPLETE,
     "unsatisfiable": ExitCode.UNSATISFIABLE,
     "undecided": ExitCode.UNDECIDED,
 }
@@ -74,6 +75,30 @@ def print_involved_entries(explanation: Explanation, plan: BandPlan | None) -> N
         output.print_line(f"Neighbours to call: {', '.join(explanation.neighbours)}")
 
 
+def _describe_solution(answer: WhatIfResult) -> str:
+    count = answer.retuned_neighbour_count
+    condition = f"if {output.format_count(count, 'neighbour')} retune{'s' * (count == 1)}"
+    if answer.status != "unchecked":
+        return f"Fits {_FIT_CONDITIONS.get(answer.status, condition)}."
+    return (
+        f"Not checked: {output.format_names(answer.unbound)}. A constraint can be checked only once the "
+        "neighbour consents, and a new cell stays off until then. "
+        f"The rest has a solution{f' {condition}' if count else ''}."
+    )
+
+
+def _describe_moves(answer: WhatIfResult) -> str:
+    moves = f"{len(answer.retuned) or 'None'} of your cells would be retuned"
+    if answer.retuned.keys() & answer.declarers.keys():
+        moves = f"Up to {moves}"
+    if not answer.released_neighbours:
+        return f"{moves}."
+    return (
+        f"{moves} at first. Saving it can release a refuted or blocked change "
+        f"that involves {output.format_names(answer.released_neighbours)}, which may then retune your cells."
+    )
+
+
 def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPlan | None) -> None:
     """The requests come first, because a hub's would push the verdict off the screen."""
     if answer.requests:
@@ -97,16 +122,7 @@ def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPl
     elif answer.status == "unsatisfiable":
         click.echo(f"Unsatisfiable{': the document contradicts itself' if answer.is_local else ''}.")
     else:
-        count = answer.retuned_neighbour_count
-        condition = f"if {output.format_count(count, 'neighbour')} retune{'s' * (count == 1)}"
-        moves = f"{len(answer.retuned) or 'None'} of your cells would be retuned."
-        if answer.released_neighbours:
-            moves = (
-                f"{moves.removesuffix('.')} at first. Saving it can release a refuted or blocked change "
-                f"that involves {output.format_names(answer.released_neighbours)}, "
-                "which may then retune your cells."
-            )
-        click.echo(f"Fits {_FIT_CONDITIONS.get(answer.status, condition)}. {moves}")
+        output.print_line(f"{_describe_solution(answer)} {_describe_moves(answer)}")
         assignment = answer.assignment or {}
         output.print_channel_changes(
             {cell: (None, assignment.get(cell)) for cell in added_cells} | answer.retuned, plan
@@ -120,5 +136,5 @@ def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPl
         )
         rows = ((cell, output.format_names(names)) for cell, names in answer.declarers.items())
         output.print_table(("your cell", "conflicts with"), rows)
-    if answer.unbound:
+    if answer.unbound and answer.status != "unchecked":
         output.print_line(f"Left out until a neighbour consents: {output.format_names(answer.unbound)}.")

@@ -7,7 +7,7 @@ shows them and costs the coordinator nothing, so it is polled while a long poll 
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -38,8 +38,8 @@ class Loss(NamedTuple):
     reason: str
     is_removed: bool = False
     """The operator is out of force. Otherwise the channels that it was given stay in force."""
-    last_known: Result | None = None
-    """The channels of the last epoch that the agent has stored, if its store is complete."""
+    is_outage: bool = False
+    """Only the coordinator is missing, so the agent can still clear cells."""
 
 
 class Observation(NamedTuple):
@@ -50,6 +50,8 @@ class Observation(NamedTuple):
     plan: BandPlan | None
     predates_plan: bool = False
     """`result` is a replay from before the first band plan, so it has no frequencies."""
+    confirmed_at: float | None = None
+    """When the request for `result` began, in seconds since 1970. A coordinator confirmed it afterwards."""
 
 
 def _find_loss(status: AgentStatus, result: Result | None = None) -> Loss | None:
@@ -84,14 +86,10 @@ def _explain_failed_read(status: AgentStatus) -> Loss | None:
     if status.connectivity is not None and status.connectivity.reason.endswith(REPLACED_AUTHORITY_HINT):
         return Loss(f"a revocation could not reach this agent: {status.connectivity.reason}")
     if _is_pending(status):
-        return Loss(f"revision {status.saved_revision} is saved, and no epoch can be confirmed")
+        return Loss(
+            f"revision {status.saved_revision} is saved, and no epoch can be confirmed", is_outage=True
+        )
     return None
-
-
-def _build_last_known(status: AgentStatus) -> Result | None:
-    if (known := status.last_known) is None or status.lost_revisions is not None:
-        return None
-    return Result(status.operator, status.epoch, known.revision, "unconfirmed", in_force=known)
 
 
 def _mark_pending(result: Result, status: AgentStatus) -> Result:
@@ -108,46 +106,32 @@ def _strip_epochs(result: Result) -> Result:
     return replace(result, epoch=0, latest_epoch=None, refuted_count=0)
 
 
-def _mark_repeated(undelivered: Result, following: Result) -> Result:
-    """Return `undelivered` as a replay, unless the `following` result shows that it is still the latest."""
-    is_latest = following.latest_epoch is None and _strip_epochs(following) == _strip_epochs(undelivered)
-    return replace(undelivered, latest_epoch=None if is_latest else following.latest_epoch or following.epoch)
-
-
 class Feed:
-    """Gives `undelivered`, and then each change above its epoch or `after`, through any outage."""
+    """Gives each change above the epoch `after`, through any outage."""
 
-    def __init__(
-        self,
-        client: AgentClient,
-        after: int,
-        undelivered: Result | None,
-        plan: BandPlan | None,
-        is_plan_unknown: bool,
-    ) -> None:
-        """`plan` is the band plan of `undelivered`, or of the epoch `after`, unless `is_plan_unknown`."""
-        self._plan = plan
-        self._is_plan_unknown = is_plan_unknown
+    def __init__(self, client: AgentClient, after: int, confirmation_interval_s: float | None = None) -> None:
+        """With `confirmation_interval_s`, no poll is longer, and the agent need not run at the start."""
         self._client = client
-        self._after = undelivered.epoch if undelivered else after
-        self._undelivered = undelivered
+        self._after = after
+        self._confirmation_interval_s = confirmation_interval_s
         self._previous: Result | None = None
         self._timeout_s = SHORT_POLL_TIMEOUT_S
         self._status_due_at = 0.0
 
     async def iterate_observations(self) -> AsyncIterator[Observation]:
         """The latest result is repeated from time to time, whatever its epoch."""
+        startup_errors = TRANSIENT_ERRORS if self._confirmation_interval_s else UndecidedError
         while not self._status_due_at:
             try:
-                await self._refresh_status()  # Fails at once if the agent is not running.
-            except UndecidedError:
+                await self._refresh_status()
+            except startup_errors:
                 await asyncio.sleep(RETRY_INTERVAL_S)
         while True:
             if (loss := _find_loss(self._status)) is not None:
-                for observation in self._observe_loss(loss):
-                    yield observation
+                yield self._observe_loss(loss)
                 await self._wait_for_status_change()
                 continue
+            started_at = time.time()
             try:
                 result = await self._read_result()
             except TRANSIENT_ERRORS as error:
@@ -155,18 +139,15 @@ class Feed:
                 is_slow = isinstance(error, UndecidedError) and self._timeout_s < POLL_TIMEOUT_S / 2
                 self._timeout_s = self._timeout_s * 2 if is_slow else SHORT_POLL_TIMEOUT_S
                 if isinstance(error, UndecidedError) and (loss := _explain_failed_read(self._status)):
-                    for observation in self._observe_loss(loss):
-                        yield observation
+                    yield self._observe_loss(loss)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
             status = self._status
             if result is None or _find_loss(status) is not None:
                 continue
-            for observation in self._repeat_undelivered(result):
-                yield observation
             is_withdrawn = result.channels is not None and status.last_known is None
-            if result.latest_epoch is not None and (self._has_new_frequencies or is_withdrawn):
-                # The replay's frequencies are unknown, or no channels in force would follow it.
+            if result.latest_epoch is not None and is_withdrawn:
+                # No channels in force would follow the replay.
                 self._after = 0
                 continue
             # The latest epoch can be below `after`, such as that of a state file from another cooperative.
@@ -174,49 +155,20 @@ class Feed:
             bounds, is_replay = status.replay_bounds, result.latest_epoch is not None
             if is_replay and result.epoch < max(bounds.removal_epoch, bounds.renumbering_epoch):
                 continue
-            self._plan, self._is_plan_unknown = status.band_plan or self._plan, False
             predates_plan = is_replay and result.epoch < bounds.first_plan_epoch
             loss = _find_loss(status, result)
-            yield Observation(_mark_pending(result, status), loss, status.band_plan, predates_plan)
+            yield Observation(
+                _mark_pending(result, status), loss, status.band_plan, predates_plan, started_at
+            )
 
     @property
     def is_out_of_force(self) -> bool:
         return self._status.is_out_of_force
 
-    @property
-    def _has_new_frequencies(self) -> bool:
-        """The unit or the origin may have changed since the last result."""
-        if (plan := self._status.band_plan) is None:
-            return False
-        return self._is_plan_unknown if self._plan is None else not plan.has_same_frequencies(self._plan)
-
-    def _repeat_undelivered(self, following: Result) -> Iterator[Observation]:
-        if self._undelivered is None or self._undelivered.epoch < self._status.replay_bounds.removal_epoch:
-            self._undelivered = None
-            return
-        repeated, plan = _mark_repeated(self._undelivered, following), self._status.band_plan
-        if self._has_new_frequencies or (plan is not None and self._plan is None):
-            repeated, plan = (
-                replace(repeated, latest_epoch=repeated.latest_epoch or following.epoch),
-                self._plan,
-            )
-        self._undelivered = None
-        yield Observation(_mark_pending(repeated, self._status), None, plan)
-
-    def _observe_loss(self, loss: Loss) -> Iterator[Observation]:
-        """Its delivery supersedes `undelivered`, unless the agent knows of later channels."""
-        known = None if loss.is_removed else _build_last_known(self._status)
-        failed = self._undelivered
-        if known and failed and known.epoch > failed.epoch and known.channels != failed.channels:
-            yield from self._repeat_undelivered(known)
-        self._undelivered = None
+    def _observe_loss(self, loss: Loss) -> Observation:
         if loss.is_removed:
             self._after = 0  # Nothing from before a removal is replayed after it.
-        yield Observation(None, loss._replace(last_known=known), self._status.band_plan)
-
-    def skip_epochs(self, last_epoch: int) -> None:
-        """Replay nothing up to `last_epoch`."""
-        self._after = self._after and max(self._after, last_epoch)
+        return Observation(None, loss, self._status.band_plan)
 
     async def _read_result(self) -> Result | None:
         """Return the next result, or None if the status changes first. A new result has a newer status."""
@@ -235,7 +187,8 @@ class Feed:
         return result
 
     async def _poll_result(self) -> Result | None:
-        request = self._client.get_assignment(after=self._after, timeout_s=self._timeout_s)
+        timeout_s = min(self._timeout_s, self._confirmation_interval_s or POLL_TIMEOUT_S)
+        request = self._client.get_assignment(after=self._after, timeout_s=timeout_s)
         if self._timeout_s == SHORT_POLL_TIMEOUT_S:
             return await request  # A stream of saves must not interrupt every poll.
         poll, monitor = asyncio.create_task(request), asyncio.create_task(self._wait_for_status_change())

@@ -1,4 +1,4 @@
-"""Runs the command of `watch --exec`, so that no two runs overlap, however `watch` ends."""
+"""Runs the command of `watch --exec`. The next `watch` waits for it, however this one ends."""
 
 import asyncio
 import contextlib
@@ -20,17 +20,17 @@ _LOCK_RETRY_INTERVAL_S = 0.1
 _WATCH_LOCK_OFFSET = 0
 _COMMAND_LOCK_OFFSET = 1
 _WRAPPER_SCRIPT = 'trap : HUP INT TERM; /bin/sh -c "$1"; exit $?'
-"""The wrapper holds the command's record lock until the command ends. No background process inherits it."""
+"""The wrapper holds a shared record lock until the command ends. No background process inherits it."""
 
 
-def _lock_byte(descriptor: int, offset: int, flags: int = 0) -> None:
-    fcntl.lockf(descriptor, fcntl.LOCK_EX | flags, 1, offset)
+def _lock_byte(descriptor: int, offset: int, operation: int) -> None:
+    fcntl.lockf(descriptor, operation, 1, offset)
 
 
 async def _wait_for_lock(descriptor: int, offset: int, state_path: Path) -> None:
     for failure_count in itertools.count():
         with contextlib.suppress(BlockingIOError, PermissionError):
-            return _lock_byte(descriptor, offset, fcntl.LOCK_NB)
+            return _lock_byte(descriptor, offset, fcntl.LOCK_EX | fcntl.LOCK_NB)
         if not failure_count:
             message = f"Waiting for another `watch` of {state_path}, or its command, to end."
             output.print_line(message, is_error=True)
@@ -47,15 +47,18 @@ async def lock_state_file(state_path: Path) -> AsyncIterator[int]:
             resources.callback(os.close, descriptor)
             for offset in (_WATCH_LOCK_OFFSET, _COMMAND_LOCK_OFFSET):
                 await _wait_for_lock(descriptor, offset, state_path)
-            fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, _COMMAND_LOCK_OFFSET)
+            _lock_byte(descriptor, _COMMAND_LOCK_OFFSET, fcntl.LOCK_UN)
         except OSError as error:
             raise ChanmeshError(f"{path}: cannot write the file: {error.strerror}") from None
         yield descriptor
 
 
 @contextlib.contextmanager
-def defer_signals() -> Iterator[None]:
-    """Postpone the first SIGTERM, SIGINT or SIGHUP until the block ends. A second one acts at once."""
+def defer_signals() -> Iterator[list[int]]:
+    """Postpone the first SIGTERM, SIGINT or SIGHUP until the block ends. A second one acts at once.
+
+    The yielded list gets the number of the postponed signal.
+    """
     is_main_thread = threading.current_thread() is threading.main_thread()
     numbers = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP) if is_main_thread else ()
     handlers = {number: signal.getsignal(number) for number in numbers}
@@ -73,15 +76,15 @@ def defer_signals() -> Iterator[None]:
         if handler is not signal.SIG_IGN:
             signal.signal(number, record_signal)
     try:
-        yield
+        yield received
     finally:
         restore_handlers()
         if received:
             signal.raise_signal(received[0])
 
 
-async def run_command(command: str, event: dict[str, object], lock_descriptor: int | None) -> None:
-    """Names reach `command` only as JSON on its standard input, never through the shell."""
+async def run_command(command: str, event: dict[str, object], lock_descriptor: int | None) -> int:
+    """Return the exit code. Names reach `command` only as JSON on standard input, never through a shell."""
     epoch = event["epoch"]
     environment = {
         name: value
@@ -95,10 +98,7 @@ async def run_command(command: str, event: dict[str, object], lock_descriptor: i
         pass_fds=() if lock_descriptor is None else (lock_descriptor,),
         preexec_fn=None
         if lock_descriptor is None
-        else partial(_lock_byte, lock_descriptor, _COMMAND_LOCK_OFFSET),
+        else partial(_lock_byte, lock_descriptor, _COMMAND_LOCK_OFFSET, fcntl.LOCK_SH),
     )
     await process.communicate(msgspec.json.encode(event) + b"\n")
-    if process.returncode:
-        raise ChanmeshError(
-            f"the command exited with {process.returncode} for epoch {epoch}; the next run delivers it again"
-        )
+    return await process.wait()

@@ -1,4 +1,4 @@
-"""What `watch` has told its command, and the file that records it."""
+"""What `watch` has delivered, and the file that records it."""
 
 from pathlib import Path
 
@@ -6,45 +6,47 @@ import msgspec
 
 from chanmesh.errors import ChanmeshError, InputError
 from chanmesh.files import write_private_file
+from chanmesh.migration.watch_state import convert_watch_state
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.result import Result
 
 
 class WatchState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The last change of the channels, their frequencies or their enforcement that was delivered."""
+    """The channels, frequencies and enforcement that were last delivered."""
 
     operator: str
     epoch: int
     assignment: dict[str, int]
     is_enforced: bool = True
-    """Every saved constraint on the operator's cells holds for `assignment`."""
+    """Every saved constraint on the operator's cells binds."""
     unenforced: tuple[str, ...] = ()
-    """Those that are known not to. "operator/*" stands for any constraint with that neighbour."""
+    """The constraints that are known not to bind. "operator/*" stands for any with that neighbour."""
     is_latest: bool = True
-    """False after a replay, and from the start of a run until its success. The command is then owed a run."""
+    """False after a replay, and until the command has succeeded once. A delivery is then due."""
     frequencies_hz: dict[str, int] | None = None
-    undelivered: Result | None = None
-    """A later result, whose run has started and has not succeeded."""
     is_removed: bool = False
     """The operator was out of force, so the changes before that are not replayed."""
+    sequence: int = 0
+    """The agent's last run that the command was given. A store with a lower one has been rolled back."""
+    attempted: dict[str, int] = {}
+    """The channels of a delivery that the agent does not track, from its start until its success."""
     undelivered_removal: str | None = None
-    """The reason of a `revoked` run that has started and has not succeeded."""
-    is_replay: bool = False
-    """The agent had a later change than `epoch`."""
-    band_plan: BandPlan | None = None
-    """The plan of the last run that started with one."""
-    is_plan_unknown: bool = False
-    """The state is from a release before 0.6.0, which recorded no `band_plan`."""
+    """The reason of a `revoked` delivery, from its start until its success."""
+    stopped_cells: tuple[str, ...] = ()
+    """The cells that a `revoked` delivery has switched off, until the agent has been told."""
+    is_stale: bool = False
+    """The last delivery said that no coordinator had confirmed the channels within --stale-after."""
+    confirmed_at: float | None = None
+    """With --stale-after: when a coordinator last confirmed the channels, in seconds since 1970."""
 
     def is_outdated_by(self, new: "WatchState") -> bool:
-        """Return whether the command has to run for `new`. Removing the band plan changes no frequency."""
+        """Return whether a delivery of `new` is due. Removing the band plan changes no frequency."""
         return (
             self.assignment != new.assignment
             or (self.is_enforced, self.unenforced) != (new.is_enforced, new.unenforced)
+            or self.is_stale != new.is_stale
             or new.frequencies_hz not in (None, self.frequencies_hz)
             or (new.is_latest and not self.is_latest)
-            or self.undelivered is not None
-            or self.undelivered_removal is not None
         )
 
 
@@ -54,37 +56,34 @@ def compute_frequencies(assignment: dict[str, int], plan: BandPlan | None) -> di
     return {cell: plan.get_frequency(channel) for cell, channel in assignment.items()}
 
 
-def build_state(result: Result, plan: BandPlan | None) -> WatchState:
-    assignment = result.channels or {}
-    return WatchState(
-        result.operator,
-        result.epoch,
-        assignment,
-        is_enforced=result.status == "solved",
-        unenforced=(*result.unbound, *result.excluded, *(f"{peer}/*" for peer in result.unverified)),
-        is_latest=result.latest_epoch is None,
-        frequencies_hz=compute_frequencies(assignment, plan),
-        is_replay=result.latest_epoch is not None,
-        band_plan=plan,
-    )
+def list_unenforced(result: Result) -> tuple[str, ...]:
+    return (*result.unbound, *result.excluded, *(f"{peer}/*" for peer in result.unverified))
 
 
 def load_state(path: Path, operator: str) -> WatchState | None:
     try:
-        state = msgspec.json.decode(content := path.read_bytes(), type=WatchState)
-        if state.assignment and "band_plan" not in msgspec.json.decode(content):
-            state = msgspec.structs.replace(state, is_plan_unknown=True)
+        state = msgspec.convert(convert_watch_state(msgspec.json.decode(path.read_bytes())), WatchState)
     except FileNotFoundError:
         return None
-    except (OSError, msgspec.DecodeError, UnicodeError) as error:
+    except (OSError, msgspec.MsgspecError, UnicodeError) as error:
         raise InputError(f"{path} is not a readable state file of `chanmesh watch`: {error}") from None
     if state.operator != operator:
         raise InputError(f"{path} is the state of the operator {state.operator!r}, not of {operator!r}")
     return state
 
 
-def save_state(path: Path, state: WatchState) -> None:
-    try:
-        write_private_file(path, msgspec.json.encode(state) + b"\n")
-    except OSError as error:
-        raise ChanmeshError(f"{path}: cannot write the file: {error.strerror}") from None
+class StateFile:
+    """Holds the state, and writes each new one to `path` unless that is None."""
+
+    def __init__(self, state: WatchState, path: Path | None) -> None:
+        self.state = state
+        self._path = path
+
+    def save_state(self, state: WatchState) -> None:
+        self.state = state
+        if self._path is None:
+            return
+        try:
+            write_private_file(self._path, msgspec.json.encode(state) + b"\n")
+        except OSError as error:
+            raise ChanmeshError(f"{self._path}: cannot write the file: {error.strerror}") from None

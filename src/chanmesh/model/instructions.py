@@ -1,0 +1,89 @@
+"""The bodies of the requests and replies with which radios get their instructions and confirm them."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from chanmesh import limits
+from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.clearance import CellStatus, ClearanceMode, Run, RunOutcome
+from chanmesh.model.result import Result
+
+LEASE_TIMEOUT_S = 5.0
+"""A watcher keeps its lease during a request for instructions, and for this long afterwards."""
+
+Counter = Annotated[int, Meta(ge=0, le=10**18)]
+Channel = Annotated[int, Meta(ge=0, le=limits.MAX_CHANNEL)]
+WatcherId = Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_LENGTH)]
+WatcherKind = Literal["confirming", "notifying"]
+
+
+class RadioStatus(Struct, frozen=True):
+    """Each cell's target, confirmed channel and state."""
+
+    mode: ClearanceMode
+    epoch: int
+    """The epoch that has the targets. It may not be the latest."""
+    sequence: int
+    """The number of the last run."""
+    cells: dict[str, CellStatus]
+    time_zone: str
+    """The offset from UTC that the agent gives a window without a time zone."""
+    watcher: WatcherKind | None = None
+    """The kind of the watcher that gets the runs, if one is connected."""
+
+
+class InstructionRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    mode: Literal["whole", "per_cell"] = "per_cell"
+    watcher: WatcherId | None = None
+    """Identifies a program that polls continuously. Without it, a person is told, and confirms later."""
+    is_confirming: bool = False
+    """The watcher confirms the runs that succeed. Only one such watcher can be connected."""
+    is_paused: bool = False
+    """The watcher keeps its lease, and gets no run."""
+    running: tuple[Counter, ...] = ()
+    """The sequences of the runs that the watcher has received and not finished."""
+    last_sequence: Counter = 0
+    """The highest sequence that the watcher has seen. If the store lacks it, every cell becomes `unknown`."""
+    version: str | None = None
+    """`Instructions.version` of the previous reply. The request then waits for a run or another version."""
+
+
+class Instructions(Struct, frozen=True):
+    status: RadioStatus
+    version: str
+    """Changes with the cells' channels and states, and with the band plan."""
+    run: Run | None = None
+    """Delivered only once. The agent clears the cells of a lost run again."""
+    result: Result | None = None
+    """The result of `status.epoch`, unless the store lacks it."""
+    band_plan: BandPlan | None = None
+
+
+class Confirmation(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """It has exactly one of `channels`, `epoch` and `sequence`."""
+
+    channels: dict[str, Channel | None] | None = None
+    """Cell to the channel that is on the air, whether or not it was cleared. None is off."""
+    epoch: Counter | None = None
+    """Every cell is on its channel of this epoch, and a cell that the epoch lacks is off."""
+    sequence: Counter | None = None
+    """The run that has ended with `outcome`."""
+    outcome: RunOutcome = "done"
+    cells: tuple[str, ...] | None = None
+    """With `sequence`: the cells that have this outcome. None is all cells of the run."""
+
+
+class ForcedClearance(Struct, frozen=True, forbid_unknown_fields=True):
+    cell: str
+    force: bool
+    """Must be true, because the cell may start into a conflict."""
+
+
+class ModeChange(Struct, frozen=True, forbid_unknown_fields=True):
+    mode: Literal["manual"]
+    """A request for instructions selects the other modes."""
+
+
+class WatcherRelease(Struct, frozen=True, forbid_unknown_fields=True):
+    watcher: WatcherId
