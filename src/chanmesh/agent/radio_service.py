@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import logging
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 
@@ -15,9 +16,11 @@ from chanmesh.agent.watchers import Lease, WatcherLeases
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.clearance import ClearanceStatus, RetuningCounts, Run
+from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.instructions import Confirmation, InstructionRequest, Instructions, RadioStatus
 from chanmesh.model.result import Result
 from chanmesh.model.window import describe_local_zone
+from chanmesh.net.removal_marker import has_removal_marker
 
 logger = logging.getLogger(__name__)
 
@@ -34,8 +37,16 @@ def _compute_version(status: ClearanceStatus, plan: BandPlan | None) -> str:
 
 
 class RadioService:
-    def __init__(self, runner: AgentRunner, get_band_plan: Callable[[], BandPlan | None]) -> None:
+    def __init__(
+        self,
+        runner: AgentRunner,
+        get_band_plan: Callable[[], BandPlan | None],
+        get_connectivity: Callable[[], Connectivity],
+        directory: Path,
+    ) -> None:
         self._runner = runner
+        self._get_connectivity = get_connectivity
+        self._directory = directory
         self._get_band_plan = get_band_plan
         self._leases = WatcherLeases()
 
@@ -44,6 +55,7 @@ class RadioService:
 
     async def read_status(self) -> RadioStatus:
         """Return the cells' states, once the runs and confirmations behind them are durable."""
+        self._require_membership()
         status = await read_cells(self._runner)
         try:
             if self._runner.has_unsynced_request:
@@ -101,7 +113,22 @@ class RadioService:
         zone = describe_local_zone()
         return RadioStatus(status.mode, status.epoch, status.sequence, status.cells, zone, watcher)
 
+    def _find_refusal(self) -> str | None:
+        """Return why this agent has no channels in force, whatever its store says, or None."""
+        connectivity = self._get_connectivity()
+        if connectivity.coordinator == "revoked":
+            return f"the coordinator refuses this agent: {connectivity.reason}"
+        if not self._runner.get_core().is_ready and has_removal_marker(self._directory):
+            return "the operator has left or was revoked, and no coordinator has confirmed a later revision"
+        return None
+
+    def _require_membership(self) -> None:
+        if (reason := self._find_refusal()) is not None:
+            raise UndecidedError(reason)
+
     def _issue_run(self, request: InstructionRequest) -> Run | None:
+        if self._find_refusal() is not None:
+            return None
         return self._runner.get_clearance().issue_run(
             request.mode, request.running, request.last_sequence, is_confirming=request.is_confirming
         )
@@ -125,6 +152,7 @@ class RadioService:
 
     async def _instruct_person(self, request: InstructionRequest, deadline: float) -> Instructions:
         """Issue what is clear, unless a watcher gets the runs. A cycle needs a wait to be detected."""
+        self._require_membership()
         await read_cells(self._runner)
         while self._leases.find_recipient() is None:
             run, clearance = self._issue_run(request), self._runner.get_clearance()

@@ -103,7 +103,7 @@ class AgentService:
     ) -> None:
         self.operator = runner.operator
         self.token = token
-        self.radios = RadioService(runner, self.get_band_plan)
+        self.radios = RadioService(runner, self.get_band_plan, get_connectivity, directory)
         self._runner = runner
         self._directory = directory
         self._get_connectivity = get_connectivity

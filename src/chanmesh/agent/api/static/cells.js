@@ -27,7 +27,7 @@ function findAudiences({ cells, constraints = {}, accepted = {} }) {
 }
 
 export function renderCells(state) {
-  const { saved, result, plan } = state;
+  const { saved, result, radios, plan } = state;
   const audiences = findAudiences(saved.body);
   const buildRow = (name) => {
     const [cell, channel] = [getEntry(saved.body.cells, name), getEntry(getChannelsInForce(state), name)];
@@ -35,17 +35,19 @@ export function renderCells(state) {
     const value = createElement("strong", "", createChannel(channel, plan), number);
     if (!cell) return [name, value, createText("removed in the saved revision", "muted"), ""];
     const lock = "locked" in cell && createElement("small", "", describeCell(cell, plan));
+    const zone = cell.window?.includes(" ") ? "" : ` in the agent's zone, ${radios?.time_zone ?? "unknown"}`;
+    const window = "window" in cell && createElement("small", "", `retunes ${cell.window}${zone}`);
     const audience = formatNames(audiences.get(name)) || createText("private", "muted");
     return [
       name,
       value,
-      createElement("span", "phrase", formatChannels(cell.channels, plan), lock),
+      createElement("span", "phrase", formatChannels(cell.channels, plan), lock, window),
       audience,
     ];
   };
   renderSection("cells", "Cells and channels", [
     createTable(listCellNames(state).sort(compareNames), {
-      header: ["Cell", result ? "In force" : "Last known", "Can use", "Shared with"],
+      header: ["Cell", result ? "Target" : "Last known", "Can use", "Shared with"],
       getKey: (name) => name,
       getNames: (name) => [name, ...(audiences.get(name) ?? [])],
       buildRow,

@@ -7,12 +7,14 @@ import { startPage } from "./common/session.js";
 import { renderNeighbourConstraints, renderRequests, renderUnbound } from "./consent.js";
 import { renderExplanation } from "./explanation.js";
 import { renderDisclosure, renderNeighbours } from "./neighbours.js";
+import { renderRadios } from "./radios.js";
 import { loadState } from "./state.js";
 import { renderSummary } from "./summary.js";
 import { renderWhatIf } from "./what-if.js";
 
 const RENDERERS = [
   renderSummary,
+  renderRadios,
   renderCells,
   renderExplanation,
   renderRequests,
@@ -32,7 +34,7 @@ startPage({
   renderState(state, isStale, session) {
     renderContent("operator", state.status.operator);
     // A stale result is dropped, because its channels may belong to a neighbour by now.
-    const dropped = isStale && { result: null, status: { ...state.status, last_known: null } };
+    const dropped = isStale && { result: null, radios: null, status: { ...state.status, last_known: null } };
     const shown = { ...state, isStale, ...dropped };
     for (const render of RENDERERS) render(shown, session);
   },

@@ -2,6 +2,7 @@
 
 export const LARGE_REQUEST = { timeoutMs: 60000 };
 const MAX_LISTING_AGE_MS = 15000;
+const MAX_READ_ATTEMPT_COUNT = 3;
 
 // A hub's listings are large, so they are read again only if the status implies a change, or they are old.
 async function loadListings(client, status, previous) {
@@ -16,10 +17,25 @@ async function loadListings(client, status, previous) {
   return { key, loadedAt: Date.now(), neighbourConstraints, retunings, disclosure };
 }
 
+function hasSameTargets(radios, result) {
+  const channels = result.assignment ?? result.in_force?.assignment ?? {};
+  const targets = Object.entries(radios.cells).filter(([, { target }]) => target !== null);
+  const isEqual = ([name, { target }]) => channels[name] === target;
+  return targets.length === Object.keys(channels).length && targets.every(isEqual);
+}
+
+// A commit between the two reads repeats them, so that the page shows the targets of one epoch.
+async function loadChannels(client, attemptNumber = 1) {
+  const result = await client.readOptional("assignment?timeout=2");
+  const radios = await client.readOptional("cells");
+  if (!result || !radios || hasSameTargets(radios, result)) return [result, radios];
+  return attemptNumber < MAX_READ_ATTEMPT_COUNT ? loadChannels(client, attemptNumber + 1) : [result, null];
+}
+
 // Resolve to the new state, or to `previous` if nothing has changed.
 export async function loadState(client, previous) {
   // This read comes first, because it brings the status up to the latest epoch.
-  const result = await client.readOptional("assignment?timeout=2");
+  const [result, radios] = await loadChannels(client);
   const status = await client.readResource("status");
   const isDocumentCurrent = previous?.saved.revision === status.saved_revision;
   const hasRefutation = result?.refuted_count || result?.status === "unsatisfiable";
@@ -28,9 +44,9 @@ export async function loadState(client, previous) {
     loadListings(client, status, previous?.listings),
     hasRefutation ? client.readOptional("explanation", LARGE_REQUEST) : null,
   ]);
-  const key = JSON.stringify([result, { ...status, counters: null }, explanation]);
+  const key = JSON.stringify([result, radios, { ...status, counters: null }, explanation]);
   const isUnchanged = previous?.key === key && previous.saved === saved && previous.listings === listings;
   return isUnchanged
     ? previous
-    : { key, result, status, saved, listings, explanation, plan: status.band_plan };
+    : { key, result, radios, status, saved, listings, explanation, plan: status.band_plan };
 }

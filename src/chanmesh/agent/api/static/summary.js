@@ -4,6 +4,7 @@ import { saveChange } from "./changes.js";
 import { createButton, createFigures, createNote, renderContent } from "./common/dom.js";
 import { formatCount, formatNames, formatWaitingFor } from "./common/format.js";
 import { AGENT_STATES, UNBOUND_CAUSES, UNVERIFIED_ADVICE } from "./common/glossary.js";
+import { listRadioWarnings } from "./radios.js";
 import { LARGE_REQUEST } from "./state.js";
 
 function describeResult(result, status) {
@@ -63,13 +64,13 @@ function createRevertButton(session, savedRevision, revisionInForce) {
   );
 }
 
-export function renderSummary({ status, result, isStale }, session) {
+export function renderSummary({ status, result, radios, isStale }, session) {
   const verdict = result?.status ?? (status.last_known ? "unconfirmed" : "unknown");
   const revisionInForce = result?.assignment ? result.revision : result?.in_force?.revision;
   const meaning = AGENT_STATES[status.state].replaceAll("`", "");
   const notes = isStale
     ? ["No channels are shown, because they may have changed. The rest of this page may be out of date."]
-    : [...describeResult(result, status), ...describeAgent(status)];
+    : [...describeResult(result, status), ...describeAgent(status), ...listRadioWarnings(radios)];
   renderContent(
     "summary",
     createFigures([

@@ -64,9 +64,15 @@ function describeConstraint(name, cells, { saved, plan }) {
 // The agent converts the texts of channels and distances.
 async function readForm(form, state) {
   const fields = [...new FormData(form)].map(([name, value]) => [name, value.trim()]);
-  const { cell, channels, neighbour, requirement, distance, constraint, patch } = Object.fromEntries(fields);
+  const { cell, channels, window, neighbour, requirement, distance, constraint, patch } =
+    Object.fromEntries(fields);
+  const cellFields = {
+    ...(channels && { channels }),
+    ...(window && { window: window.toLowerCase() === "none" ? null : window }),
+  };
+  const hasCellFields = channels || window;
   const hasConstraint = neighbour || distance || constraint;
-  if (patch ? cell || channels || hasConstraint : !cell || !(channels || hasConstraint))
+  if (patch ? cell || hasCellFields || hasConstraint : !cell || !(hasCellFields || hasConstraint))
     throw new Error("expected either a cell with its channels or a constraint, or a patch");
   if (hasConstraint && !(neighbour && distance && constraint))
     throw new Error("a constraint needs the neighbour's cell, a distance and a name");
@@ -74,11 +80,12 @@ async function readForm(form, state) {
   if (patch) return buildPatchChange("The patch", patch);
   const terms = { type: requirement ? "offset" : "separation", direction: requirement || null, tuples: null };
   const sections = {
-    cells: channels ? { [cell]: { channels } } : {},
+    cells: hasCellFields ? { [cell]: cellFields } : {},
     constraints: hasConstraint ? { [constraint]: { ...terms, cells: [cell, neighbour], distance } } : {},
   };
   const parts = [
     channels && `the channels ${channels}`,
+    window && `the window ${window}`,
     hasConstraint && describeConstraint(constraint, [cell, neighbour], state),
   ];
   return buildPatchChange(
@@ -92,7 +99,9 @@ function createVerdict({ change, answer }) {
   const suffix = released
     ? ` at first. Saving it can release a refuted or blocked change that involves ${released}, which may then retune your cells.`
     : ".";
-  const moves = `${Object.keys(answer.retuned ?? {}).length || "None"} of your cells would be retuned${suffix}`;
+  const retuned = Object.keys(answer.retuned ?? {});
+  const bound = retuned.some((name) => getEntry(answer.declarers, name)) ? "Up to " : "";
+  const moves = `${bound}${retuned.length || "None"} of your cells would be retuned${suffix}`;
   const neighbours = formatCount(answer.retuned_neighbour_count ?? 0, "neighbour");
   const [text, className] = {
     fits: [`fits as things are. ${moves}`, "success"],
@@ -101,6 +110,13 @@ function createVerdict({ change, answer }) {
       "success",
     ],
     retunes_neighbours: [`fits, but retunes ${neighbours}. ${moves}`, "warning"],
+    unchecked: [
+      `was not checked against ${formatNames(answer.unbound ?? [])}. ` +
+        "A constraint can be checked only once the neighbour consents, and a new cell stays off until then. " +
+        `The rest has a solution${answer.retuned_neighbour_count ? ` that retunes ${neighbours}` : ""}. ` +
+        moves,
+      "warning",
+    ],
     unsatisfiable: ["is unsatisfiable.", "failure"],
     undecided: [`is undecided: ${answer.reason}.`, "warning"],
   }[answer.status];
@@ -170,6 +186,7 @@ function createAnswer(whatIf, state, session) {
       ({ constraints, cells }) => [constraints, cells],
     ),
     answer.unbound &&
+      answer.status !== "unchecked" &&
       createNote(`Left out until a neighbour consents: ${formatNames(answer.unbound)}.`, "warning"),
     ...(answer.consent_changes ?? []).map(({ message }) => createNote(`This change ${message}.`, "warning")),
     createNote("Nothing is saved yet."),
