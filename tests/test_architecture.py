@@ -18,6 +18,7 @@ ALLOWED_IMPORTS = {
     "collector": set(),
     "model": {"errors", "limits"},
     "checkers": {"errors"},
+    "testing.air": {"checkers"},
     "testing.history": {"errors", "checkers"},
     "search": FOUNDATION | {"wire.fields", "wire.search"},
     "wire": FOUNDATION,
@@ -51,6 +52,7 @@ ALLOWED_IMPORTS = {
     "testing.held_leader": {"core.leader", "model.result", "wire.control"},
     "testing.simulator": CORE
     | {
+        "testing.air",
         "testing.held_leader",
         "clearance",
         "core",

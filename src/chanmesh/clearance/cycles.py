@@ -3,11 +3,11 @@
 A waiting cell starts a wave of probes along the cells that it waits for. Each of them agrees only if it is
 ready to retune, has no higher token, and all the cells that it waits for agree. The initiator goes off if all
 have agreed and one of them waits for it. So no cell goes off outside a cycle, or behind a cell that cannot
-move. Nothing here is stored or retransmitted: a wave that fails is started again.
+move. Nothing here is stored: a wave that fails is started again.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from chanmesh.backoff import Backoff
 from chanmesh.clearance.blockers import has_conflict
@@ -20,6 +20,9 @@ from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.wire.clearance import ClearanceMessage, Probe, ProbeAnswer, Wave
 
 WAVE_BACKOFF = Backoff(0.5, 30.0)
+RETRANSMISSION_INTERVAL_S = 1.0
+MAX_SEND_COUNT = 8
+"""How often the initiator sends an unanswered probe. A repeated probe makes the next cell repeat its own."""
 MAX_VISIT_COUNT = 4_096
 """The oldest visit is forgotten beyond this, and its wave fails."""
 _UNRELIABLE_TOKEN = 1 << 56
@@ -29,13 +32,17 @@ other cell is off while it waits for that group."""
 
 @dataclass(slots=True, eq=False)
 class _Visit:
+    id: int
     wave: Wave
     cell: str
     parent: tuple[str, int] | None
     """(peer, `Probe.visit_id`). None at the initiator."""
     edges: frozenset[Edge]
-    pending: set[tuple[str, str]] = field(default_factory=set)
+    pending: dict[tuple[str, str], str]
+    """(peer, its cell) of each unanswered probe, to the own cell that waits for it."""
     has_cycle: bool = False
+    send_count: int = 0
+    answer: ProbeAnswer | None = None
 
 
 @dataclass(eq=False)
@@ -104,26 +111,42 @@ class CycleBreaker:
         for cell, found in self._edges.items():
             if found != previous.get(cell):
                 self.timers.start_timer(cell, now)
+                self._own_waves.pop(cell, None)
 
     def start_waves(self, now: float) -> None:
         for cell in self.timers.take_due_names(now):
-            if self.timers.get_try_count(cell) > 1:
-                self._view.request_catch_up()  # A cell on the way may have changed in a later epoch.
-            wave = Wave(self._get_token(cell), self._draw_number(), self._view.applied_epoch)
-            self._own_waves[cell] = self._forward_wave(wave, cell, None)
+            wave_count, visit = self.timers.get_try_count(cell), self._own_waves.get(cell)
+            if visit is None:
+                if wave_count > 1:
+                    self._view.request_catch_up()  # A cell on the way may have changed in a later epoch.
+                wave = Wave(self._get_token(cell), self._draw_number(), self._view.applied_epoch)
+                self._own_waves[cell] = self._forward_wave(wave, cell, None)
+                self.timers.start_timer(cell, now + RETRANSMISSION_INTERVAL_S, wave_count)
+            elif visit.send_count < MAX_SEND_COUNT:
+                self._send_probes(visit)
+                self.timers.start_timer(cell, now + RETRANSMISSION_INTERVAL_S, wave_count - 1)
+            else:
+                self._end_wave(visit, wave_count - 1, now)
+
+    def _end_wave(self, visit: _Visit, wave_count: int, now: float) -> None:
+        del self._own_waves[visit.cell]
+        self._open_visits.pop(visit.id, None)
+        self.timers.start_timer(visit.cell, now + WAVE_BACKOFF.get_delay_s(wave_count), wave_count)
 
     def _forward_wave(self, wave: Wave, cell: str, parent: tuple[str, int] | None) -> _Visit:
-        visit, visit_id = _Visit(wave, cell, parent, self._edges[cell]), self._draw_number()
-        self._visits[wave, cell] = self._open_visits[visit_id] = visit
+        edges = self._edges[cell]
+        pending = {(peer, peer_cell): own_cell for peer, peer_cell, own_cell in sorted(edges)}
+        visit = _Visit(self._draw_number(), wave, cell, parent, edges, pending)
+        self._visits[wave, cell] = self._open_visits[visit.id] = visit
         if len(self._visits) > MAX_VISIT_COUNT:
-            del self._visits[next(iter(self._visits))]
-        if len(self._open_visits) > MAX_VISIT_COUNT:
-            del self._open_visits[next(iter(self._open_visits))]
-        for peer, peer_cell, own_cell in sorted(visit.edges):
-            if (peer, peer_cell) not in visit.pending:
-                visit.pending.add((peer, peer_cell))
-                self._send(peer, Probe(wave, visit_id, own_cell, peer_cell))
+            self._open_visits.pop(self._visits.pop(next(iter(self._visits))).id, None)
+        self._send_probes(visit)
         return visit
+
+    def _send_probes(self, visit: _Visit) -> None:
+        visit.send_count += 1
+        for (peer, peer_cell), own_cell in visit.pending.items():
+            self._send(peer, Probe(visit.wave, visit.id, own_cell, peer_cell))
 
     def _is_blocking(self, sender: str, probe: Probe) -> bool:
         link, claims = self._view.get_link(sender), self._gate.stale.get(probe.cell) or ()
@@ -146,24 +169,27 @@ class CycleBreaker:
                 self.timers.start_timer(cell, now, self.timers.get_try_count(cell))
         elif visit is None:
             self._forward_wave(wave, cell, parent)
-        elif visit.parent != parent:  # A duplicate must not answer before the cells behind this one have.
+        elif visit.parent != parent:  # The first probe's answer covers the cells behind this one.
             self._send(sender, ProbeAnswer(probe.visit_id, cell, True, visit.parent is None))
+        elif visit.answer is None:
+            self._send_probes(visit)
+        else:
+            self._send(sender, visit.answer)
 
-    def receive_answer(self, sender: str, answer: ProbeAnswer) -> None:
+    def receive_answer(self, sender: str, answer: ProbeAnswer, now: float) -> None:
         visit = self._open_visits.get(answer.visit_id)
-        if visit is None or (sender, answer.cell) not in visit.pending:
+        if visit is None or visit.pending.pop((sender, answer.cell), None) is None:
             return
-        visit.pending.remove((sender, answer.cell))
         visit.has_cycle |= answer.has_cycle
         if answer.is_agreed and visit.pending:
             return
-        del self._open_visits[answer.visit_id]
+        del self._open_visits[visit.id]
         is_agreed = answer.is_agreed and self._edges.get(visit.cell) == visit.edges
         if visit.parent is not None:
             peer, visit_id = visit.parent
-            self._send(peer, ProbeAnswer(visit_id, visit.cell, is_agreed, is_agreed and visit.has_cycle))
-            return
-        if self._own_waves.get(visit.cell) is visit:
-            del self._own_waves[visit.cell]
-        if is_agreed and visit.has_cycle:
-            self.stops[visit.cell] = visit
+            visit.answer = ProbeAnswer(visit_id, visit.cell, is_agreed, is_agreed and visit.has_cycle)
+            self._send(peer, visit.answer)
+        elif self._own_waves.get(visit.cell) is visit:
+            self._end_wave(visit, self.timers.get_try_count(visit.cell), now)
+            if is_agreed and visit.has_cycle:
+                self.stops[visit.cell] = visit

@@ -82,6 +82,16 @@ class Gate:
         """Return whether `cell`, which has a row, may take its target in one run with its group."""
         return self._view.is_current and self._unready.isdisjoint(self.get_group(cell))
 
+    def list_held_cells(self) -> list[str]:
+        """Return the cells that lack consent and claim an old channel. Only going off can release it."""
+        return [
+            cell
+            for cell in self.stale
+            if self._cells.rows[cell].is_new
+            and not self._is_occupied(cell)
+            and any(each.cause == "consent" for each in self._iterate_blockers(cell))
+        ]
+
     def find_edges(self, group: frozenset[str]) -> frozenset[Edge]:
         """Return the neighbours' cells that `group` waits for. It is empty if anything else delays it too."""
         edges = set()
@@ -95,7 +105,7 @@ class Gate:
         return frozenset(edges)
 
     def describe_cell(self, cell: str, has_stop: bool) -> CellStatus:
-        """With `has_stop`, a probe has found that `cell` must go off."""
+        """With `has_stop`, `cell` must go off although it has a target."""
         row, target = self._cells.rows.get(cell), self._cells.get_target(cell)
         if row is None:
             return CellStatus("on_air", target, target, True, claims=(self._cells.state.targets[cell],))
@@ -115,10 +125,10 @@ class Gate:
         state: CellState = "waiting"
         if row.stage is Stage.FAILED:
             state = "failed"
-        elif is_clear or must_stop:
-            state = "retune_due"
         elif any(each.cause == "consent" for each in blockers):
             state = "needs_consent"
+        elif is_clear or must_stop:
+            state = "retune_due"
         elif opens_at is not None:
             state = "scheduled"
         elif row.confirmed is None and not row.is_new:

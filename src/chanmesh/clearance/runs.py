@@ -51,7 +51,7 @@ class RunScheduler:
         return row.stage not in (Stage.RUNNING, Stage.DELIVERED)
 
     def issue_run(self, stops: Collection[str], epoch: int, now: float) -> Run | None:
-        """The gate must be up to date with `epoch`. `stops` are the cells that must go off for a cycle."""
+        """The gate must be up to date with `epoch`. `stops` are the cells that must go off."""
         cells, gate, header = self._cells, self._gate, self._cells.header
         if header.mode == "whole" and any(row.stage is Stage.RUNNING for row in cells.rows.values()):
             return None
@@ -77,6 +77,12 @@ class RunScheduler:
         assignment = {
             cell: channel
             for cell, channel in header.whole_targets.items()
-            if channel == (cells.rows[cell].last_channel if cell in cells.rows else cells.get_target(cell))
+            if channel == self._get_cleared_channel(cell)
         }
         return Run(sequence, changes, groups, header.whole_epoch, assignment)
+
+    def _get_cleared_channel(self, cell: str) -> int | None:
+        """A hook may apply the whole assignment, so it must not repeat an instruction of a failed run."""
+        if (row := self._cells.rows.get(cell)) is None:
+            return self._cells.get_target(cell)
+        return None if row.stage in (Stage.FAILED, Stage.LOST) else row.last_channel

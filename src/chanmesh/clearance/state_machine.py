@@ -112,7 +112,7 @@ class Clearance:
 
     def get_status(self) -> ClearanceStatus:
         self._evaluate_for_client()
-        cells, header, stops = self._cells, self._cells.header, self._cycles.stops
+        cells, header, stops = self._cells, self._cells.header, self._list_stops()
         if header.is_lost:
             statuses = dict.fromkeys(
                 self._view.saved_document.cells, CellStatus("unknown", None, None, False)
@@ -144,7 +144,7 @@ class Clearance:
             self._runs.abandon_runs(running, is_confirming)
         self._evaluate_for_client()
         epoch = self._view.applied_epoch
-        run = self._runs.issue_run(self._cycles.stops, epoch, now) if self._is_current else None
+        run = self._runs.issue_run(self._list_stops(), epoch, now) if self._is_current else None
         if self._transaction.needs_sync:
             self._schedule_step()
         return run
@@ -195,6 +195,10 @@ class Clearance:
     def set_manual_mode(self) -> None:
         self._cells.set_mode("manual")
         self._schedule_step()
+
+    def _list_stops(self) -> list[str]:
+        """Return the cells that must go off although they have a target."""
+        return [*self._cycles.stops, *self._gate.list_held_cells()] if self._is_current else []
 
     def _check_state(self) -> None:
         if self._cells.header.is_lost:
@@ -291,7 +295,7 @@ class Clearance:
         self._answer_messages(now)
         for sender, message in inbox:
             if isinstance(message, ProbeAnswer):
-                self._cycles.receive_answer(sender, message)
+                self._cycles.receive_answer(sender, message, now)
                 self._evaluate(now)
         self._cycles.start_waves(now)
         self._exchange.send_messages(now)

@@ -42,7 +42,7 @@ class CellStatus(Struct, frozen=True):
     may_transmit: bool
     """Whether the cell may use `target` now. Outside the mode `manual`, a run must have said so."""
     must_stop: bool = False
-    """The cell must go off now: it was removed, or it breaks a cycle of cells that wait for each other."""
+    """The cell must go off now: it is removed, breaks a cycle, or lacks consent and claims an old channel."""
     waiting_for: tuple[Blocker, ...] = ()
     since: float | None = None
     """When the cell stopped being on its target, in seconds since 1970."""

@@ -1,0 +1,72 @@
+"""What the radios were told and did, and the epochs of that time: the only input of the checks."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from chanmesh.checkers.problem import JsonObject
+
+Cell = tuple[str, str]
+"""(operator, name)."""
+
+
+class AirEpoch(NamedTuple):
+    number: int
+    time: float
+    """When it was decided, or earlier."""
+    documents: dict[str, JsonObject]
+    """Those in force."""
+    targets: dict[Cell, int]
+
+
+class Order(NamedTuple):
+    """An agent told a hook or a person to put cells on channels. None is off."""
+
+    time: float
+    operator: str
+    mode: str
+    epoch: int
+    channels: dict[str, int | None]
+    assignment: dict[str, int] | None = None
+    closed_cells: frozenset[str] = frozenset()
+    """The cells whose window was closed from the request until the reply."""
+
+
+class Tuning(NamedTuple):
+    """A radio changed its channel."""
+
+    time: float
+    cell: Cell
+    channel: int | None
+    epoch: int
+    """The epoch that the channel was taken from. 0 for a cell's `current`."""
+    is_cleared: bool
+    """The agent said that the cell may transmit."""
+
+
+class Completion(NamedTuple):
+    """The radios of `cells` followed an order of `epoch`, and nothing failed."""
+
+    time: float
+    operator: str
+    cells: tuple[str, ...]
+    epoch: int
+
+
+class Confirmation(NamedTuple):
+    """The agent, which had applied `epoch`, acknowledged that `cell` was on `channel`."""
+
+    time: float
+    cell: Cell
+    channel: int | None
+    epoch: int
+
+
+Event = Order | Tuning | Completion | Confirmation
+
+
+@dataclass(slots=True)
+class AirLog:
+    epochs: list[AirEpoch] = field(default_factory=list)
+    """In order of their numbers."""
+    events: list[Event] = field(default_factory=list)
+    """In order of time."""

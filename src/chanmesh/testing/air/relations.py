@@ -1,0 +1,78 @@
+"""The rules and constraints that apply on the air in each epoch."""
+
+from bisect import bisect_right
+from collections.abc import Hashable, Mapping, Sequence
+from itertools import combinations
+from typing import NamedTuple
+
+from chanmesh.checkers.problem import JsonObject, build_problem, get_terms, is_satisfied, is_shared
+from chanmesh.testing.air.log import AirEpoch, Cell
+
+
+class Relation(NamedTuple):
+    name: str
+    cells: tuple[Cell, ...]
+    definition: JsonObject
+
+    def is_violated(self, channels: Mapping[Cell, int | None]) -> bool:
+        """A cell that is off or missing is left out, and so satisfies an offset or a table."""
+        values = [channel for cell in self.cells if (channel := channels.get(cell)) is not None]
+        has_fixed_arity = self.definition["type"] in ("offset", "allowed", "forbidden")
+        if has_fixed_arity and len(values) < len(self.cells):
+            return False
+        return not is_satisfied(self.definition, values)
+
+
+class EpochRelations(NamedTuple):
+    constraints: dict[Hashable, Relation]
+    """Those that bind, and those that bound until one of their cells was removed."""
+    rules: list[Relation]
+    """A separation is split into pairs."""
+    unbound_cells: set[Cell]
+    """The cells that declare a constraint which does not bind."""
+
+
+def _is_kept(relation: Relation, epoch: AirEpoch) -> bool:
+    """Return whether one cell of `relation` is removed, and the other still shared with its operator."""
+    if not all(operator in epoch.documents for operator, _ in relation.cells):
+        return False
+    return any(
+        removed[1] not in epoch.documents[removed[0]]["cells"]
+        and is_shared(epoch.documents[operator], name, removed[0])
+        for (operator, name), removed in (relation.cells, relation.cells[::-1])
+    )
+
+
+def _build_relations(epoch: AirEpoch, previous: EpochRelations | None) -> EpochRelations:
+    problem = build_problem(epoch.documents.values())
+    earlier = previous.constraints.items() if previous else ()
+    found = EpochRelations({key: each for key, each in earlier if _is_kept(each, epoch)}, [], set())
+    for operator, entry, indexes, definition in problem.relations:
+        relation = Relation(f"{operator}'s {entry}", tuple(problem.cells[i] for i in indexes), definition)
+        if entry.startswith("constraints."):
+            found.constraints[operator, get_terms(definition)] = relation
+        elif definition["type"] == "separation":
+            found.rules.extend(relation._replace(cells=pair) for pair in combinations(relation.cells, 2))
+        else:
+            found.rules.append(relation)
+    for operator, names in problem.unbound.items():
+        constraints = epoch.documents[operator]["constraints"]
+        found.unbound_cells.update((operator, constraints[name]["cells"][0]) for name in names)
+    return found
+
+
+class Timeline:
+    def __init__(self, epochs: Sequence[AirEpoch]) -> None:
+        self.epochs = epochs
+        self.relations: list[EpochRelations] = []
+        for index, epoch in enumerate(epochs):
+            previous = self.relations[-1] if index else None
+            is_same = previous is not None and epoch.documents == epochs[index - 1].documents
+            self.relations.append(previous if previous and is_same else _build_relations(epoch, previous))
+
+    def get_index(self, number: int) -> int:
+        """Return the index of the last epoch up to `number`."""
+        return bisect_right(self.epochs, number, key=lambda epoch: epoch.number) - 1
+
+    def get_index_at(self, time: float) -> int:
+        return max((index for index, epoch in enumerate(self.epochs) if epoch.time <= time), default=-1)

@@ -1,0 +1,69 @@
+"""P13: no cleared cell starts into a conflict, before its constraints bind, or outside its window."""
+
+from collections.abc import Iterator
+
+from chanmesh.testing.air.log import AirLog, Cell, Completion, Order, Tuning
+from chanmesh.testing.air.relations import Timeline
+
+
+def _format_cell(cell: Cell) -> str:
+    return "/".join(cell)
+
+
+def check_safety(log: AirLog, timeline: Timeline) -> Iterator[str]:
+    tunings: dict[Cell, Tuning] = {}
+    aired: set[Cell] = set()
+    for event in log.events:
+        if isinstance(event, Tuning):
+            if event.is_cleared and event.channel is not None:
+                yield from _check_start(event, tunings, timeline)
+                unbound = timeline.relations[timeline.get_index(event.epoch)].unbound_cells
+                if event.cell in unbound and event.cell not in aired:
+                    yield f"unbound: {_format_cell(event.cell)} first starts at {event.time} without consent"
+            tunings[event.cell] = event
+            aired.update(() if event.channel is None else (event.cell,))
+        elif isinstance(event, Order):
+            yield from _check_order(event, tunings, timeline)
+        elif isinstance(event, Completion):
+            yield from _check_rules(event, tunings, timeline)
+
+
+def _check_start(start: Tuning, tunings: dict[Cell, Tuning], timeline: Timeline) -> Iterator[str]:
+    """A constraint counts if it bound in the epoch of the order, and in every epoch since."""
+    first = timeline.get_index(start.epoch)
+    later = timeline.relations[first : timeline.get_index_at(start.time) + 1]
+    for key, relation in timeline.relations[first].constraints.items():
+        if start.cell not in relation.cells or not all(key in each.constraints for each in later):
+            continue
+        other = tunings.get(relation.cells[relation.cells[0] == start.cell])
+        if other is None or (not other.is_cleared and other.epoch > start.epoch):
+            continue  # That operator has followed a later epoch without waiting, so the conflict is its own.
+        if relation.is_violated({start.cell: start.channel, other.cell: other.channel}):
+            yield (
+                f"conflict: {_format_cell(start.cell)} starts on {start.channel} at {start.time} for epoch "
+                f"{start.epoch}, against {relation.name}: {_format_cell(other.cell)} is on {other.channel}"
+            )
+
+
+def _check_order(order: Order, tunings: dict[Cell, Tuning], timeline: Timeline) -> Iterator[str]:
+    targets = timeline.epochs[timeline.get_index(order.epoch)].targets
+    for name, channel in (order.channels | (order.assignment or {})).items():
+        if channel is not None and channel != targets.get((order.operator, name)):
+            yield f"mixed epochs: {order.operator}/{name} is told {channel}, which epoch {order.epoch} lacks"
+    for name in order.closed_cells.intersection(order.channels):
+        last = tunings.get((order.operator, name))
+        is_moved = last is not None and last.channel not in (None, order.channels[name])
+        if is_moved and (order.operator, name) in timeline.epochs[timeline.get_index_at(order.time)].targets:
+            yield f"window: {order.operator}/{name} is told {order.channels[name]} at {order.time}"
+
+
+def _check_rules(run: Completion, tunings: dict[Cell, Tuning], timeline: Timeline) -> Iterator[str]:
+    """A rule counts if the run has started one of its cells, and no later order has moved another."""
+    for rule in timeline.relations[timeline.get_index(run.epoch)].rules:
+        on_air = [
+            tunings[cell] for cell in rule.cells if cell in tunings and tunings[cell].channel is not None
+        ]
+        is_started = any(each.cell[0] == run.operator and each.cell[1] in run.cells for each in on_air)
+        is_current = all(each.epoch <= run.epoch for each in on_air)
+        if is_started and is_current and rule.is_violated({each.cell: each.channel for each in on_air}):
+            yield f"own rule: the run of {run.cells} that ends at {run.time} violates {rule.name}"

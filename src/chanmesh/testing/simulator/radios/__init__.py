@@ -1,0 +1,1 @@
+"""Simulated radios, with the hooks and the people that retune them."""

@@ -1,0 +1,246 @@
+"""One operator's radios, and the hook or the person that follows its agent."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import partial
+from random import Random
+from typing import Literal
+
+from chanmesh.errors import ChanmeshError
+from chanmesh.model.clearance import ClearanceStatus, Run, RunOutcome
+from chanmesh.testing.air.log import AirLog, Completion, Confirmation, Order, Tuning
+from chanmesh.testing.simulator.agent_driver import AgentDriver
+from chanmesh.testing.simulator.cluster import Cluster
+
+POLL_INTERVAL_S = 2.0
+_SECONDS_PER_DAY = 86_400
+
+Client = Literal["whole", "per_cell", "person", "careless", "absent"]
+"""A hook, a person who follows the cells' states, one who follows the targets at once, or nobody."""
+
+
+@dataclass(slots=True)
+class Behaviour:
+    client: Client
+    max_delay_s: float = 0.0
+    """The time that one radio takes."""
+    failure_probability: float = 0.0
+    crash_probability: float = 0.0
+    """Both apply before each radio and before the confirmation. After a crash, the agent hears nothing."""
+
+
+def _is_closed(window: str | None, time: float) -> bool:
+    """`window` is "HH:MM-HH:MM UTC", and simulated time starts at midnight."""
+    if window is None:
+        return False
+    start, end = (3600 * int(each[:2]) + 60 * int(each[3:]) for each in window.split()[0].split("-"))
+    return (time - start) % _SECONDS_PER_DAY >= (end - start) % _SECONDS_PER_DAY
+
+
+class Station:
+    def __init__(
+        self,
+        cluster: Cluster,
+        operator: str,
+        behaviour: Behaviour,
+        log: AirLog,
+        random: Random,
+        update_epochs: Callable[[], None],
+    ) -> None:
+        self.behaviour = behaviour
+        self.air: dict[str, int | None] = {}
+        self.misstated_cells: set[str] = set()
+        """The cells that were added again, with a `current` that may be wrong, until that is corrected."""
+        self._cluster = cluster
+        self._scheduler = cluster.scheduler
+        self._operator = operator
+        self._log = log
+        self._random = random
+        self._update_epochs = update_epochs
+        self._running: dict[int, int] = {}
+        """Sequence to the number of its parts that are not finished. A person's work has the sequence 0."""
+        self._last_sequence = 0
+        self._followed: object = None
+        self._request: object = None
+        """The agent whose reply is awaited."""
+        self._version = -1
+        self._announced: Client | None = None
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._running
+
+    def tune_radio(self, cell: str, channel: int | None, epoch: int, is_cleared: bool) -> None:
+        if self.air.get(cell) != channel:
+            self._log.events.append(
+                Tuning(self._scheduler.now, (self._operator, cell), channel, epoch, is_cleared)
+            )
+            self._cluster.counters["radio.stop_count" if channel is None else "radio.start_count"] += 1
+        self.air[cell] = channel
+
+    def _get_driver(self) -> AgentDriver | None:
+        driver = self._cluster.agents.get(self._operator)
+        return driver if driver is not None and driver.is_running and not driver.pause_count else None
+
+    def start_polling(self) -> None:
+        self._scheduler.call_later(POLL_INTERVAL_S, self.start_polling)
+        self.poll_agent()
+
+    def _follow_steps(self, driver: AgentDriver) -> bool:
+        """A long poll returns as soon as the agent has news."""
+        if driver.clearance.version != self._version and self.behaviour.client in ("whole", "per_cell"):
+            self.poll_agent()
+        return False
+
+    def poll_agent(self) -> None:
+        client, driver = self.behaviour.client, self._get_driver()
+        if driver is None or client == "absent" or self._request is driver.clearance or 0 in self._running:
+            return
+        if self._followed is not driver.clearance:
+            self._followed = driver.clearance
+            driver.call_after_steps(partial(self._follow_steps, driver))
+        self._update_epochs()
+        if self.is_idle and self._state_channels(driver):
+            return
+        if client == "whole" or client == "per_cell":
+            self._take_run(driver, client)
+        elif self.is_idle:
+            self._follow_status(driver, driver.clearance.get_status(), is_careful=client == "person")
+
+    def _await_reply(self, driver: AgentDriver, on_reply: Callable[[], None]) -> None:
+        def receive_reply() -> None:
+            self._request = None
+            self._update_epochs()
+            on_reply()
+
+        self._request = driver.clearance
+        driver.call_when_durable(receive_reply)
+
+    def _state_channels(self, driver: AgentDriver) -> bool:
+        """Tell the agent the channels that it does not know. Return whether there are any."""
+        if driver.agent.in_force is None or not (
+            self.misstated_cells or driver.clearance.count_retunings().unknown_count
+        ):
+            return False
+        cells = driver.clearance.get_status().cells
+        names = [
+            name for name, each in cells.items() if each.state == "unknown" or name in self.misstated_cells
+        ]
+        if names:
+            self._cluster.counters["radio.statement_count"] += 1
+            self._confirm_channels(driver, {name: self.air.get(name) for name in names})
+        return bool(names)
+
+    def _confirm_channels(self, driver: AgentDriver, channels: Mapping[str, int | None]) -> None:
+        try:
+            driver.clearance.confirm_channels(channels)
+        except ChanmeshError:
+            return  # A cell was removed or the state lost, and the next poll shows that.
+        self._await_reply(driver, partial(self._log_confirmations, channels, driver.agent.applied_epoch))
+
+    def _log_confirmations(self, channels: Mapping[str, int | None], epoch: int) -> None:
+        self.misstated_cells -= channels.keys()
+        for name, channel in channels.items():
+            self._log.events.append(Confirmation(self._scheduler.now, (self._operator, name), channel, epoch))
+
+    def _list_closed_cells(self, driver: AgentDriver) -> frozenset[str]:
+        cells = driver.agent.document.cells.items()
+        return frozenset(name for name, cell in cells if _is_closed(cell.window, self._scheduler.now))
+
+    # A hook
+
+    def _take_run(self, driver: AgentDriver, mode: Literal["whole", "per_cell"]) -> None:
+        if self._announced != mode:
+            self._announced = mode
+            self._log.events.append(
+                Order(self._scheduler.now, self._operator, mode, driver.agent.applied_epoch, {})
+            )
+        run = driver.clearance.issue_run(mode, self._running.keys(), self._last_sequence, is_confirming=True)
+        self._version = driver.clearance.version
+        if run is not None:
+            channels = {cell: channel for cell, (_, channel) in run.changes.items()}
+            closed = self._list_closed_cells(driver)
+            order = Order(
+                self._scheduler.now, self._operator, mode, run.epoch, channels, run.assignment, closed
+            )
+            self._log.events.append(order)
+            self._await_reply(driver, partial(self._start_run, run, channels))
+
+    def _start_run(self, run: Run, channels: dict[str, int | None]) -> None:
+        self._last_sequence = run.sequence
+        is_whole = run.assignment is not None and self._random.random() < 0.7
+        groups = [tuple(channels)] if is_whole else run.groups
+        self._running[run.sequence] = len(groups)
+        for group in groups:
+            part = {cell: channels[cell] for cell in group}
+            tuned = {**(run.assignment or {}), **part} if is_whole else part
+            finish = partial(self._finish_part, run, part)
+            self._tune_radios(self._random.sample(list(tuned.items()), len(tuned)), run.epoch, True, finish)
+        self.poll_agent()
+
+    def _tune_radios(
+        self,
+        remaining: list[tuple[str, int | None]],
+        epoch: int,
+        is_cleared: bool,
+        on_end: Callable[[RunOutcome | None], None],
+    ) -> None:
+        """`on_end` gets None after a crash."""
+        behaviour, draw = self.behaviour, self._random.random()
+
+        def tune_next() -> None:
+            self._update_epochs()
+            self.tune_radio(*remaining[0], epoch, is_cleared)
+            self._tune_radios(remaining[1:], epoch, is_cleared, on_end)
+
+        if draw < behaviour.failure_probability + behaviour.crash_probability:
+            has_failed = draw < behaviour.failure_probability
+            self._cluster.counters["radio.failure_count" if has_failed else "radio.crash_count"] += 1
+            self._scheduler.call_later(behaviour.max_delay_s, on_end, "failed" if has_failed else None)
+        elif remaining:
+            self._scheduler.call_later(behaviour.max_delay_s * self._random.random() ** 3, tune_next)
+        else:
+            on_end("done")
+
+    def _finish_part(self, run: Run, part: dict[str, int | None], outcome: RunOutcome | None) -> None:
+        if outcome == "done":
+            self._log.events.append(Completion(self._scheduler.now, self._operator, tuple(part), run.epoch))
+        if outcome is not None and (driver := self._get_driver()) is not None:
+            driver.clearance.finish_run(run.sequence, outcome, part)
+            if outcome == "done":
+                driver.call_when_durable(partial(self._log_confirmations, part, driver.agent.applied_epoch))
+        self._running[run.sequence] -= 1
+        if not self._running[run.sequence]:
+            del self._running[run.sequence]
+
+    # A person
+
+    def _follow_status(self, driver: AgentDriver, status: ClearanceStatus, is_careful: bool) -> None:
+        channels = {
+            name: None if is_careful and cell.must_stop else cell.target
+            for name, cell in status.cells.items()
+            if cell.state not in ("on_air", "unknown")
+            and (cell.may_transmit or cell.must_stop or not is_careful)
+        }
+        if not channels:
+            return
+        if is_careful:
+            closed = self._list_closed_cells(driver)
+            self._log.events.append(
+                Order(self._scheduler.now, self._operator, "manual", status.epoch, channels, None, closed)
+            )
+
+        def finish_work(outcome: RunOutcome | None) -> None:
+            del self._running[0]
+            if outcome == "done" and is_careful:
+                self._log.events.append(
+                    Completion(self._scheduler.now, self._operator, tuple(channels), status.epoch)
+                )
+            if outcome == "done" and (current := self._get_driver()) is not None:
+                self._confirm_channels(current, channels)
+
+        def start_work() -> None:
+            self._running[0] = 1
+            self._tune_radios(list(channels.items()), status.epoch, is_careful, finish_work)
+
+        self._await_reply(driver, start_work)
