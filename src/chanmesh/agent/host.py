@@ -16,10 +16,14 @@ from aiohttp import web
 from chanmesh.agent.api import create_application
 from chanmesh.agent.commit_pool import THREAD_COUNT, CommitPool
 from chanmesh.agent.directory import Endpoints, OperatorDirectory, find_operator_directories
+from chanmesh.agent.mirror.disk import MirrorDisk
+from chanmesh.agent.mirror.restoring import open_mirrored_store
+from chanmesh.agent.mirror.sync import Mirror
 from chanmesh.agent.runner import AgentRunner, Runtime
 from chanmesh.agent.scheduler import Scheduler
 from chanmesh.agent.service import AgentService
 from chanmesh.agent.store import Store
+from chanmesh.agent.store_setup import open_store
 from chanmesh.control_client.client import ControlClient
 from chanmesh.control_protocol.band_plan_file import read_versioned_plan
 from chanmesh.control_protocol.policy import Policy
@@ -51,6 +55,7 @@ class HostSettings:
     """In order of preference. If empty, the addresses in the data directory."""
     agent: AgentOptions = field(default_factory=AgentOptions)
     mesh: MeshOptions = field(default_factory=MeshOptions)
+    mirror_directory: Path | None = None
 
 
 class Host:
@@ -81,10 +86,7 @@ class Host:
         return self._control.policy
 
     def get_connectivity(self, operator: str) -> Connectivity:
-        feature_level = None if self.policy is None else self.policy.feature_level
-        return Connectivity(
-            *self._control.get_state(operator), feature_level, *self._mesh.describe_paths(operator)
-        )
+        return Connectivity(*self._control.get_state(operator), *self._mesh.describe_paths(operator))
 
     def get_metrics(self) -> dict[str, float]:
         """Return totals over the process. Names that end in `_count` or `_seconds` are counters."""
@@ -160,6 +162,9 @@ class Host:
         if (task := self._readmissions.pop(operator, None)) is not None:
             task.cancel()
 
+    def on_key_replaced(self, operator: str) -> None:
+        self.runners[operator].on_key_replaced()
+
     def on_leader_message(self, operator: str, message: LeaderMessage) -> None:
         self.runners[operator].receive_control(message)
 
@@ -171,7 +176,6 @@ class Host:
         self._mesh.handle_connection_request(peer)
 
     def on_policy_changed(self, policy: Policy) -> None:
-        self._mesh.set_feature_level(policy.feature_level)
         for runner in self.runners.values():
             runner.set_band_plan(policy.band_plan)
 
@@ -224,19 +228,25 @@ class Host:
 
     async def _start_runners(self, credentials: list[pki.Credentials]) -> None:
         """Every store that opened gets a runner, which closes it if another one failed."""
-        loop = asyncio.get_running_loop()
+        loop, mirror_directory = asyncio.get_running_loop(), self._settings.mirror_directory
+        disk = None
+        if mirror_directory is not None:
+            disk = MirrorDisk(mirror_directory, self._settings.data_directory)
+            self._resources.callback(disk.close)
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            openings = [loop.run_in_executor(executor, _open_files, entry) for entry in credentials]
+            openings = [loop.run_in_executor(executor, _open_files, entry, disk) for entry in credentials]
             results = await asyncio.gather(*openings, return_exceptions=True)
         errors = [result for result in results if isinstance(result, BaseException)]
         for entry, result in zip(credentials, results, strict=True):
             if not isinstance(result, BaseException):
-                store, token = result
+                store, token, mirror = result
+                if mirror is not None:
+                    await self._resources.enter_async_context(mirror)
                 runner = self.runners[entry.operator] = AgentRunner(entry.operator, store, self._runtime)
                 with contextlib.suppress(ChanmeshError):  # The coordinator replaces a damaged copy.
                     runner.set_band_plan(read_versioned_plan(entry.directory))
                 self.services[entry.operator] = AgentService(
-                    runner, token, entry.directory, partial(self.get_connectivity, entry.operator)
+                    runner, token, entry.directory, partial(self.get_connectivity, entry.operator), mirror
                 )
         if errors:
             raise errors[0]
@@ -252,11 +262,14 @@ class Host:
         return await start_http_server(runner, self._settings.api_listen, self._resources)
 
 
-def _open_files(credentials: pki.Credentials) -> tuple[Store, str]:
+def _open_files(credentials: pki.Credentials, disk: MirrorDisk | None) -> tuple[Store, str, Mirror | None]:
     directory = OperatorDirectory(credentials.directory)
     try:
         directory.path.chmod(0o700)
         token = directory.create_token()
     except OSError as error:
         raise ChanmeshError(f"{directory.path}: {error}") from error
-    return Store(directory.store_path, credentials.operator, pki.read_cooperative_id(directory.path)), token
+    if disk is None:
+        return open_store(directory, credentials.operator)[0], token, None
+    store, mirror = open_mirrored_store(directory, credentials.operator, disk)
+    return store, token, mirror

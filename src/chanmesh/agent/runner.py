@@ -31,7 +31,7 @@ from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError, UndecidedError
 from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
-from chanmesh.migration.consent import ConvertingAgent
+from chanmesh.migration.converting_agent import ConvertingAgent
 from chanmesh.migration.store import convert_store
 from chanmesh.model.result import InForce
 from chanmesh.wire.clearance import ClearanceMessage
@@ -171,6 +171,9 @@ class AgentRunner:
     def on_control_lost(self) -> None:
         self._is_control_connected = False
         self._notify_core(lambda core: core.session.set_connected(False), is_urgent=True)
+
+    def on_key_replaced(self) -> None:
+        self._notify_core(lambda core: core.on_key_replaced(), is_urgent=True)
 
     def set_presence(self, peer: str, presence: Presence) -> None:
         self._notify_core(lambda core: core.set_presence(peer, presence))

@@ -37,12 +37,12 @@ class NeighbourClaims:
 
     def get_change_epoch(self, peer: str) -> int:
         """Return an epoch after which no applied one has changed the link to `peer`."""
-        return self._change_epochs.get(peer, self._start_epoch)
+        return max(self._change_epochs.get(peer, self._start_epoch), self._view.certainty_epoch)
 
     def get_claims(self, peer: str, cell: str) -> dict[int, int] | None:
         """Return the channels that `cell` may be on, as keys, or None for any. They may lack its target."""
         known = self._rows.get(peer, _NO_ROW).cells.get(cell)
-        return None if known is None else known.channels
+        return None if known is None or known.epoch < self._view.certainty_epoch else known.channels
 
     def get_tombstones(self, peer: str) -> tuple[Tombstone, ...]:
         return self._rows.get(peer, _NO_ROW).tombstones
@@ -50,10 +50,11 @@ class NeighbourClaims:
     def lacks_report(self, peer: str, link: LinkView) -> bool:
         """Return whether a constrained cell of `peer` is unreported since it was added or removed."""
         row = self._rows.get(peer, _NO_ROW)
-        if any(each.peer_cell not in row.cells or each.epoch > row.report[0] for each in row.tombstones):
+        known = {name for name in row.cells if self.get_claims(peer, name) is not None}
+        if any(each.peer_cell not in known or each.epoch > row.report[0] for each in row.tombstones):
             return True
-        is_complete = link.peer_targets.keys() <= row.cells.keys()
-        return not is_complete and any(each.peer_cell not in row.cells for each in link.constraints)
+        is_complete = link.peer_targets.keys() <= known
+        return not is_complete and any(each.peer_cell not in known for each in link.constraints)
 
     def has_old_claims(self, peer: str, link: LinkView) -> bool:
         cells = self._rows.get(peer, _NO_ROW).cells
@@ -80,7 +81,7 @@ class NeighbourClaims:
         kept = [each for each in tombstones if each.peer_cell not in new.peer_targets]
         kept = [each for each in kept if each.own_cell in new.own_cells]
         removed, cells = {each.peer_cell for each in kept}, {}
-        for name, known in row.cells.items() if old.is_verified and new.is_verified else ():
+        for name, known in row.cells.items() if old.has_whole_log and new.has_whole_log else ():
             old_target, target = old.peer_targets.get(name), new.peer_targets.get(name)
             channels = known.channels
             if known.epoch < epoch:

@@ -55,7 +55,8 @@ class OwnCells:
         return (row.collect_claims() if row else set()) | (set() if target is None else {target})
 
     def save_header(self) -> None:
-        if self.header != self._stored_header and (self.state is not NO_STATE or self.header != Header()):
+        self.header.has_had_state |= self.state is not NO_STATE
+        if self.header != (self._stored_header or Header()):
             self._stored_header = copy(self.header)
             self._transaction.put(HEADER_KEY, self._stored_header)
 
@@ -91,8 +92,9 @@ class OwnCells:
     def apply_state(self, state: StateView | None, epoch: int) -> None:
         old = self.state
         if self.header.is_lost or state is None:
-            self.header.is_lost |= old is not NO_STATE
-            self.state = NO_STATE
+            if old is not NO_STATE:  # The radios of a removed member are not followed.
+                self.header.has_had_state = True
+                self.record_loss()
             return
         changed = {
             cell: self.get_reported_channels(cell)
@@ -142,9 +144,9 @@ class OwnCells:
 
     # Losses
 
-    def record_loss(self, epoch: int) -> None:
+    def record_loss(self) -> None:
         """The store is old or empty, so its rows may lack any instruction and confirmation."""
-        self.header.loss_epoch, self.header.is_lost, self.state = epoch, True, NO_STATE
+        self.header.is_lost, self.state = True, NO_STATE
         self.change_count += 1
 
     def regain_state(self, state: StateView, epoch: int) -> None:

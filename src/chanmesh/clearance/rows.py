@@ -22,8 +22,7 @@ class Header(Struct, gc=False, omit_defaults=True):
     """The number of the last run."""
     version: int = 0
     """As in `ClaimReport`."""
-    loss_epoch: int = 0
-    """The last `CommittedView.loss_epoch` that was handled."""
+    has_had_state: bool = False
     is_lost: bool = False
     """The cells of the next state in force are unknown."""
     whole_epoch: int = 0

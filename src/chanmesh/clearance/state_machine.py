@@ -18,7 +18,7 @@ from chanmesh.clearance.cycles import CycleBreaker
 from chanmesh.clearance.exchange import ClaimExchange
 from chanmesh.clearance.gate import Gate
 from chanmesh.clearance.neighbour_claims import NeighbourClaims
-from chanmesh.clearance.overdue import find_overdue
+from chanmesh.clearance.overdue import Overdue, find_overdue
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.rows import PREFIX, Stage
 from chanmesh.clearance.runs import RunScheduler
@@ -75,6 +75,9 @@ class Clearance:
         self._synced_outbox: list[tuple[str, ClearanceMessage]] = []
         self._changed_peers: dict[str, bool] = {}
         """The peers whose blockers must be found again, each with whether more than a report has changed."""
+        self._certainty_epoch = -1
+        """The one with which all blockers were found."""
+        self._overdue, self._overdue_key = Overdue(), (-1, view.saved_revision)
         self._has_event = True
         self._seen: object = None
         self._evaluated: object = None
@@ -82,8 +85,8 @@ class Clearance:
         self._wake_at = inf
         if not cells.is_stored:  # Only the rows that are written with a state can say otherwise.
             neighbours.assume_targets()
-        if cells.header.has_client:
-            self._changed_peers = dict.fromkeys(view.list_linked_peers(), True)
+        if not view.is_store_intact:  # The first update can end the mark of a restored store.
+            cells.record_loss()
 
     # Events
 
@@ -211,9 +214,7 @@ class Clearance:
 
     def _evaluate_for_client(self) -> None:
         version = self.version
-        if not self._cells.header.has_client:
-            self._cells.header.has_client = True
-            self._changed_peers = dict.fromkeys(self._view.list_linked_peers(), True)
+        self._cells.header.has_client = True
         self._evaluate(self._clock())
         if self.version != version:
             self._schedule_step()
@@ -235,10 +236,11 @@ class Clearance:
         """Add to the `output` of the agent's step, and return the messages that may be sent at once."""
         view, messages = self._view, self._synced_outbox
         self._apply_commits()
-        seen = (view.applied_epoch, view.is_current, view.saved_revision)
+        seen = (view.applied_epoch, view.is_current, view.saved_revision, view.certainty_epoch)
         if self._has_event or now >= self._wake_at or seen != self._seen:
             self._seen, self._synced_outbox = seen, []
             self._handle_events(now)
+            self._wake_at = min(self._wake_at, now + self._report_overdue())
             self._cells.save_header()
             disclosure_writes, self._exchange.disclosure_writes = self._exchange.disclosure_writes, {}
             output.disclosure_writes |= disclosure_writes
@@ -250,7 +252,7 @@ class Clearance:
             else:
                 messages += self._outbox
             self._outbox, self._has_event = [], False
-            if self._synced_outbox or view.is_catching_up:
+            if self._synced_outbox or view.has_request_for_leader:
                 self._wake_at = now
         if self._wake_at < (inf if output.wake_at is None else output.wake_at):
             output.wake_at = self._wake_at
@@ -258,9 +260,9 @@ class Clearance:
 
     def _apply_commits(self) -> None:
         view, cells = self._view, self._cells
-        if view.loss_epoch > cells.header.loss_epoch:
+        if not (view.is_store_intact or cells.header.is_lost):
             self._has_event = True
-            cells.record_loss(view.loss_epoch)
+            cells.record_loss()
         for epoch, state, links in view.take_commits():
             cells.apply_state(state, epoch)
             for peer, old, new in links:
@@ -271,8 +273,12 @@ class Clearance:
         if cells.header.is_lost and view.is_current and (state := view.get_state()) is not None:
             cells.regain_state(state, view.applied_epoch)
             self._neighbours.forget_reports(view.applied_epoch)
-            self._changed_peers = dict.fromkeys(view.list_linked_peers(), True)
-            self._has_event = True
+            self._certainty_epoch, self._has_event = -1, True
+        elif cells.header.is_lost and view.is_absent and not cells.header.has_had_state:
+            cells.header.is_lost, self._has_event = (
+                False,
+                True,
+            )  # An empty store of a new member lacks nothing.
 
     def _handle_events(self, now: float) -> None:
         inbox, self._inbox = self._inbox, []
@@ -304,6 +310,15 @@ class Clearance:
             self._evaluate_at, self._exchange.get_wake_time(), self._cycles.timers.get_next_time()
         )
 
+    def _report_overdue(self) -> float:
+        """Return the delay after which the report changes without an event."""
+        wall_time, key = self._wall_clock(), (self._cells.change_count, self._view.saved_revision)
+        if key != self._overdue_key or wall_time >= self._overdue.changes_at:
+            self._overdue, self._overdue_key = find_overdue(self._view, self._cells, wall_time), key
+            count = self._overdue.cell_count
+            self._view.report_overdue(count, int(self._overdue.since) if count else 0)
+        return self._overdue.changes_at - wall_time
+
     def _hold_message(self, sender: str, message: ClaimRequest | Probe) -> None:
         if isinstance(message, ClaimRequest):
             epoch, key = message.epoch, (sender, "", 0)
@@ -333,6 +348,9 @@ class Clearance:
         redeclared = view.take_redeclared_peers()
         peers, self._changed_peers = self._changed_peers, {}
         peers |= dict.fromkeys(redeclared or (), True)
+        if self._certainty_epoch != view.certainty_epoch:
+            self._certainty_epoch = view.certainty_epoch
+            peers |= dict.fromkeys(view.list_linked_peers(), True)
         for cell in retargeted:
             named = view.list_declared_peers(cell) if cell in cells.rows else ()
             peers |= dict.fromkeys((*named, *self._blockers.by_cell.get(cell, ())), True)

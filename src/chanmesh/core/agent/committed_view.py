@@ -6,15 +6,14 @@ from typing import NamedTuple
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
-from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.state import Link, map_values
+from chanmesh.core.agent.link.state import Link, LinkState, map_values
 from chanmesh.core.agent.storage.commit_feed import OwnState
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Document
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import have_same_terms
 from chanmesh.search.interface import BoundConstraint
-from chanmesh.wire.control import Standing
 
 __all__ = ["BoundConstraint", "Commit", "CommittedView", "LinkView", "StateView"]
 
@@ -31,6 +30,8 @@ class LinkView:
     def __init__(self, link: Link) -> None:
         self._link = link
         self.is_verified = not link.state
+        self.has_whole_log = link.state is not LinkState.UNVERIFIED
+        """The log since `CommittedView.certainty_epoch` has each change of the peer's end."""
         self.own_cells = link.own.declaration.cells
 
     @cached_property
@@ -42,7 +43,7 @@ class LinkView:
         return bind_constraints(self._link.own.declaration, self._link.peer.declaration)
 
     def has_same_peer_end(self, other: "LinkView") -> bool:
-        return self._link.peer == other._link.peer and self.is_verified == other.is_verified
+        return self._link.peer == other._link.peer and self.has_whole_log == other.has_whole_log
 
 
 class Commit(NamedTuple):
@@ -77,15 +78,29 @@ class CommittedView:
     @property
     def is_current(self) -> bool:
         """Whether a state is in force, and a leader has found since the start that this store holds it."""
-        return bool(self._session.id) and self._committed.is_in_force
+        return self._is_answered and self._committed.is_in_force
 
     @property
-    def loss_epoch(self) -> int:
-        """The last epoch in which this store was found to be old or empty. 0 if it never was."""
-        return self.applied_epoch if self._committed.header.standing is Standing.LOST else 0
+    def is_absent(self) -> bool:
+        """Whether a leader has found since the start that this member has no state in force."""
+        return self._is_answered and self.is_store_intact and not self._committed.header.state_epoch
 
     @property
-    def is_catching_up(self) -> bool:
+    def _is_answered(self) -> bool:
+        return bool(self._session.id) and self._committed.header.gap is None
+
+    @property
+    def is_store_intact(self) -> bool:
+        """False from a restore, or from evidence that the store is old, at least until the next step."""
+        return self._committed.tracker.is_intact
+
+    @property
+    def certainty_epoch(self) -> int:
+        """The log may lack epochs before this one, which the neighbours have applied."""
+        return self._session.certainty_epoch
+
+    @property
+    def has_request_for_leader(self) -> bool:
         """Whether the agent's next step sends a request to the leader."""
         return self._session.is_sync_requested and self._session.is_connected
 
@@ -149,11 +164,17 @@ class CommittedView:
                 if not have_same_terms(bound.get(name), constraint):
                     yield name, constraint
 
-    # The only two effects
+    # The only effects
 
     def request_catch_up(self) -> None:
         """The next step asks the leader for the latest epoch."""
         self._session.request_catch_up()
+
+    def report_overdue(self, cell_count: int, since: int) -> None:
+        """Tell the leader `Sync.overdue`, if it has changed."""
+        if self._session.overdue != (cell_count, since):
+            self._session.overdue = (cell_count, since)
+            self._session.request_sync()
 
     def record_disclosure(self, peer: str, cell: str, channel: int) -> dict[str, bytes]:
         """Return the rows that must be durable before `peer` is shown `channel`. Call it between steps."""

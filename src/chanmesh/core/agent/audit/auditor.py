@@ -12,7 +12,7 @@ from chanmesh.core.agent.audit.retraction import Retraction, is_audit_message
 from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.transaction import Table
 from chanmesh.model.restrictions import BAND_PLAN_RULE_PREFIX
 from chanmesh.wire.control import AuditResult, ProofNotice, ProofReport, Revision
@@ -218,7 +218,7 @@ class Auditor:
 
     def _is_contained(self, proof: Proof, revision: Revision) -> bool:
         committed, document = self._context.committed, self._context.revisions.find_document(revision)
-        if committed.header.lost_revision or not revision.number or document is None:
+        if committed.tracker.needs_replacement or not revision.number or document is None:
             return False
         if revision == committed.header.in_force and not committed.is_in_force:
             return False  # Without its channels, the member cannot stay at that revision.

@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
+from chanmesh.core.consent.declarations import DeclarationIndex
 
 
 class OwnState(NamedTuple):
