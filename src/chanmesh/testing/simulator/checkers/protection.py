@@ -50,7 +50,7 @@ def _list_told_states(history: History, operator: str, epoch: Epoch) -> list[Ope
 
 
 def _check_told_channels(history: History) -> Iterator[str]:
-    """A member that was told channels gives no result without any, unless its disk is lost or it is revoked."""
+    """Only a lost disk or a revocation takes the channels out of a member's results."""
     told: dict[str, Read] = {}
     for read in history.reads:
         operator = read.result.operator
@@ -71,6 +71,8 @@ def _check_results(history: History, epoch: Epoch) -> Iterator[str]:
     for operator in history.saves:
         states = _list_told_states(history, operator, epoch)
         if not states or (states[0].epoch.history_id == epoch.history_id and operator in epoch.in_force):
+            continue
+        if has_undetectable_fault(history, operator, states[-1].epoch.time, epoch.time):
             continue
         for neighbour, revision in epoch.in_force.items():
             for result in history.results.get((neighbour, epoch.number), ())[:1]:
