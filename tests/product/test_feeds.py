@@ -84,22 +84,17 @@ def test_revert_does_not_empty_a_document_that_was_never_in_force(live):
     assert alder.read_json("status")["saved_revision"] == 1
 
 
-def test_command_gets_every_change_across_restarts_and_failures(operators):
+def test_state_file_resumes_the_printed_changes_across_restarts(operators):
     alder, birch = operators
-    line = "watch --state watch.json --exec 'cat >> events.jsonl' --count"
-    alder.run_command(f"{line} 1")
+    line = "watch --state watch.json --count"
+    results = alder.read_json_lines(f"{line} 1")
     for channel in (2, 1, 4):
         retune_cells(birch, channel)
     alder.stop_agent()
     alder.start_agent()
-    alder.run_command(f"{line} 1")
-    assert "exited with 7" in alder.run_command("watch --state watch.json --exec 'exit 7'", exit_code=1)
-    alder.run_command(f"{line} 2")
-    alder.run_command("set x --retune-cost 2 --wait")
-    alder.run_command(f"{line} 1")
-    events = [json.loads(text) for text in Path("events.jsonl").read_text().splitlines()]
-    assert [event["changes"]["x"] for event in events] == [[None, 1], [1, 2], [2, 1], [1, 4]]
-    assert [event["is_latest"] for event in events] == [True, False, False, True]
+    results += alder.read_json_lines(f"{line} 1") + alder.read_json_lines(f"{line} 2")
+    assert [result["assignment"]["x"] for result in results] == [1, 2, 1, 4]
+    assert ["latest_epoch" in result for result in results] == [False, True, True, False]
     assert "not of 'birch'" in birch.run_command("watch --state watch.json", exit_code=2)
 
 
@@ -131,7 +126,9 @@ def test_command_gets_no_token_and_an_export_is_private(operators, monkeypatch):
     token = (alder.directory / "api-token").read_text().strip()
     monkeypatch.setenv("CHANMESH_TOKEN", token)
     monkeypatch.setenv("CHANMESH_COOPERATIVE_TOKEN", token)
-    alder.run_command("watch --count 1 --exec 'printenv CHANMESH_EPOCH && env | grep ^CHANMESH_ > env.txt'")
+    alder.run_command(
+        "watch --count 1 --confirm --exec 'printenv CHANMESH_EPOCH && env | grep ^CHANMESH_ > env.txt'"
+    )
     assert token not in Path("env.txt").read_text()
     Path("existing.csv").touch(0o644)
     for name in ("new.csv", "new.json", "existing.csv"):
@@ -141,8 +138,8 @@ def test_command_gets_no_token_and_an_export_is_private(operators, monkeypatch):
 
 def test_command_is_told_whether_the_constraints_of_its_channels_are_enforced(live):
     alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
-    birch = live.add_operator("birch", cells={"y": {"channels": [2]}})
-    line = "watch --state watch.json --exec 'cat >> events.jsonl' --count 1"
+    birch = live.add_operator("birch", cells={"y": {"channels": [2], "current": 2}})
+    line = "watch --state watch.json --exec 'cat >> events.jsonl' --confirm --count 1"
     birch.run_command("add constraint k y alder/x --distance 1 --wait", exit_code=5)
     birch.run_command(line)
     alder.run_command("accept birch --wait")

@@ -1,13 +1,11 @@
 """What `watch --exec` and the feed tell the radios, from real agents."""
 
 import asyncio
-import contextlib
 import errno
 import json
 import os
+import re
 import signal
-import subprocess
-import sys
 import threading
 import time
 from pathlib import Path
@@ -20,43 +18,33 @@ from chanmesh.control_protocol import band_plan_file
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
 from tests.coordinator.test_rotation import rotate_authority
+from tests.support import radios
 from tests.support.control_plane import create_token
 from tests.support.live import poll_until
+from tests.support.radios import TIMEOUT_S, read_cell, read_json_lines, wait_for_last_event, wait_for_state
 
-TIMEOUT_S = 20
-"""Below a long poll's 30 s."""
 COMMAND = "cat >> events.jsonl"
 
 
 def read_events():
-    text = Path("events.jsonl").read_text() if Path("events.jsonl").exists() else ""
-    return [json.loads(line) for line in text.splitlines(keepends=True) if line.endswith("\n")]
+    return read_json_lines(Path("events.jsonl"))
 
 
 def wait_for_event(**fields):
-    """Return the last event, once it has `fields`."""
-    (event,) = poll_until(
-        lambda: [each for each in read_events()[-1:] if all(each.get(key) == fields[key] for key in fields)],
-        TIMEOUT_S,
-    )
-    return event
+    return wait_for_last_event(read_events, **fields)
 
 
-@contextlib.contextmanager
-def run_watch(operator, command=COMMAND):
-    arguments = ["watch", f"--data-dir={operator.directory}", "--state=watch.json", f"--exec={command}"]
-    with Path("stderr.txt").open("a") as stderr:
-        process = subprocess.Popen(
-            [sys.executable, "-m", "chanmesh", *arguments], stderr=stderr, start_new_session=True
-        )
-    try:
-        yield process
-        process.terminate()
-        process.wait(TIMEOUT_S)
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(process.pid, signal.SIGKILL)
-        process.wait()
+def list_moves(cell="x"):
+    return [event["changes"][cell] for event in read_events() if cell in event["changes"]]
+
+
+def run_watch(operator, command=COMMAND, options="--confirm", **arguments):
+    return radios.run_watch(operator, command, options, **arguments)
+
+
+def run_once(operator, is_failing=False, exit_code=0):
+    line = f"watch --state watch.json --exec '{COMMAND}; exit {int(is_failing)}' --confirm --count 1"
+    operator.run_command(line, exit_code=int(is_failing) or exit_code)
 
 
 def set_channel(operator, cell, channel):
@@ -129,34 +117,6 @@ def test_unbound_constraint_is_delivered_whatever_the_saved_revision(
     assert not any(event["is_enforced"] for event in read_events())
 
 
-def test_failed_change_is_repeated_before_any_earlier_epoch(alder, birch, save_blocked_change):
-    birch.run_command("unshare v alder --wait")
-    save_blocked_change()
-    with run_watch(alder, """cat >> events.jsonl; ! grep -q '"x":2' events.jsonl""") as watch:
-        wait_for_event(status="pending")
-        birch.run_command("accept alder xv --wait")
-        wait_for_event(unenforced=[], is_latest=True)
-        retune_neighbour(birch)
-        assert watch.wait(TIMEOUT_S) == 1
-    *earlier, failed = read_events()
-    alder.run_command("revert --wait")
-    with run_watch(alder):
-        wait_for_event(status="solved", is_latest=True)
-    assert read_events()[len(earlier) + 1] == failed | {"is_latest": False}
-
-
-def test_failed_first_run_is_repeated(alder):
-    alder.run_command("add cell n --channels 5 --wait")
-    alder.run_command("watch --state watch.json --exec false", exit_code=1)
-    alder.run_command("remove cell n --wait")
-    with run_watch(alder):
-        wait_for_event(is_latest=True)
-    assert [event["changes"] for event in read_events()] == [
-        {"n": [None, 5], "x": [None, 1]},
-        {"n": [5, None]},
-    ]
-
-
 def test_feed_delivers_the_verdict_that_a_pending_revision_follows(alder, save_blocked_change):
     after = alder.get_result().epoch
     solved = alder.read_json("add cell n --channels 5 --wait")
@@ -184,16 +144,6 @@ def test_wait_for_a_covered_revision_ends_beside_a_later_pending_one(alder, save
     assert (verdict.status, verdict.revision) == ("solved", revision)
 
 
-def test_catch_up_from_a_state_file_of_0_5_0_ends_on_the_latest(alder):
-    state = {"operator": "alder", "epoch": alder.get_result().epoch, "assignment": {"x": 1}}
-    Path("watch.json").write_text(json.dumps(state | {"is_enforced": True, "unenforced": []}))
-    set_channel(alder, "x", 2)
-    alder.run_command("lock x --wait")
-    with run_watch(alder):
-        wait_for_event(is_latest=True, assignment={"x": 2})
-    assert [event["changes"] for event in read_events()] == [{"x": [1, 2]}, {}]
-
-
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_command_of_a_stopped_watch_ends_before_the_next_run(alder, signal_number):
     command = """
@@ -213,8 +163,7 @@ def test_command_of_a_stopped_watch_ends_before_the_next_run(alder, signal_numbe
             Path("resume").touch()
             wait_for_event(assignment={"x": 2}, is_latest=True)
         assert first.wait(TIMEOUT_S) == -signal_number
-    expected = [1, 2] if signal_number == signal.SIGTERM else [1, 1, 2]
-    assert [event["assignment"]["x"] for event in read_events()] == expected
+    assert [event["assignment"]["x"] for event in read_events()] == [1, 2]
 
 
 def test_leave_withdraws_the_channels(alder):
@@ -251,17 +200,17 @@ def test_replaced_key_and_lost_store_switch_no_radio_off(live, alder):
 
 
 def test_readmission_replays_nothing_from_before_the_revocation(live, alder):
-    alder.run_command(f"watch --state watch.json --exec '{COMMAND}' --count 1")
+    run_once(alder)
     for channel in (4, 5):
         set_channel(alder, "x", channel)
     alder.run_command("leave --yes")
     poll_until(lambda: alder.read_json("status")["state"] == "revoked")
-    alder.run_command(f"watch --state watch.json --exec '{COMMAND}' --count 1", exit_code=4)
+    run_once(alder, exit_code=4)
     alder.stop_agent()
     join_again(live, alder, is_replacement=True)
     alder.start_agent()
     with run_watch(alder):
-        wait_for_event(status="solved", is_latest=True)
+        wait_for_event(status="solved", assignment={"x": 5})
     assert [event["changes"] for event in read_events() if event["changes"]] == [
         {"x": [None, 1]},
         {"x": [1, None]},
@@ -365,64 +314,6 @@ def test_retuning_that_the_agent_cannot_store_ends_enforcement(alder, birch, mon
         wait_for_event(is_enforced=True, assignment={"x": 2})
 
 
-def run_once(operator, is_failing=False):
-    command = f"{COMMAND}; exit {int(is_failing)}"
-    operator.run_command(f"watch --state watch.json --exec '{command}' --count 1", exit_code=int(is_failing))
-
-
-@pytest.mark.parametrize("is_failing", [False, True])
-def test_replay_never_gets_the_frequencies_of_a_later_plan(live, alder, is_failing):
-    def set_origin(origin_hz):
-        plan = publish_plan(live, origin_hz, is_forced=True)
-        poll_until(lambda: alder.host.runners["alder"].band_plan.plan == plan)
-
-    set_origin(1000)
-    run_once(alder, is_failing)
-    set_channel(alder, "x", 4)
-    set_origin(2000)
-    set_channel(alder, "x", 5)
-    with run_watch(alder):
-        wait_for_event(assignment={"x": 5}, is_latest=True)
-    assert [event["frequencies_hz"]["x"] for event in read_events()] == [1100] * (1 + is_failing) + [2500]
-
-
-def test_replay_moves_no_cell_outside_the_plan(live, alder):
-    run_once(alder)
-    for channel in (40, 4, 5):
-        set_channel(alder, "x", channel)
-    publish_plan(live, 1000, is_forced=True)
-    poll_until(lambda: alder.host.runners["alder"].band_plan.plan)
-    with run_watch(alder):
-        wait_for_event(assignment={"x": 5}, is_latest=True)
-    assert [event["assignment"]["x"] for event in read_events() if event["changes"]] == [1, 4, 5]
-
-
-@pytest.fixture
-def failed_replay(alder):
-    """x has moved from 1 to 4, 5 and 6, and the run for 4 has failed."""
-    run_once(alder)
-    for channel in (4, 5, 6):
-        set_channel(alder, "x", channel)
-    run_once(alder, is_failing=True)
-
-
-def test_unconfirmed_run_has_the_last_known_channels(live, alder, failed_replay):
-    live.run_coroutine(live.cooperative.stop_replica())
-    alder.run_command("add constraint far x birch/y --distance 2")
-    with run_watch(alder):
-        assert wait_for_event(status="unconfirmed", is_latest=True)["assignment"] == {"x": 6}
-        live.run_coroutine(live.cooperative.start_replica())
-        wait_for_event(status="solved", is_latest=True)
-    assert [event["assignment"]["x"] for event in read_events() if event["changes"]] == [1, 4, 4, 6]
-
-
-def test_catch_up_that_a_lost_store_interrupts_is_not_latest(alder, failed_replay):
-    alder.delete_store()
-    alder.start_agent(is_connected=False)
-    with run_watch(alder):
-        assert not wait_for_event(status="unconfirmed")["is_latest"]
-
-
 @pytest.mark.parametrize("is_store_lost", [False, True])
 def test_failed_revoked_run_is_repeated_after_a_readmission(live, alder, is_store_lost):
     run_once(alder)
@@ -440,7 +331,7 @@ def test_failed_revoked_run_is_repeated_after_a_readmission(live, alder, is_stor
         if not is_store_lost:
             wait_for_event(status="solved", assignment={"x": 1}, is_latest=True)
     _, failed, repeated, *later = read_events()
-    assert failed["status"] == "revoked" and repeated | {"is_latest": True} == failed
+    assert failed["status"] == "revoked" and repeated == failed
     assert bool(later) != is_store_lost
 
 
@@ -474,67 +365,6 @@ def test_readmission_with_channels_replays_nothing_from_before_an_unseen_removal
     assert {"x": 4} not in [event["assignment"] for event in read_events()]
 
 
-def test_replay_is_not_converted_with_a_unit_that_changed_back(live, alder):
-    def set_unit(unit_hz):
-        plan = BandPlan(unit_hz, (Band(1, 20),), 1000)
-        live.run_coroutine(live.cooperative.client.publish_band_plan(plan, is_forced=True))
-        poll_until(lambda: alder.host.runners["alder"].band_plan.plan == plan)
-
-    set_unit(100)
-    run_once(alder)
-    set_unit(200)
-    for channel in (4, 5):
-        set_channel(alder, "x", channel)
-    set_unit(100)
-    with run_watch(alder):
-        wait_for_event(assignment={"x": 5}, is_latest=True)
-    assigned_frequencies_hz = {1100, 1200, 1800, 2000, 1500}
-    assert {event["frequencies_hz"]["x"] for event in read_events()} <= assigned_frequencies_hz
-
-
-def test_replay_from_before_the_first_plan_is_not_converted_with_a_later_one(live, alder):
-    run_once(alder)
-    publish_plan(live, 1000, is_forced=True)
-    for channel in (4, 5):
-        set_channel(alder, "x", channel)
-    plan = publish_plan(live, 2000, is_forced=True)
-    poll_until(lambda: alder.host.runners["alder"].band_plan.plan == plan)
-    with run_watch(alder):
-        wait_for_event(assignment={"x": 5}, is_latest=True)
-    assert {"x": 2400} not in [event.get("frequencies_hz") for event in read_events()]
-
-
-def test_replay_from_before_the_only_plan_has_no_frequencies(live, alder):
-    run_once(alder)
-    for channel in (4, 5):
-        set_channel(alder, "x", channel)
-    publish_plan(live, 1000, is_forced=True)
-    poll_until(lambda: alder.host.runners["alder"].band_plan.plan)
-    for channel in (6, 7):
-        set_channel(alder, "x", channel)
-    alder.stop_agent()
-    alder.start_agent()
-    with run_watch(alder):
-        wait_for_event(assignment={"x": 7}, is_latest=True)
-    frequencies = {event["assignment"]["x"]: event.get("frequencies_hz") for event in read_events()}
-    assert (frequencies[4], frequencies[6]) == (None, {"x": 1600})
-
-
-def test_failed_run_is_not_repeated_after_an_unseen_removal(live, alder, failed_replay):
-    set_channel(alder, "x", 1)
-    alder.run_command("leave --yes")
-    alder.stop_agent()
-    join_again(live, alder, is_replacement=True)
-    alder.start_agent()
-    alder.call_client(lambda client: client.wait_for_assignment(timeout_s=TIMEOUT_S))
-    for channel in (7, 8):
-        set_channel(alder, "x", channel)
-    with run_watch(alder):
-        wait_for_event(assignment={"x": 8}, is_latest=True)
-    moves = [event["changes"]["x"] for event in read_events() if event["changes"]]
-    assert moves == [[None, 1], [1, 4], [4, 1], [1, 7], [7, 8]]
-
-
 @pytest.mark.parametrize(
     "status",
     [
@@ -559,13 +389,220 @@ def test_member_that_was_revoked_while_offline_is_not_enforced(live, alder, stat
             pytest.fail(f"the command got status={event['status']!r}")
 
 
-def test_state_file_with_an_epoch_of_another_cooperative_skips_no_change(alder, birch):
-    alder.run_command(f"watch --state watch.json --exec '{COMMAND}' --count 1")
+def test_restart_goes_straight_to_the_latest_channels(alder):
+    run_once(alder)
+    for channel in (4, 5, 6):
+        set_channel(alder, "x", channel)
+    alder.stop_agent()
+    alder.start_agent()
+    run_once(alder)
+    assert list_moves() == [[None, 1], [1, 6]]
+    assert read_cell(alder, "x").state == "on_air" and all(event["is_latest"] for event in read_events())
+
+
+@pytest.mark.parametrize("next_channel", [1, 4, 5])
+def test_cell_of_a_failed_run_is_listed_until_it_is_confirmed(alder, next_channel):
+    run_once(alder)
+    set_channel(alder, "x", 4)
+    run_once(alder, is_failing=True)
+    assert (read_cell(alder, "x").state, read_cell(alder, "x").claims) == ("failed", (1, 4))
+    set_channel(alder, "x", next_channel)
+    run_once(alder)
+    assert list_moves() == [[None, 1], [1, 4], [1, next_channel]]
+    assert read_cell(alder, "x").claims == (next_channel,)
+
+
+def test_failed_first_delivery_is_repeated_and_undone(alder):
+    alder.run_command("add cell n --channels 5 --wait")
+    run_once(alder, is_failing=True)
+    alder.run_command("remove cell n --wait")
+    run_once(alder)
+    assert [event["changes"] for event in read_events()] == [
+        {"n": [None, 5], "x": [None, 1]},
+        {"n": [None, None], "x": [None, 1]},
+    ]
+    assert read_cell(alder, "n") is None
+
+
+def test_failed_report_is_repeated_and_delays_no_retuning(alder):
+    with run_watch(
+        alder, """event=$(cat); echo "$event" >> events.jsonl; echo "$event" | grep -q sequence"""
+    ):
+        poll_until(lambda: read_events()[1:], TIMEOUT_S)
+        set_channel(alder, "x", 4)
+        wait_for_state(alder, "x", "on_air", on_air=4)
+    assert read_events()[0] == read_events()[1] and "exited with 1" in Path("stderr.txt").read_text()
+
+
+def test_channel_that_a_person_has_left_is_not_repeated_to_the_command(live, alder):
+    run_once(alder)
+    set_channel(alder, "x", 4)
+    alder.run_command("confirm x --channel 4")
+    publish_plan(live, 1000, is_forced=True)
+    poll_until(lambda: alder.host.runners["alder"].band_plan.plan)
+    run_once(alder)
+    assert (read_events()[-1]["frequencies_hz"], list_moves()) == ({"x": 1400}, [[None, 1], [1, 4]])
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"assignment": {"x": 2}}, [2, 1]),
+        (
+            {
+                "assignment": {"x": 1},
+                "is_latest": False,
+                "undelivered": {
+                    "operator": "alder",
+                    "epoch": 1,
+                    "revision": 1,
+                    "status": "solved",
+                    "assignment": {"x": 4},
+                },
+                "is_replay": True,
+                "band_plan": None,
+                "is_plan_unknown": False,
+            },
+            [4, 1],
+        ),
+        ({"epoch": 10**6, "assignment": {"x": 7}}, [7, 1]),
+    ],
+    ids=["behind", "failed_run", "other_cooperative"],
+)
+def test_state_file_of_a_release_yields_the_moves_to_the_channels_in_force(alder, fields, expected):
+    Path("watch.json").write_text(json.dumps({"operator": "alder", "epoch": 1, **fields}))
+    run_once(alder)
+    set_channel(alder, "x", 5)
+    run_once(alder)
+    assert list_moves() == [expected, [1, 5]]
+
+
+def test_state_file_ahead_of_the_store_makes_the_cells_unknown(alder):
+    run_once(alder)
     state = json.loads(Path("watch.json").read_text())
-    Path("watch.json").write_text(json.dumps(state | {"epoch": 10**6, "assignment": {"x": 7}}))
+    Path("watch.json").write_text(json.dumps(state | {"sequence": 5, "assignment": {"x": 2}}))
     with run_watch(alder):
-        wait_for_event(changes={"x": [7, 1]})
-        for channel in (4, 5, 6):
-            set_channel(alder, "x", channel)
-        wait_for_event(assignment={"x": 6})
-    assert [event["assignment"]["x"] for event in read_events() if event["changes"]][-3:] == [4, 5, 6]
+        event = wait_for_event(status="unconfirmed", assignment={"x": 2}, changes={})
+        assert "chanmesh confirm" in event["reason"] and read_cell(alder, "x").state == "unknown"
+        alder.run_command("confirm x --channel 2")
+        assert wait_for_event(status="solved", changes={"x": [2, 1]})["sequence"] > 5
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--exec true", "--exec needs --confirm"),
+        ("--exec ' ' --confirm", "--exec is empty"),
+        ("--confirm", "only to --exec"),
+        ("--per-cell", "only to --exec"),
+        ("--stale-after 5", "only to --exec"),
+        ("--exec true --confirm --stale-after 0", "--stale-after"),
+    ],
+)
+def test_options_of_the_command_are_explicit(alder, options, message):
+    assert message in alder.run_command(f"watch {options}", exit_code=2)
+
+
+def test_command_that_only_notifies_confirms_nothing(alder):
+    with run_watch(alder, options="--no-confirm"):
+        wait_for_event(assignment={"x": 1})
+        set_channel(alder, "x", 4)
+        wait_for_event(changes={"x": [1, 4]})
+        wait_for_state(alder, "x", "retune_due", on_air=1, may_transmit=True)
+        alder.run_command("confirm x --channel 4")
+        set_channel(alder, "x", 5)
+        wait_for_event(changes={"x": [4, 5]})
+    assert len(read_events()) == 3
+
+
+def test_confirming_command_gets_what_a_notifier_was_told_and_the_notifier_follows_it(alder):
+    with run_watch(alder, options="--no-confirm", state="notifier.json"):
+        wait_for_event(assignment={"x": 1})
+        set_channel(alder, "x", 4)
+        wait_for_event(changes={"x": [1, 4]})
+        with run_watch(alder, "cat >> retunings.jsonl"):
+            wait_for_state(alder, "x", "on_air", on_air=4)
+            set_channel(alder, "x", 5)
+            wait_for_state(alder, "x", "on_air", on_air=5)
+            wait_for_event(changes={"x": [4, 5]})
+    assert [event["changes"]["x"] for event in read_json_lines(Path("retunings.jsonl"))] == [[1, 4], [4, 5]]
+
+
+def test_second_confirming_watch_is_refused_until_the_lease_of_the_first_ends(alder, monkeypatch):
+    monkeypatch.setattr("chanmesh.agent.watchers.LEASE_TIMEOUT_S", 1.0)
+    line = f"watch --exec '{COMMAND}' --confirm --count 1"
+    with run_watch(alder), monkeypatch.context() as patch:
+        wait_for_event(assignment={"x": 1})
+        patch.setattr("chanmesh.cli.operator.watch_connection.TAKEOVER_TIMEOUT_S", 0.1)
+        assert "another `chanmesh watch --exec --confirm` is running" in alder.run_command(line, exit_code=1)
+        assert "stop it first" in alder.run_command("mode manual", exit_code=1)
+    assert len(read_events()) == 1
+    alder.run_command(line)
+    assert alder.read_json("mode manual") == {"mode": "manual", "watcher": None}
+
+
+@pytest.mark.parametrize("stopped", ["coordinator", "agent"])
+def test_command_is_told_when_its_channels_are_stale_and_when_they_are_confirmed_again(live, alder, stopped):
+    stop, start = {
+        "agent": (alder.stop_agent, alder.start_agent),
+        "coordinator": (
+            lambda: live.run_coroutine(live.cooperative.stop_replica()),
+            lambda: live.run_coroutine(live.cooperative.start_replica()),
+        ),
+    }[stopped]
+    with run_watch(alder, options="--confirm --stale-after 3"):
+        wait_for_event(is_enforced=True)
+        stop()
+        event = wait_for_event(is_stale=True, status="unconfirmed", assignment={"x": 1}, changes={})
+        assert "for 3 s" in event["reason"] and not event["is_enforced"]
+        start()
+        wait_for_event(is_stale=None, assignment={"x": 1}, changes={})
+    assert read_cell(alder, "x").state == "on_air"
+
+
+def test_staleness_counts_from_before_a_restart_without_an_agent(alder):
+    line = f"watch --state watch.json --exec '{COMMAND}' --confirm --count 1 --stale-after 600"
+    alder.run_command(line)
+    alder.stop_agent()
+    state = json.loads(Path("watch.json").read_text())
+    Path("watch.json").write_text(json.dumps(state | {"confirmed_at": state["confirmed_at"] - 600}))
+    alder.run_command(line)
+    assert [event.get("is_stale") for event in read_events()] == [None, True]
+
+
+def test_idle_cooperative_is_not_stale(alder):
+    with run_watch(alder, options="--confirm --stale-after 3"):
+        wait_for_event(is_enforced=True)
+        started_at = time.time()
+        poll_until(
+            lambda: json.loads(Path("watch.json").read_text())["confirmed_at"] > started_at + 3, TIMEOUT_S
+        )
+    assert len(read_events()) == 1
+
+
+@pytest.mark.parametrize(
+    ("first_plans", "later_plans", "expected"),
+    [
+        ([(100, 1000)], [(100, 2000)], ["2.5 kHz"]),
+        ([(100, 1000), (200, 1000)], [(100, 1000)], ["1.5 kHz"]),
+        ([], [(100, 1000)], [None, None, "1.5 kHz"]),
+    ],
+    ids=["origin", "unit_changed_back", "first_plan"],
+)
+def test_printed_replay_never_has_the_frequencies_of_a_later_plan(
+    live, alder, first_plans, later_plans, expected
+):
+    def publish_plans(plans):
+        for unit_hz, origin_hz in plans:
+            plan = BandPlan(unit_hz, (Band(1, 20),), origin_hz)
+            live.run_coroutine(live.cooperative.client.publish_band_plan(plan, is_forced=True))
+            poll_until(lambda plan=plan: alder.host.runners["alder"].band_plan.plan == plan)
+
+    after = alder.get_result().epoch
+    publish_plans(first_plans)
+    for channel in (2, 4):
+        set_channel(alder, "x", channel)
+    publish_plans(later_plans)
+    set_channel(alder, "x", 5)
+    output = alder.run_command(f"watch --after {after} --count {len(expected)}")
+    assert re.findall(r"^x .*?(\S+ kHz)?$", output, re.MULTILINE) == [each or "" for each in expected]

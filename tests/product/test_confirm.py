@@ -1,0 +1,215 @@
+"""Retuning without a hook: `confirm`, `clear`, `get instructions`, and their requests, on real agents."""
+
+import json
+import logging
+
+import pytest
+
+from chanmesh.errors import ConflictError, InputError
+from chanmesh.model.instructions import Confirmation, InstructionRequest
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
+from tests.support.radios import read_cell, wait_for_state
+
+
+def add_pair(live, birch_channels):
+    """alder/x is on 1 and birch/y on 2, and they must differ."""
+    cell = {"channels": birch_channels, "current": 2, "shared_with": ["alder"]}
+    birch = live.add_operator("birch", cells={"y": cell})
+    cells = {"x": {"channels": [1, 2], "current": 1}}
+    return live.add_operator(
+        "alder", cells=cells, constraints={"k": create_separation("x", "birch/y")}
+    ), birch
+
+
+@pytest.fixture
+def operators(live):
+    """alder/x waits for channel 2, which birch/y has to leave for 3."""
+    alder, birch = add_pair(live, [2, 3])
+    alder.run_command("set x --locked 2 --wait")
+    return alder, birch
+
+
+def normalize_text(text):
+    return " ".join(text.split())
+
+
+def test_confirmation_releases_the_old_channel(operators):
+    alder, birch = operators
+    assert "x 2 1 waiting only on 1 birch/y Do not use the targets of these cells yet: x." in normalize_text(
+        alder.run_command("get")
+    )
+    assert "y 3 2 retune_due yes - Tune these cells to their targets now" in normalize_text(
+        birch.run_command("get")
+    )
+    assert "can start a conflict" in birch.run_command("status")
+    assert "Warning" not in birch.run_command("confirm y --channel 3")
+    wait_for_state(alder, "x", "retune_due", may_transmit=True)
+    alder.run_command(f"confirm --all --epoch {alder.get_result().epoch}")
+    for line in ("get", "status", "export"):
+        cell = alder.read_json(line)["cells"]["x"]
+        assert (cell["state"], cell["target"], cell["on_air"], cell["may_transmit"]) == ("on_air", 2, 2, True)
+
+
+def test_confirmation_of_an_earlier_epoch_leaves_the_later_target_due(operators):
+    _, birch = operators
+    epoch = birch.get_result().epoch
+    birch.run_command("add cell y --channels 4 --replace --wait")
+    birch.run_command(f"confirm y --epoch {epoch}")
+    wait_for_state(birch, "y", "retune_due", on_air=3, target=4)
+    assert "cells" not in birch.read_json(f"get --epoch {epoch}")
+    assert "says which may be used now" in birch.run_command(f"get --epoch {epoch}")
+
+
+@pytest.mark.parametrize("channel", [2, 9])
+def test_confirmation_of_an_uncleared_channel_is_recorded_with_a_warning(operators, channel):
+    alder, _ = operators
+    assert f"x was not cleared for {channel}" in alder.run_command(f"confirm x --channel {channel}")
+    assert read_cell(alder, "x").on_air == channel
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("confirm y", "exactly one of --channel, --off and --epoch"),
+        ("confirm y --off --channel 3", "exactly one of"),
+        ("confirm --off", "either CELL or --all"),
+        ("confirm --all --channel 3", "--all takes --epoch or --off"),
+        ("confirm y yy --off", "'yy' is not in force; did you mean 'y'?"),
+        ("confirm y --channel three", "'three'"),
+        ("confirm y --channel '450 MHz'", "band plan"),
+        ("clear yy --force", "'yy' is not in force"),
+    ],
+)
+def test_invalid_command_changes_nothing(operators, line, message):
+    _, birch = operators
+    assert message in birch.run_command(line, exit_code=2)
+    assert read_cell(birch, "y").claims == (2, 3)
+
+
+def test_invalid_request_changes_nothing(operators):
+    _, birch = operators
+    for confirmation, message in [
+        (Confirmation(), "exactly one of"),
+        (Confirmation(channels={"y": 3}, epoch=1), "exactly one of"),
+        (Confirmation(channels={"y": 3}, outcome="failed"), "need the field 'sequence'"),
+        (Confirmation(channels={"y": -1}), r"\$\.channels"),
+        (Confirmation(channels={"y": 3, "z": 1}), "'z' is not in the document in force"),
+    ]:
+        with pytest.raises(InputError, match=message):
+            birch.call_client(lambda client, body=confirmation: client.radios.send_confirmation(body))
+    with pytest.raises(InputError, match="no watcher"):
+        birch.call_client(lambda client: client.radios.request_instructions(InstructionRequest("whole")))
+    assert read_cell(birch, "y").claims == (2, 3)
+
+
+def test_forced_clearance_needs_the_flag_and_is_logged(operators, caplog):
+    alder, birch = operators
+    wait_for_state(alder, "x", "waiting")
+    birch.stop_agent()
+    assert "pass --force" in alder.run_command("clear x", exit_code=2)
+    assert not read_cell(alder, "x").may_transmit
+    with caplog.at_level(logging.WARNING):
+        assert "Cleared x by force, without waiting for birch/y." in alder.run_command("clear x --force")
+    assert read_cell(alder, "x").may_transmit
+    assert [record.cell for record in caplog.records if "forced" in record.message] == ["x"]
+
+
+def test_instructions_are_listed_until_they_are_confirmed(operators):
+    alder, birch = operators
+    assert "No cell is cleared to retune now." in alder.run_command("get instructions")
+    for _ in range(2):
+        answer = birch.read_json("get instructions")
+        assert (answer["transmit"], answer["changes"], answer["mode"]) == (
+            {"y": 3},
+            {"y": [2, 3]},
+            "per_cell",
+        )
+    birch.run_command("confirm y --channel 3")
+    wait_for_state(alder, "x", "retune_due", may_transmit=False)
+    assert "only `chanmesh get instructions` clears a cell" in alder.run_command("get")
+    assert "CELL FROM TO x 1 2" in normalize_text(alder.run_command("get instructions"))
+    assert birch.read_json("get instructions")["transmit"] == {}
+
+
+def test_swap_without_hooks_names_the_cell_to_switch_off(live):
+    alder, birch = add_pair(live, [1, 2])
+    alder.run_command("set x --locked 2 --wait")
+    cells = {alder: ("x", 2), birch: ("y", 1)}
+    (first,) = poll_until(lambda: [each for each in cells if read_cell(each, cells[each][0]).must_stop])
+    (second,) = cells.keys() - {first}
+    assert f"Switch these cells off now: {cells[first][0]}." in first.run_command("get")
+    first.run_command(f"confirm {cells[first][0]} --off")
+    for operator in (second, first):
+        cell, channel = cells[operator]
+        wait_for_state(operator, cell, "retune_due", may_transmit=True)
+        operator.run_command(f"confirm {cell} --channel {channel}")
+        assert read_cell(operator, cell).state == "on_air"
+
+
+def test_removed_cell_keeps_its_channel_until_it_is_confirmed_off(operators):
+    alder, birch = operators
+    assert "Switch these cells off now: y." in birch.run_command("remove cell y --wait")
+    wait_for_state(alder, "x", "waiting")
+    birch.run_command("confirm --all --off")
+    wait_for_state(alder, "x", "retune_due", may_transmit=True)
+    assert read_cell(birch, "y") is None
+
+
+def test_client_polls_as_a_watcher_and_reports_each_cell(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}, "y": {"channels": [2]}})
+
+    async def retune_radios(client):
+        request = InstructionRequest("per_cell", "first", is_confirming=True)
+        run = (await client.radios.request_instructions(request)).run
+        with pytest.raises(ConflictError, match="another"):
+            await client.radios.request_instructions(
+                InstructionRequest("whole", "second", is_confirming=True)
+            )
+        assert (await client.radios.request_instructions()).run is None
+        await client.radios.finish_run(run.sequence, "failed", ["y"])
+        return run, await client.radios.finish_run(run.sequence, cells=["x"])
+
+    run, status = alder.call_client(retune_radios)
+    assert (run.changes, run.groups) == ({"x": (None, 1), "y": (None, 2)}, (("x",), ("y",)))
+    assert (status.cells["x"].state, status.cells["y"].state, status.watcher) == (
+        "on_air",
+        "failed",
+        "confirming",
+    )
+
+
+def test_window_names_its_time_zone(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    assert "time zone is in that of the agent's machine, now UTC" in alder.run_command(
+        "set x --window 2:00-4:00"
+    )
+    assert "02:00-04:00" in (output := alder.run_command("get cells")) and "agent's machine" in output
+    assert "agent's machine" not in alder.run_command("set x --window '02:00-04:00 Asia/Shanghai'")
+    assert "expected HH:MM-HH:MM" in alder.run_command("set x --window night", exit_code=2)
+    alder.run_command("set x --window none")
+    assert alder.read_json("get cells") == {"x": {"channels": [1]}}
+
+
+def test_operator_that_has_left_may_transmit_nowhere(operators):
+    _, birch = operators
+    birch.run_command("leave --yes")
+    poll_until(lambda: birch.read_json("status")["state"] == "revoked")
+    assert "cells" not in birch.read_json("status")
+    assert "has left" in birch.run_command("get instructions", exit_code=4)
+
+
+@pytest.mark.parametrize("neighbour", ["birch", "nobody"])
+def test_preview_never_fits_a_constraint_that_it_did_not_check(live, neighbour):
+    live.add_operator("birch", cells={"y": {"channels": [1]}})
+    alder = live.add_operator("alder")
+    sections = {
+        "cells": {"x": {"channels": [1]}},
+        "constraints": {"k": create_separation("x", f"{neighbour}/y")},
+    }
+    first = alder.apply_document("--dry-run", 5, **sections)
+    alder.run_command("add cell w --channels 5 --wait")
+    later = alder.run_command("patch - --dry-run", 5, json.dumps(sections))
+    assert all("Not checked: k." in text and "fits" not in text.casefold() for text in (first, later))
+    answer = alder.call_client(lambda client: client.run_what_if(patch=sections))
+    assert (answer.status, answer.unbound) == ("unchecked", ("k",))

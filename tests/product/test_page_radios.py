@@ -1,0 +1,128 @@
+"""What the operator's page shows of the air, and its buttons, in a browser and on real agents."""
+
+# ruff: noqa: F811
+from datetime import UTC, datetime, timedelta
+from typing import get_args
+
+import pytest
+from selenium.webdriver.support.expected_conditions import alert_is_present
+from selenium.webdriver.support.wait import WebDriverWait
+
+from chanmesh.cli.operator.connection import find_endpoint
+from chanmesh.model import glossary
+from chanmesh.model.clearance import CellState, ClearanceMode
+from tests.support.browser import (  # noqa: F401
+    answer_dialog,
+    browser,
+    find_clipped_texts,
+    press_button,
+    read_text,
+    set_width,
+    shared_browser,
+    type_text,
+    wait_for_text,
+)
+from tests.support.cooperative import create_separation
+from tests.support.live import poll_until
+from tests.support.radios import read_cell, wait_for_state
+
+
+def open_page(browser, operator):
+    endpoint = find_endpoint(operator.directory, None, None, None)
+    browser.get(f"{endpoint.url}/#operator={operator.name}&token={endpoint.token}")
+    wait_for_text(browser, "#operator", operator.name)
+
+
+@pytest.fixture
+def operators(live):
+    """alder/x is on 1, and waits for channel 2, which birch/y has to leave for 3."""
+    birch = live.add_operator(
+        "birch", cells={"y": {"channels": [2, 3], "current": 2, "shared_with": ["alder"]}}
+    )
+    cells = {"x": {"channels": [1, 2], "current": 1}}
+    alder = live.add_operator("alder", cells=cells, constraints={"k": create_separation("x", "birch/y")})
+    alder.run_command("set x --locked 2 --wait")
+    return alder, birch
+
+
+def test_glossary_describes_every_state_and_mode():
+    assert set(glossary.CELL_STATES) == set(get_args(CellState))
+    assert set(glossary.CLEARANCE_MODES) == set(get_args(ClearanceMode))
+
+
+def test_cell_can_be_confirmed_once_its_neighbour_has_left_the_channel(browser, operators):
+    alder, birch = operators
+    open_page(browser, alder)
+    wait_for_text(browser, "#summary", "Do not use the targets of these cells yet: x.")
+    wait_for_text(browser, "#radios", "x 2 1 waiting\nwaits for birch/y")
+    assert "only on 1" in (text := read_text(browser, "#radios")) and "Confirm 2" not in text
+    for width in (320, 900, 1200):
+        set_width(browser, width)
+        assert not find_clipped_texts(browser)
+
+    open_page(browser, birch)
+    press_button(browser, "radios", "Confirm 3")
+    wait_for_text(browser, "#radios", "y 3 3 on_air yes")
+    open_page(browser, alder)
+    wait_for_text(browser, "#summary", "Tune these cells now, and confirm them: x.")
+    press_button(browser, "radios", "Confirm 2")
+    wait_for_state(alder, "x", "on_air", on_air=2)
+
+
+def test_person_states_another_channel_switches_off_and_forces(browser, operators):
+    alder, _ = operators
+    open_page(browser, alder)
+    for text, notice in (("5-6", "was refused: expected one channel"), ("7", "Confirming x on 7: recorded")):
+        press_button(browser, "radios", "Other channel")
+        WebDriverWait(browser, 30, 0.05).until(alert_is_present()).send_keys(text)
+        answer_dialog(browser)
+        wait_for_text(browser, "#notices", notice)
+    wait_for_text(browser, "#radios", "only on 7")
+    press_button(browser, "radios", "Confirm off")
+    wait_for_text(browser, "#radios", "x 2 off off")
+    press_button(browser, "radios", "Clear by force")
+    assert "x waits for birch/y" in answer_dialog(browser, is_accepted=False)
+    assert not read_cell(alder, "x").may_transmit
+    press_button(browser, "radios", "Clear by force")
+    answer_dialog(browser)
+    wait_for_state(alder, "x", "retune_due", may_transmit=True)
+
+
+def test_page_gets_instructions_without_a_watch_and_confirms_all(browser, live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1], "current": 1}})
+    alder.run_command("get instructions")
+    alder.run_command("add cell constructor --channels 2")
+    alder.run_command("add cell '<b>z<b>' --channels 3 --wait")
+    open_page(browser, alder)
+    wait_for_text(browser, "#summary", "Do not use the targets of these cells yet: <b>z<b>, constructor.")
+    press_button(browser, "radios", "Get instructions")
+    press_button(browser, "radios", "Confirm all 2 cleared cells")
+    answer_dialog(browser)
+    poll_until(lambda: {cell["state"] for cell in alder.read_json("get")["cells"].values()} == {"on_air"})
+
+
+def test_form_sets_a_window_and_the_cell_is_scheduled(browser, live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 2], "current": 1}})
+    start = datetime.now(UTC) + timedelta(hours=2)
+    window = f"{start:%H:%M}-{start + timedelta(hours=1):%H:%M} UTC"
+    open_page(browser, alder)
+    type_text(browser, "[name=cell]", "x")
+    type_text(browser, "[name=window]", f"{window}\n")
+    press_button(browser, "what-if", "Save")
+    wait_for_text(browser, "#cells", f"retunes {window}")
+    alder.run_command("set x --locked 2 --wait")
+    wait_for_text(browser, "#radios", "x 2 1 scheduled\nwaits for its window at")
+
+
+@pytest.mark.parametrize("neighbour", ["birch/y", "nobody/y"])
+def test_preview_of_an_unbound_constraint_is_not_checked_and_its_cell_stays_off(browser, live, neighbour):
+    live.add_operator("birch", cells={"y": {"channels": [1]}})
+    alder = live.add_operator("alder", cells={"x": {"channels": [5]}})
+    open_page(browser, alder)
+    for name, text in {"cell": "n", "channels": "1", "neighbour": neighbour, "distance": "1"}.items():
+        type_text(browser, f"[name={name}]", text)
+    type_text(browser, "[name=constraint]", "k\n")
+    wait_for_text(browser, "#what-if-answer .warning", "was not checked against k.")
+    assert "fits" not in read_text(browser, "#what-if-answer")
+    press_button(browser, "what-if", "Save")
+    wait_for_text(browser, "#radios", "n 1 off needs_consent\nwaits for consent of")
