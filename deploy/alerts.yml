@@ -81,6 +81,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Members may transmit on withdrawn channels. Run `chanmesh cooperative members --condition {{ $labels.condition }}`."
+      - alert: ChanmeshRetuningOverdue
+        expr: time() - min(chanmesh_coordinator_overdue_retuning_timestamp_seconds) > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A shared cell has not left its old channel for over an hour. `chanmesh cooperative status` names the members.
       - alert: ChanmeshRotationUnfinished
         expr: max(chanmesh_coordinator_is_rotating_authority) == 1
         for: 14d

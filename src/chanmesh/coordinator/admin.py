@@ -147,6 +147,14 @@ class AuthorityStatus(Struct, frozen=True):
     """The operators whose open token needs the previous authority."""
 
 
+class OverdueRetunings(Struct, frozen=True):
+    """A member's shared cells that may still be on an old channel, five minutes after they could retune."""
+
+    cell_count: int
+    since: float
+    """When the first of them became overdue, by the member's clock."""
+
+
 class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     leader: str
     """The advertised address of the replica that leads."""
@@ -159,6 +167,7 @@ class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     """By attempt id. An attempt that is younger than a second may have none."""
     unbound: dict[str, int]
     """For each member that has any, the number of its constraints in force that do not bind."""
+    overdue: dict[str, OverdueRetunings]
     member_count: int
     settings: Settings
     next_nightly_at: float | None
@@ -188,6 +197,7 @@ class MemberStatus(Struct, frozen=True):
     last_seen_at: float | None = None
     certificate_expires_at: float | None = None
     unbound_count: int = 0
+    overdue: OverdueRetunings | None = None
 
 
 class InvitationSecret(Struct, frozen=True):

@@ -17,10 +17,13 @@ from chanmesh.model.channel_sets import ChannelSet, has_channel
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
+from chanmesh.model.window import parse_window
 from chanmesh.search.arc_consistency import compute_mask, prune_domains
 from chanmesh.search.interface import BoundConstraint
 from chanmesh.search.options import MAX_CACHE_SIZE, MAX_SPLIT_RULE_COUNT, REPAIR_WORK
 from chanmesh.search.priority import compute_tie_break
+
+CLOSED_WINDOW_COST_FACTOR = 100
 
 Clause = tuple[int, ...]
 """Wide masks. It is violated when the values intersect every one of them."""
@@ -310,6 +313,13 @@ class LocalProblem:
                 elif self.initial_violated_arcs:
                     self.initial_violated_arcs.pop(arc, None)
         return previous_masks
+
+    def update_retune_costs(self, wall_time: float) -> None:
+        """Make the cells whose window is closed at `wall_time` move last."""
+        for name, cell in self.cells.items():
+            if (entry := self.document.cells[name]).window is not None:
+                is_open = parse_window(entry.window).is_open(wall_time)
+                cell.retune_cost = entry.retune_cost * (1 if is_open else CLOSED_WINDOW_COST_FACTOR)
 
     def set_initial_channels(self, committed: Mapping[str, int]) -> None:
         channels = self.initial_channels = {}

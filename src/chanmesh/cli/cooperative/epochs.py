@@ -58,6 +58,13 @@ def _describe_verdict(status: CooperativeStatus) -> str:
     return f"{status.epoch}, {status.verdict}" if status.verdict else "none decided yet"
 
 
+def _describe_overdue(status: CooperativeStatus) -> str:
+    oldest_first = sorted(status.overdue.items(), key=lambda item: item[1].since)
+    owners = [f"{name} ({each.cell_count} since {format_time(each.since)})" for name, each in oldest_first]
+    total = format_count(sum(each.cell_count for each in status.overdue.values()), "retuning")
+    return f"{total} not confirmed: {format_names(owners)}" if owners else ""
+
+
 def _describe_unbound(status: CooperativeStatus) -> str:
     owners = [f"{name} ({count})" for name, count in Counter(status.unbound).most_common()]
     total = format_count(sum(status.unbound.values()), "constraint")
@@ -130,6 +137,7 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
         "Epoch": _describe_verdict(status),
         "Refuted": format_names(status.refuted),
         "Unbound": _describe_unbound(status),
+        "Overdue": _describe_overdue(status),
         "Audit": status.audit.state if status.audit else "",
         "Changes": _describe_changes(status),
         "Attempts": f"{len(status.attempts)} open",

@@ -99,6 +99,16 @@ def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
         ("down_replicas", "Known replicas that are not connected.", len(status.down_replicas)),
         ("unbound_constraints", "Constraints in force that do not bind.", sum(status.unbound.values())),
         (
+            "overdue_retunings",
+            "Shared cells that are late to leave an old channel.",
+            sum(each.cell_count for each in status.overdue.values()),
+        ),
+        (
+            "overdue_retuning_timestamp_seconds",
+            "When the first of those cells became overdue.",
+            min((each.since for each in status.overdue.values()), default=None),
+        ),
+        (
             "stalled_attempts",
             "Attempts whose conflicts have stopped falling.",
             sum(bool(trend.stalled_s) for trend in status.trends.values()),

@@ -44,6 +44,7 @@ class HealthSummary(Struct, frozen=True):
     conditions: dict[admin.Condition, tuple[str, ...]]
     versions: dict[str, int]
     unbound: dict[str, int]
+    overdue: dict[str, admin.OverdueRetunings]
 
 
 def iterate_conditions(
@@ -73,6 +74,10 @@ def iterate_conditions(
 def _select_without_plan(unrecorded: frozenset[str], requirements: Requirements) -> frozenset[str]:
     """A member whose row was lost with a registry has reported no band plan."""
     return unrecorded - requirements.relays if requirements.band_plan_version else frozenset()
+
+
+def _get_overdue(member: Member) -> admin.OverdueRetunings | None:
+    return admin.OverdueRetunings(*member.overdue) if member.overdue[0] else None
 
 
 def _format_version(build: Build) -> str:
@@ -110,6 +115,7 @@ class MemberHealth:
                 band_plan_version=sync.band_plan_version,
                 is_outside_band_plan=sync.is_outside_band_plan,
                 unbound_count=sync.unbound_count,
+                overdue=sync.overdue,
             )
 
     def record_activity(self, online: Container[str], now: float) -> None:
@@ -160,6 +166,7 @@ class MemberHealth:
                 now if name in online else last_seen_at,
                 member.expires_at,
                 member.unbound_count,
+                _get_overdue(member),
             )
         return [statuses[name] for name in sorted(statuses)]
 
@@ -183,4 +190,5 @@ class MemberHealth:
             {condition: tuple(sorted(names)) for condition, names in conditions.items()},
             dict(versions.most_common()),
             {name: row.unbound_count for name, row in self._members.items() if row.unbound_count},
+            {name: overdue for name, row in self._members.items() if (overdue := _get_overdue(row))},
         )

@@ -59,7 +59,8 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     band_plan_version: int = 0
     is_outside_band_plan: bool = False
     unbound_count: int = 0
-    """These three are as its agent last reported them."""
+    overdue: tuple[int, int] = (0, 0)
+    """These four are as its agent last reported them."""
 
 
 class Invitation(Struct, frozen=True, array_like=True):
@@ -141,6 +142,7 @@ class Membership:
             is_connected=True,
             band_plan_version=member.band_plan_version if member else 0,
             is_outside_band_plan=member.is_outside_band_plan if member else False,
+            overdue=member.overdue if member else (0, 0),
         )
         if admitted != member:
             self.members[operator] = admitted

@@ -168,6 +168,7 @@ class Leadership:
             outdated_replicas=administration.replicas.list_refused(),
             trends=self._trends.list_trends(attempts),
             unbound=health.unbound,
+            overdue=health.overdue,
             member_count=len(members) + len(unrecorded),
             settings=self._schedule.settings,
             next_nightly_at=self._schedule.next_run_at if self._is_nightly_enabled else None,

@@ -8,12 +8,15 @@ import { createTable, getQuery } from "./common/table.js";
 export const MAX_FOUND_COUNT = 100;
 
 // Return [name, texts of its conditions] of each member that has any, and then of the others in `found`.
-function listConditions({ conditions, offline, unavailable, unbound, found }) {
+function listConditions({ conditions, offline, unavailable, unbound, overdue, found }) {
   const namesByCondition = { ...conditions, offline, unavailable };
   const members = new Map();
   const addText = (name, text) => members.set(name, [...(members.get(name) ?? []), text]);
   for (const [condition, text] of Object.entries(MEMBER_CONDITIONS)) {
     for (const name of (namesByCondition[condition] ?? []).toSorted(compareNames)) addText(name, text);
+  }
+  for (const [name, late] of Object.entries(overdue).sort(([, a], [, b]) => a.since - b.since)) {
+    addText(name, `${formatCount(late.cell_count, "overdue retuning")} since ${formatTime(late.since)}`);
   }
   for (const [name, count] of Object.entries(unbound).sort(([, a], [, b]) => b - a)) {
     addText(name, formatCount(count, "unbound constraint"));
