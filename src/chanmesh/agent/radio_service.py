@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from chanmesh.agent.clearance_reads import read_cells
-from chanmesh.agent.reads import add_stored_lists, read_result
+from chanmesh.agent.reads import read_result
 from chanmesh.agent.runner import COMMIT_TIMEOUT_S, AgentRunner
 from chanmesh.agent.watchers import Lease, WatcherLeases
 from chanmesh.errors import ConflictError, UndecidedError
@@ -182,9 +182,7 @@ class RadioService:
         return Instructions(self._extend_status(status), _compute_version(status, plan), run, result, plan)
 
     def _find_result(self) -> Result | None:
-        core = self._runner.get_core()
         try:
-            result = core.get_result()
+            return self._runner.get_core().get_result()
         except UndecidedError:
             return None
-        return add_stored_lists(core, result)

@@ -39,7 +39,6 @@ from chanmesh.model.explanation import Explanation
 from chanmesh.model.glossary import FROZEN_REASON
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.replies import WriteReply
-from chanmesh.model.restrictions import apply_band_plan
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.net.removal_marker import delete_removal_markers, has_removal_marker
@@ -299,7 +298,7 @@ class AgentService:
                     await asyncio.wait([self._local_what_if])  # Its thread outlasts a timeout.
                 core = self._runner.get_core()
                 document, _, changes = core.editor.check_edit(limit_memory(edit), is_refreshed)
-                document = apply_band_plan(document, self.get_band_plan())
+                document = core.what_ifs.restrict_document(document, self.get_band_plan())
                 revision = core.saved_revision
                 links, values = dict(core.links), get_committed_values(core)
                 state = links, values, core.applied_epoch, revision

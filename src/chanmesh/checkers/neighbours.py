@@ -60,15 +60,22 @@ def list_withdrawn_cells(old: JsonObject, new: JsonObject) -> set[str]:
     }
     for section in ("accepted", "constraints"):
         kept = set(map(get_terms, new.get(section, {}).values()))
-        cells.update(each["cells"][0] for each in old.get(section, {}).values() if get_terms(each) not in kept)
+        cells.update(
+            each["cells"][0] for each in old.get(section, {}).values() if get_terms(each) not in kept
+        )
     return cells
 
 
 def pin_cells(document: JsonObject, channels: Mapping[str, int], cells: Collection[str]) -> JsonObject:
     """Return `document` with each of `cells` restricted to its entry in `channels`, if it has one."""
     pinned = {
-        name: cell | {"channels": [each for each in get_domain(cell) if each == channels[name]], "locked": None}
+        name: cell
+        | {"channels": [each for each in get_domain(cell) if each == channels[name]], "locked": None}
         for name, cell in document["cells"].items()
         if name in cells and name in channels
     }
     return document | {"cells": document["cells"] | pinned}
+
+
+def list_private_cells(document: JsonObject) -> set[str]:
+    return set(document["cells"]) - list_shared_cells(document, list_named_neighbours(document))

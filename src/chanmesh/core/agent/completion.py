@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.withdrawal import has_withdrawn_grant
+from chanmesh.core.consent.grants import has_withdrawn_grant
 from chanmesh.wire.control import NO_REVISION, Presence, Revision
 
 

@@ -11,7 +11,6 @@ from chanmesh.model.consent import CHANGE_KINDS, ConsentChangeError
 from chanmesh.model.editing import CONSENT_SECTIONS
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.replies import WriteReply
-from chanmesh.model.restrictions import apply_band_plan
 from chanmesh.model.result import Result
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.testing.simulator.agent_driver import AgentDriver
@@ -136,7 +135,9 @@ class Clients:
             return results
         agent = driver.agent
         try:
-            what_if = agent.start_what_if(apply_band_plan(parse_document(data), driver.band_plan[0]))
+            what_if = agent.start_what_if(
+                agent.what_ifs.restrict_document(parse_document(data), driver.band_plan[0])
+            )
         except ConflictError:
             return results
         is_open = True

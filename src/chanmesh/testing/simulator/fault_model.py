@@ -7,9 +7,10 @@ X3: every copy of a value is lost. `terms.py` applies it to earlier terms.
 No fault of the simulator is in E3 or X5. X4 excuses nothing, because a cold start lists the member.
 """
 
+from collections.abc import Sequence
 from math import inf
 
-from chanmesh.testing.simulator.history import DiskFault, History, Save
+from chanmesh.testing.simulator.history import DiskFault, History, RegistryFault, Save
 
 
 def _was_read(history: History, operator: str, since: float, until: float) -> bool:
@@ -18,20 +19,26 @@ def _was_read(history: History, operator: str, since: float, until: float) -> bo
     return read is not None and read.started_at >= since
 
 
+def _find_copy_time(
+    history: History, operator: str, faults: Sequence[DiskFault | RegistryFault], time: float
+) -> float:
+    """A backup from after an earlier fault is no newer than what that fault left, until it is repaired."""
+    for fault in reversed(faults):
+        if fault.time <= time:
+            if _was_read(history, operator, fault.time, time):
+                break
+            time = fault.backup_time
+    return time
+
+
 def find_disk_time(history: History, operator: str, time: float) -> float:
     """Return the time up to which the disk that `operator` had at `time` holds its changes."""
-    faults = [each for each in history.disk_faults.get(operator, ()) if each.time <= time]
-    if not faults or _was_read(history, operator, faults[-1].time, time):
-        return time
-    return find_disk_time(history, operator, min(faults[-1].backup_time, faults[-1].time - 1e-6))
+    return _find_copy_time(history, operator, history.disk_faults.get(operator, []), time)
 
 
 def find_registry_time(history: History, operator: str, time: float) -> float:
     """Return the time up to which the registry of `time` holds the changes of `operator`."""
-    faults = [each for each in history.registry_faults if each.time <= time]
-    if not faults or _was_read(history, operator, faults[-1].time, time):
-        return time
-    return find_registry_time(history, operator, min(faults[-1].backup_time, faults[-1].time - 1e-6))
+    return _find_copy_time(history, operator, history.registry_faults, time)
 
 
 def may_erase(history: History, operator: str, fault: DiskFault, save: Save) -> bool:
@@ -107,17 +114,17 @@ def may_vanish(history: History, operator: str, save: Save, until: float) -> boo
 
 
 def list_binding_saves(
-    history: History, operator: str, time: float, is_confirmed: bool = False
+    history: History, operator: str, time: float, replied_by: float = inf, is_confirmed: bool = False
 ) -> list[Save]:
     """Return the last save that was acknowledged before `time` and must not vanish, and all later ones.
 
-    With `is_confirmed`, the reply must have confirmed the save's locks and withdrawals. The result is empty
-    if there is no such save.
+    Its reply must also precede `replied_by`, and with `is_confirmed` must have confirmed its locks. The
+    result is empty if there is no such save.
     """
     saves = [each for each in history.saves.get(operator, ()) if each.time <= time]
     for index, save in reversed(list(enumerate(saves))):
         replied_at = save.confirmed_at if is_confirmed else save.acknowledged_at
-        if replied_at < time and not may_vanish(history, operator, save, time):
+        if replied_at < min(time, replied_by) and not may_vanish(history, operator, save, time):
             return saves[index:]
     return []
 

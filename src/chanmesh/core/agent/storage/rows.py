@@ -24,6 +24,15 @@ class Gap(Struct, frozen=True, gc=False, omit_defaults=True):
     """The log does not continue the store's state, so the links are outdated."""
 
 
+class PlanCheck(Struct, frozen=True, array_like=True, gc=False):
+    """How a state relates to the band plan (`core.agent.band_plan_moves`)."""
+
+    version: int = 0
+    """The last version of the band plan that an own attempt has applied to the private cells."""
+    outside_cells: tuple[str, ...] = ()
+    """The cells whose channels the band plan lacked when the state was voted for."""
+
+
 class Header(Struct, gc=False, omit_defaults=True):
     """It is encoded as a map, so that every release can read `format_version`."""
 
@@ -40,6 +49,7 @@ class Header(Struct, gc=False, omit_defaults=True):
     """The channel of each cell. Unless the store holds the state in force, they are only a preference."""
     stamp: bytes = b""
     """The stamp of the state in force."""
+    plan_check: PlanCheck = PlanCheck()
     refuted: Revision = NO_REVISION
     gap: Gap | None = None
     is_removed: bool = False
@@ -75,3 +85,4 @@ class Candidate(Struct, frozen=True, array_like=True, gc=False):
     """None if the vote changes only links."""
     links: dict[str, LinkChange | None]
     """None drops the link."""
+    plan_check: PlanCheck = PlanCheck()
