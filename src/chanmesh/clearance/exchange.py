@@ -103,13 +103,14 @@ class ClaimExchange:
         for cell, row in cells.rows.items() if peers else ():
             for peer in filter(peers.__contains__, row.peers):
                 removed.setdefault(peer, []).append(cell)
+        is_complete = not (peers and any(row.is_unknown for row in cells.rows.values()))
         for peer in peers:
             if (link := self._view.get_link(peer)) is None:
                 self._end_repetition(peer)
             elif link.is_verified:
-                self._send_report(peer, (*link.own_cells, *removed.get(peer, ())))
+                self._send_report(peer, (*link.own_cells, *removed.get(peer, ())), is_complete)
 
-    def _send_report(self, peer: str, names: tuple[str, ...]) -> None:
+    def _send_report(self, peer: str, names: tuple[str, ...], is_complete: bool) -> None:
         cells = self._cells
         claims: dict[str, tuple[int, ...] | None] = {}
         for cell in names:
@@ -119,4 +120,6 @@ class ClaimExchange:
                 if channel != cells.get_target(cell):  # The link has the target.
                     self.disclosure_writes |= self._view.record_disclosure(peer, cell, channel)
         needs_ack = peer in self._unacknowledged
-        self._send(peer, ClaimReport(self._view.applied_epoch, cells.header.version, claims, needs_ack))
+        self._send(
+            peer, ClaimReport(self._view.applied_epoch, cells.header.version, claims, is_complete, needs_ack)
+        )

@@ -109,7 +109,9 @@ class NeighbourClaims:
                 )
                 cells[name] = PeerCell(report.epoch, dict.fromkeys(channels, 0) | later)
         tombstones = tuple(
-            each for each in row.tombstones if each.peer_cell in report.claims or report.epoch < each.epoch
+            each
+            for each in row.tombstones
+            if each.peer_cell in report.claims or report.epoch < each.epoch or not report.is_complete
         )
         named = {*report.claims, *link.peer_targets, *(each.peer_cell for each in tombstones)}
         cells = {name: each for name, each in cells.items() if name in named}

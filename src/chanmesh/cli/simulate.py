@@ -26,7 +26,8 @@ from chanmesh.testing.workloads.files import read_changes, read_scenario, write_
 _OUTPUT_FILE = click.Path(dir_okay=False, writable=True, path_type=Path)
 _POSITIVE = NumberRange(0, 1e9, min_open=True)
 
-_SEED_MODES = ("faults", "losses", "liveness")
+_FAULT_MODES = ("faults", "losses", "liveness")
+_SEED_MODES = (*_FAULT_MODES, "radios")
 
 
 @click.command(context_settings={"show_default": True})
@@ -61,6 +62,7 @@ _SEED_MODES = ("faults", "losses", "liveness")
 @click.option("--faults", is_flag=True, help="With --seeds: inject crashes, partitions and lost disks.")
 @click.option("--losses", is_flag=True, help="With --seeds: lose disks and the registry beside outages.")
 @click.option("--liveness", is_flag=True, help="With --seeds: keep faults, and time unrelated changes.")
+@click.option("--radios", is_flag=True, help="With --seeds: retune radios, and check what is on the air.")
 @click.option(
     "--sweep", is_flag=True, help="With --seeds: run every sequence of up to three losses for each."
 )
@@ -96,7 +98,7 @@ def simulate_command(
     elif seeds is not None:
         _reject_flags(flags.keys() - {*_SEED_MODES, "processes", "trace", "report"}, "--seeds")
         if flags["liveness"]:
-            _reject_flags({"faults", "losses"}, "--liveness")
+            _reject_flags({"faults", "losses", "radios"}, "--liveness")
         _run_seeds(parse_seed_range(seeds), options, flags)
 
 
@@ -180,13 +182,14 @@ def _run_seeds(seeds: range, agent_options: AgentOptions, flags: dict[str, Any])
     with Console(stderr=True).status("starting") as display:
         summary = run_seeds(
             seeds,
-            any(flags[name] for name in _SEED_MODES),
+            any(flags[name] for name in _FAULT_MODES),
             agent_options,
             process_count,
             trace,
             lambda count: display.update(f"{count} of {len(seeds)} seeds"),
             flags["liveness"],
             flags["losses"],
+            flags["radios"],
         )
     _print_report(summary.build_report(), flags["report"])
     if summary.failures:

@@ -70,3 +70,11 @@ class AirLog:
     """In order of their numbers."""
     events: list[Event] = field(default_factory=list)
     """In order of time."""
+    losses: list[tuple[float, str]] = field(default_factory=list)
+    """(time, operator) for each store that was lost or went back."""
+    excluded_from: dict[str, float] = field(default_factory=dict)
+    """For each operator whose store went back in a way that no process can detect: the time of that fault."""
+    is_fault_free: bool = False
+    """No radio has failed, and no agent has restarted."""
+    is_settled: bool = False
+    """All radios and agents have worked for long enough, and the last epoch is the latest."""

@@ -13,6 +13,8 @@ class Relation(NamedTuple):
     name: str
     cells: tuple[Cell, ...]
     definition: JsonObject
+    removed_at: float | None = None
+    """For a constraint whose cell was removed: the time of that epoch."""
 
     def is_violated(self, channels: Mapping[Cell, int | None]) -> bool:
         """A cell that is off or missing is left out, and so satisfies an offset or a table."""
@@ -46,7 +48,15 @@ def _is_kept(relation: Relation, epoch: AirEpoch) -> bool:
 def _build_relations(epoch: AirEpoch, previous: EpochRelations | None) -> EpochRelations:
     problem = build_problem(epoch.documents.values())
     earlier = previous.constraints.items() if previous else ()
-    found = EpochRelations({key: each for key, each in earlier if _is_kept(each, epoch)}, [], set())
+    found = EpochRelations(
+        {
+            key: each._replace(removed_at=each.removed_at or epoch.time)
+            for key, each in earlier
+            if _is_kept(each, epoch)
+        },
+        [],
+        set(),
+    )
     for operator, entry, indexes, definition in problem.relations:
         relation = Relation(f"{operator}'s {entry}", tuple(problem.cells[i] for i in indexes), definition)
         if entry.startswith("constraints."):

@@ -1,6 +1,7 @@
 """P13: no cleared cell starts into a conflict, before its constraints bind, or outside its window."""
 
 from collections.abc import Iterator
+from math import inf
 
 from chanmesh.testing.air.log import AirLog, Cell, Completion, Order, Tuning
 from chanmesh.testing.air.relations import Timeline
@@ -16,7 +17,7 @@ def check_safety(log: AirLog, timeline: Timeline) -> Iterator[str]:
     for event in log.events:
         if isinstance(event, Tuning):
             if event.is_cleared and event.channel is not None:
-                yield from _check_start(event, tunings, timeline)
+                yield from _check_start(event, tunings, timeline, log)
                 unbound = timeline.relations[timeline.get_index(event.epoch)].unbound_cells
                 if event.cell in unbound and event.cell not in aired:
                     yield f"unbound: {_format_cell(event.cell)} first starts at {event.time} without consent"
@@ -28,12 +29,19 @@ def check_safety(log: AirLog, timeline: Timeline) -> Iterator[str]:
             yield from _check_rules(event, tunings, timeline)
 
 
-def _check_start(start: Tuning, tunings: dict[Cell, Tuning], timeline: Timeline) -> Iterator[str]:
+def _check_start(
+    start: Tuning, tunings: dict[Cell, Tuning], timeline: Timeline, log: AirLog
+) -> Iterator[str]:
     """A constraint counts if it bound in the epoch of the order, and in every epoch since."""
     first = timeline.get_index(start.epoch)
     later = timeline.relations[first : timeline.get_index_at(start.time) + 1]
     for key, relation in timeline.relations[first].constraints.items():
         if start.cell not in relation.cells or not all(key in each.constraints for each in later):
+            continue
+        operators, removed_at = [operator for operator, _ in relation.cells], relation.removed_at or inf
+        if any(name in operators and removed_at <= time <= start.time for time, name in log.losses):
+            continue  # Only that store had the removed cell, or its constraint.
+        if any(log.excluded_from.get(name, inf) <= start.time for name in operators):
             continue
         other = tunings.get(relation.cells[relation.cells[0] == start.cell])
         if other is None or (not other.is_cleared and other.epoch > start.epoch):

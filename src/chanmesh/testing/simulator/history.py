@@ -14,6 +14,7 @@ from chanmesh.checkers.problem import SUPERSEDED, JsonObject
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
+from chanmesh.testing.air.log import AirLog
 from chanmesh.wire.fields import Codebook, Slots
 from chanmesh.wire.search import Nogood
 
@@ -211,6 +212,8 @@ class TimedRequest(NamedTuple):
 @dataclass(slots=True)
 class History:
     starts_unsatisfiable: bool = False
+    air: AirLog | None = None
+    """None in a run without radios."""
     saves: dict[str, list[Save]] = field(default_factory=dict)
     epochs: list[Epoch] = field(default_factory=list)
     attempts: dict[bytes, Attempt] = field(default_factory=dict)

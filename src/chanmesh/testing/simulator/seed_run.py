@@ -21,6 +21,7 @@ from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.network import LossyNetwork
 from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable, restrict_document
+from chanmesh.testing.simulator.radios.fleet import Fleet
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.snapshots import (
@@ -44,6 +45,7 @@ class SeedRun:
         agent_options: AgentOptions,
         trace: Trace | None = None,
         has_losses: bool = False,
+        has_radios: bool = False,
     ) -> None:
         """`has_losses` selects the loss mix, whose seeds draw other instances and faults."""
         mix = "losses" if has_losses else has_faults
@@ -85,6 +87,7 @@ class SeedRun:
         self._events = (LossEventPlan if has_losses else EventPlan)(
             self.cluster, self._clients, self.recorder, self._generator, plan
         )
+        self._fleet = Fleet(self.cluster, self.history, Random(f"{seed} radios")) if has_radios else None
 
     def run(self) -> None:
         self.recorder.on_epoch = self._events.read_after_decision
@@ -109,6 +112,8 @@ class SeedRun:
             self._probe_offline_operator(snapshot)
             if (snapshot := self._wait_for_quiescence()) is not None:
                 self._probe_what_if(snapshot, may_time_out=is_lossy)
+        if self._fleet is not None:
+            self._fleet.settle_radios()
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
         if not (self.history.disk_faults or self.history.cold_starts or self.history.revocations):

@@ -15,6 +15,7 @@ from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.counters import collect_counters
 from chanmesh.testing.simulator.history import History
 from chanmesh.testing.simulator.liveness import CHANGE_TIMEOUT_S, LivenessRun
+from chanmesh.testing.simulator.radios.run import RadioRun
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scenario import summarize_latencies
 from chanmesh.testing.simulator.seed_run import SeedRun
@@ -84,9 +85,12 @@ def run_seed(
     trace: Trace | None = None,
     is_liveness: bool = False,
     has_losses: bool = False,
+    has_radios: bool = False,
 ) -> Outcome:
     arguments = (seed, has_faults, agent_options, trace)
-    return check_run(LivenessRun(*arguments) if is_liveness else SeedRun(*arguments, has_losses))
+    if has_radios and not has_losses:
+        return check_run(RadioRun(*arguments))
+    return check_run(LivenessRun(*arguments) if is_liveness else SeedRun(*arguments, has_losses, has_radios))
 
 
 def check_run(run: Run) -> Outcome:
@@ -124,6 +128,7 @@ def run_seeds(
     on_progress: Callable[[int], None] = lambda seed_count: None,
     is_liveness: bool = False,
     has_losses: bool = False,
+    has_radios: bool = False,
 ) -> Summary:
     summary, started_at = Summary(), perf_counter()
     run = partial(
@@ -133,6 +138,7 @@ def run_seeds(
         trace=trace,
         is_liveness=is_liveness,
         has_losses=has_losses,
+        has_radios=has_radios,
     )
     for seed, outcome in zip(seeds, map_over_processes(run, seeds, process_count), strict=True):
         summary.add_outcome(seed, outcome)

@@ -1,5 +1,8 @@
 """One checker per promise. Each reads a `History` and shares no logic with the core or the search."""
 
+from collections.abc import Callable, Iterable
+
+from chanmesh.testing.air.check import check_air
 from chanmesh.testing.simulator.checkers.audit import check_audits
 from chanmesh.testing.simulator.checkers.availability import check_availability
 from chanmesh.testing.simulator.checkers.completeness import check_completeness
@@ -15,7 +18,7 @@ from chanmesh.testing.simulator.checkers.validity import check_validity
 from chanmesh.testing.simulator.checkers.what_if import check_what_ifs
 from chanmesh.testing.simulator.history import History
 
-_CHECKERS = {
+_CHECKERS: dict[str, Callable[[History], Iterable[str]]] = {
     "P1": check_validity,
     "P2": check_linearizability,
     "P3": check_refutations,
@@ -27,6 +30,7 @@ _CHECKERS = {
     "P10": check_audits,
     "P11": check_consent,
     "P12": check_protection,
+    "P13": lambda history: check_air(history.air),
     "freeze": check_freezes,
     "what-if": check_what_ifs,
 }

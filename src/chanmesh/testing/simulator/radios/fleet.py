@@ -1,21 +1,22 @@
-"""Gives every member of a simulated cooperative a station, and checks what they put on the air."""
+"""Gives every member of a simulated cooperative a station, and logs what they put on the air."""
 
 from collections.abc import Callable
+from functools import partial
 from random import Random
 
 from chanmesh.testing.air.log import AirEpoch, AirLog, Cell
-from chanmesh.testing.air.progress import check_stops, check_targets
+from chanmesh.testing.air.progress import check_targets
 from chanmesh.testing.air.relations import Timeline
-from chanmesh.testing.air.safety import check_safety
 from chanmesh.testing.simulator.cluster import Cluster
-from chanmesh.testing.simulator.history import History
+from chanmesh.testing.simulator.fault_model import is_undetectable
+from chanmesh.testing.simulator.history import Epoch, History
 from chanmesh.testing.simulator.radios.station import Behaviour, Client, Station
 
 SETTLE_TIMEOUT_S = 900.0
 _HOOKS: tuple[Client, ...] = ("per_cell", "per_cell", "whole")
 
 
-def draw_behaviour(random: Random, has_faults: bool) -> Behaviour:
+def draw_behaviour(random: Random, has_faults: bool, operator: str) -> Behaviour:
     clients: tuple[Client, ...] = (*_HOOKS, *_HOOKS, "person", "careless", "absent")
     failure, crash = (random.choice([0.0, 0.1, 0.3]) * has_faults for _ in range(2))
     return Behaviour(random.choice(clients), random.choice([0.0, 0.3, 3.0, 20.0]), failure, crash / 2)
@@ -23,20 +24,29 @@ def draw_behaviour(random: Random, has_faults: bool) -> Behaviour:
 
 class Fleet:
     def __init__(
-        self, cluster: Cluster, history: History, random: Random, get_behaviour: Callable[[str], Behaviour]
+        self,
+        cluster: Cluster,
+        history: History,
+        random: Random,
+        has_faults: bool = True,
+        get_behaviour: Callable[[str], Behaviour] | None = None,
     ) -> None:
-        self.log = AirLog()
+        """Without `get_behaviour`, each station is drawn, and with `has_faults` its radios can fail."""
+        self.log = history.air = AirLog(is_fault_free=not has_faults)
         self.stations: dict[str, Station] = {}
         self._cluster = cluster
         self._history = history
         self._random = random
-        self._get_behaviour = get_behaviour
+        self._get_behaviour = get_behaviour or partial(draw_behaviour, random, has_faults)
+        self._epoch_count = 0
+        self._currents: dict[Cell, int | None] = {}
+        """The `current` with which each cell in force was added."""
         self._repeat_update()
 
     def _repeat_update(self) -> None:
         self._cluster.scheduler.call_later(1.0, self._repeat_update)
         self.add_stations()
-        self.update_epochs()
+        self.add_radios()
 
     def add_stations(self) -> None:
         for operator in self._cluster.agents:
@@ -44,30 +54,24 @@ class Fleet:
 
     def _get_station(self, operator: str) -> Station:
         if operator not in self.stations:
-            arguments = (self._get_behaviour(operator), self.log, self._random, self.update_epochs)
+            arguments = (self._get_behaviour(operator), self.log, self._random, self.add_radios)
             self.stations[operator] = Station(self._cluster, operator, *arguments)
             self.stations[operator].start_polling()
         return self.stations[operator]
 
-    def update_epochs(self) -> None:
-        """Copy the new epochs. A cell with `current` is on the air from the epoch that adds it."""
-        epochs = self.log.epochs
-        while len(epochs) < len(self._history.epochs):
-            epoch, previous = self._history.epochs[len(epochs)], epochs[-1].targets if epochs else {}
-            documents = {name: each.document for name, each in epoch.in_force.items()}
-            targets = {cell: channel for cell, channel in previous.items() if cell[0] not in epoch.committed}
-            targets |= {(name, cell): each[cell] for name, each in epoch.committed.items() for cell in each}
-            targets = {cell: channel for cell, channel in targets.items() if cell[0] in documents}
-            epochs.append(AirEpoch(epoch.number, epoch.time, documents, targets))
-            for cell in sorted(targets.keys() - previous.keys()):
-                self._add_radio(cell, documents[cell[0]]["cells"][cell[1]].get("current"))
-
-    def _add_radio(self, cell: Cell, current: int | None) -> None:
-        station = self._get_station(cell[0])
-        if cell[1] in station.air:
-            station.misstated_cells.add(cell[1])
-        else:
-            station.tune_radio(cell[1], current, 0, is_cleared=False)
+    def add_radios(self) -> None:
+        """A cell with `current` is on the air from the first epoch that has it."""
+        while self._epoch_count < len(self._history.epochs):
+            in_force, previous = self._history.epochs[self._epoch_count].in_force, self._currents
+            self._epoch_count += 1
+            self._currents = {
+                (operator, name): cell.get("current")
+                for operator, revision in in_force.items()
+                for name, cell in revision.document["cells"].items()
+            }
+            for (operator, name), current in self._currents.items():
+                if (operator, name) not in previous:
+                    self._get_station(operator).add_radio(name, current)
 
     def repair_stations(self) -> None:
         """From now on every radio works, and every operator follows its agent."""
@@ -77,21 +81,33 @@ class Fleet:
                 client = self._random.choice((*_HOOKS, "person"))
             station.behaviour = Behaviour(client, min(station.behaviour.max_delay_s, 3.0))
 
-    def wait_for_targets(self) -> list[str]:
-        """Return the cells that are not on their targets after `SETTLE_TIMEOUT_S`."""
+    def settle_radios(self) -> None:
+        """Repair the stations, and wait until every cell is on its target, or for `SETTLE_TIMEOUT_S`."""
+        self.repair_stations()
         scheduler = self._cluster.scheduler
         deadline = scheduler.now + SETTLE_TIMEOUT_S
         while True:
             scheduler.run_until(scheduler.now + 10.0)
-            self.update_epochs()
-            violations = list(check_targets(self.log, Timeline(self.log.epochs))) if self.log.epochs else []
-            if not violations or scheduler.now > deadline:
-                return violations
+            self.complete_log()
+            is_moving = self.log.epochs and any(check_targets(self.log, Timeline(self.log.epochs)))
+            if not is_moving or scheduler.now > deadline:
+                break
+        self.log.is_settled = True
 
-    def list_violations(self, checks_stops: bool) -> list[str]:
-        """`checks_stops` needs a run in which no agent has restarted."""
-        self.update_epochs()
-        timeline = Timeline(self.log.epochs)
-        if not self.log.epochs:
-            return []
-        return [*check_safety(self.log, timeline), *(check_stops(self.log, timeline) if checks_stops else ())]
+    def complete_log(self) -> None:
+        """Add the epochs and the faults so far."""
+        history, log = self._history, self.log
+        self.add_radios()
+        log.epochs = [self._convert_epoch(epoch) for epoch in history.epochs]
+        faults = [(operator, fault) for operator, each in history.disk_faults.items() for fault in each]
+        log.losses = [(fault.time, operator) for operator, fault in faults]
+        excluded = (each for each in reversed(faults) if is_undetectable(history, *each))
+        log.excluded_from = {operator: fault.time for operator, fault in excluded}
+
+    def _convert_epoch(self, epoch: Epoch) -> AirEpoch:
+        targets: dict[Cell, int] = {}
+        for operator in epoch.in_force:
+            if (state := next(self._history.iterate_states(operator, epoch), None)) is not None:
+                targets |= {(operator, name): channel for name, channel in state.channels.items()}
+        documents = {operator: revision.document for operator, revision in epoch.in_force.items()}
+        return AirEpoch(epoch.number, epoch.time, documents, targets)

@@ -6,7 +6,7 @@ from chanmesh.core.options import AgentOptions
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
 from chanmesh.testing.simulator.network import LossyNetwork
-from chanmesh.testing.simulator.radios.fleet import Fleet, draw_behaviour
+from chanmesh.testing.simulator.radios.fleet import Fleet
 from chanmesh.testing.simulator.radios.workload import RetuningWorkload
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -39,16 +39,14 @@ class RadioRun:
         options = (timing, agent_options, SimulatedLeaderOptions())
         self.cluster = Cluster(scheduler, random, network, *options, self.recorder)
         self._clients = Clients(self.cluster, self.recorder)
-        radios = Random(plan.getrandbits(64))
-        self.fleet = Fleet(self.cluster, self.history, radios, lambda _: draw_behaviour(radios, has_faults))
-        self.violations: list[str] = []
+        self._fleet = Fleet(self.cluster, self.history, Random(plan.getrandbits(64)), has_faults)
 
     def run(self) -> None:
         plan, scheduler, time = self._plan, self._scheduler, 5.0
         for operator, document in self._workload.documents.items():
             self.cluster.add_agent(operator)
             self._clients.save_document(document)
-        self.fleet.add_stations()
+        self._fleet.add_stations()
         for _ in range(plan.randint(4, 16)):
             time += plan.choice([0.3, 2.0, 10.0, 40.0]) * plan.random()
             for document in self._workload.create_edit():
@@ -62,14 +60,13 @@ class RadioRun:
                 )
         scheduler.run_until(time + 20.0)
         self.recorder.log("HEALED")
-        self.fleet.repair_stations()
+        self._fleet.repair_stations()
         scheduler.run_until(scheduler.now + QUIET_PERIOD_S)
         for document in self._workload.remove_windows():
             self._clients.save_document(document)
         scheduler.run_until(scheduler.now + QUIET_PERIOD_S)
-        stuck = self.fleet.wait_for_targets()
-        self.violations = self.fleet.list_violations(checks_stops=not self._has_faults) + stuck
-        for event in self.fleet.log.events:
+        self._fleet.settle_radios()
+        for event in self._fleet.log.events:
             self.recorder.log(f"AIR {event}")
 
     def _crash_agent(self, operator: str, downtime_s: float) -> None:

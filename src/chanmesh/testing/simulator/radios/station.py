@@ -45,7 +45,7 @@ class Station:
         behaviour: Behaviour,
         log: AirLog,
         random: Random,
-        update_epochs: Callable[[], None],
+        add_radios: Callable[[], None],
     ) -> None:
         self.behaviour = behaviour
         self.air: dict[str, int | None] = {}
@@ -56,7 +56,7 @@ class Station:
         self._operator = operator
         self._log = log
         self._random = random
-        self._update_epochs = update_epochs
+        self._add_radios = add_radios
         self._running: dict[int, int] = {}
         """Sequence to the number of its parts that are not finished. A person's work has the sequence 0."""
         self._last_sequence = 0
@@ -69,6 +69,12 @@ class Station:
     @property
     def is_idle(self) -> bool:
         return not self._running
+
+    def add_radio(self, cell: str, current: int | None) -> None:
+        if cell in self.air:
+            self.misstated_cells.add(cell)
+        else:
+            self.tune_radio(cell, current, 0, is_cleared=False)
 
     def tune_radio(self, cell: str, channel: int | None, epoch: int, is_cleared: bool) -> None:
         if self.air.get(cell) != channel:
@@ -99,7 +105,7 @@ class Station:
         if self._followed is not driver.clearance:
             self._followed = driver.clearance
             driver.call_after_steps(partial(self._follow_steps, driver))
-        self._update_epochs()
+        self._add_radios()
         if self.is_idle and self._state_channels(driver):
             return
         if client == "whole" or client == "per_cell":
@@ -110,7 +116,7 @@ class Station:
     def _await_reply(self, driver: AgentDriver, on_reply: Callable[[], None]) -> None:
         def receive_reply() -> None:
             self._request = None
-            self._update_epochs()
+            self._add_radios()
             on_reply()
 
         self._request = driver.clearance
@@ -126,6 +132,8 @@ class Station:
         names = [
             name for name, each in cells.items() if each.state == "unknown" or name in self.misstated_cells
         ]
+        for name in self.air.keys() - cells.keys() if names else ():  # The agent has lost its removal.
+            self.tune_radio(name, None, driver.agent.applied_epoch, is_cleared=False)
         if names:
             self._cluster.counters["radio.statement_count"] += 1
             self._confirm_channels(driver, {name: self.air.get(name) for name in names})
@@ -189,7 +197,7 @@ class Station:
         behaviour, draw = self.behaviour, self._random.random()
 
         def tune_next() -> None:
-            self._update_epochs()
+            self._add_radios()
             self.tune_radio(*remaining[0], epoch, is_cleared)
             self._tune_radios(remaining[1:], epoch, is_cleared, on_end)
 

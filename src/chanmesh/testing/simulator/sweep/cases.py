@@ -8,6 +8,7 @@ from typing import NamedTuple
 from chanmesh.testing.simulator.sweep.scripts import (
     MEMBERS,
     NEWCOMER,
+    RADIOS,
     REGISTRY,
     REGISTRY_FAULTS,
     STORE_FAULTS,
@@ -84,6 +85,8 @@ class _ScriptBuilder:
         for _ in range(random.randint(1, 2)):
             self._add_step(random.choice(_CLAIMS))
             self._add_events(random.randint(0, 1))
+        if random.random() < 0.5:
+            self._steps.insert(0, Step(RADIOS, "start", (str(random.randrange(1000)),)))
         return tuple(self._steps)
 
     def _add_step(self, step: Step) -> None:

@@ -12,6 +12,7 @@ from chanmesh.testing.simulator.clients import Clients, remove_consent_sections
 from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
 from chanmesh.testing.simulator.losses import Losses, RegistryBackup, StoreBackup
 from chanmesh.testing.simulator.network import COORDINATOR, LossyNetwork
+from chanmesh.testing.simulator.radios.fleet import Fleet
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.snapshots import SnapshotReader
@@ -21,6 +22,7 @@ from chanmesh.testing.simulator.sweep.scripts import (
     MEMBERS,
     NEWCOMER,
     OWN_EDITS,
+    RADIOS,
     REGISTRY,
     STORE_FAULTS,
     Script,
@@ -50,6 +52,7 @@ class ScriptRun:
         self._backups: dict[tuple[str, str], StoreBackup] = {}
         self._registry_backups: dict[str, RegistryBackup] = {}
         self._partitions: dict[str, set[tuple[str, str]]] = {}
+        self._fleet: Fleet | None = None
         self._channels: dict[str, int] = {}
         """The last channel that each operator was told for its shared cell."""
 
@@ -61,6 +64,8 @@ class ScriptRun:
             self.recorder.log(f"STEP {step}")
             if step.actor == REGISTRY:
                 self._apply_registry_step(step)
+            elif step.actor == RADIOS:
+                self._fleet = self._fleet or Fleet(self.cluster, self.history, Random(str(step.arguments)))
             elif step.action == "join":
                 self._join(step.actor)
             elif step.actor in self.cluster.agents:
@@ -90,6 +95,8 @@ class ScriptRun:
                 if (free := edit_own_cells(document, "free", 0)) != document:
                     self._clients.confirm_document(free)
             self._wait_for_verdicts()
+        if self._fleet is not None:
+            self._fleet.settle_radios()
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
 

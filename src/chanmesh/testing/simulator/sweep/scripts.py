@@ -10,6 +10,8 @@ from typing import NamedTuple
 from chanmesh.errors import InputError
 
 REGISTRY = "registry"
+RADIOS = "radios"
+"""Its only step is `radios.start:SEED`, which gives every member radios that are slow and can fail."""
 MEMBERS = ("a", "b", "c")
 NEWCOMER = "d"
 """It is no member until its step `join`."""
@@ -63,6 +65,8 @@ def _parse_step(text: str) -> Step:
     actor, action, arguments, delay = match.groups()
     step = Step(actor, action, tuple(arguments.split(":")[1:]), None if delay is None else float(delay))
     names = (*MEMBERS, NEWCOMER)
+    if (actor, action) == (RADIOS, "start"):
+        return step
     if actor not in (*names, REGISTRY):
         raise InputError(
             f"step {text!r}: the actor is {actor!r}; expected one of {', '.join((*names, REGISTRY))}"

@@ -1,0 +1,19 @@
+"""All checks of one log."""
+
+from collections.abc import Iterator
+
+from chanmesh.testing.air.log import AirLog
+from chanmesh.testing.air.progress import check_stops, check_targets
+from chanmesh.testing.air.relations import Timeline
+from chanmesh.testing.air.safety import check_safety
+
+
+def check_air(log: AirLog | None) -> Iterator[str]:
+    if log is None or not log.epochs:
+        return
+    timeline = Timeline(log.epochs)
+    yield from check_safety(log, timeline)
+    if log.is_fault_free:
+        yield from check_stops(log, timeline)
+    if log.is_settled:
+        yield from check_targets(log, timeline)
