@@ -1,10 +1,12 @@
 """What a neighbour, another member or the coordinator can still infer, and what it can forge."""
 
 import pytest
+from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_declarations
 from msgspec import msgpack
 from msgspec.structs import replace
+from tests.core.test_lost_consent import NAMING_DOCUMENT, replace_disk
+from tests.core.test_recovery_key import get_key
 
-from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_declarations
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.leader.rows import MemberRecord
 from chanmesh.model.parsing import parse_document
@@ -12,8 +14,6 @@ from chanmesh.model.rules import Separation
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.peer import CopyReply
-from tests.core.test_lost_consent import NAMING_DOCUMENT, replace_disk
-from tests.core.test_recovery_key import get_key
 from tests.support.cooperative import Cooperative, create_document, create_separation, create_star
 from tests.support.correlation import Observer
 from tests.support.search_network import SearchNetwork

@@ -92,7 +92,7 @@ def test_bad_input_exits_with_2_and_saves_nothing(run_command, backend, argument
 
 def test_apply_merges_tables_and_replaces_documents(run_command, backend, tmp_path):
     (tmp_path / "cells.csv").write_text("cell;channels\nnorth;1-3\nsouth;8,9\n")
-    assert "Add cell: south" in run_command("apply", "cells.csv", "--dry-run")
+    assert "Add cell: south" in run_command("apply", "cells.csv", "--dry-run", exit_code=5)
     assert backend.revision == 1
     run_command("apply", "cells.csv")
     assert backend.document.cells["north"] == Cell((1, 2, 3), ("cedar",))

@@ -55,7 +55,7 @@ def test_confirmation_of_an_earlier_epoch_leaves_the_later_target_due(operators)
     _, birch = operators
     epoch = birch.get_result().epoch
     birch.run_command("add cell y --channels 4 --replace --wait")
-    birch.run_command(f"confirm y --epoch {epoch}")
+    assert "Warning" not in birch.run_command(f"confirm y --epoch {epoch}")
     wait_for_state(birch, "y", "retune_due", on_air=3, target=4)
     assert "cells" not in birch.read_json(f"get --epoch {epoch}")
     assert "says which may be used now" in birch.run_command(f"get --epoch {epoch}")
@@ -84,7 +84,7 @@ def test_confirmation_of_an_uncleared_channel_is_recorded_with_a_warning(operato
 def test_invalid_command_changes_nothing(operators, line, message):
     _, birch = operators
     assert message in birch.run_command(line, exit_code=2)
-    assert read_cell(birch, "y").claims == (2, 3)
+    assert read_cell(birch, "y").on_air == 2
 
 
 def test_invalid_request_changes_nothing(operators):
@@ -100,7 +100,7 @@ def test_invalid_request_changes_nothing(operators):
             birch.call_client(lambda client, body=confirmation: client.radios.send_confirmation(body))
     with pytest.raises(InputError, match="no watcher"):
         birch.call_client(lambda client: client.radios.request_instructions(InstructionRequest("whole")))
-    assert read_cell(birch, "y").claims == (2, 3)
+    assert read_cell(birch, "y").on_air == 2
 
 
 def test_forced_clearance_needs_the_flag_and_is_logged(operators, caplog):

@@ -13,7 +13,7 @@ DECLARATION = {"constraints": {"k": create_separation("x", "b/y")}}
 WIDER_DOCUMENT = parse_document({"operator": "b", "cells": {"y": {"channels": [1, 5], "shared_with": ["a"]}}})
 
 
-@pytest.mark.parametrize(("shared_with", "status"), [(["a"], "undecided"), ([], "fits")])
+@pytest.mark.parametrize(("shared_with", "status"), [(["a"], "undecided"), ([], "unchecked")])
 def test_missing_link_is_not_taken_for_missing_consent(live, monkeypatch, shared_with, status):
     monkeypatch.setattr("chanmesh.core.agent.change._REPAIR_DELAY_S", 3600.0)
     live.add_operator("b", cells={"y": {"channels": [1], "shared_with": shared_with}})
@@ -71,8 +71,8 @@ def test_searched_answer_beside_an_unverified_link_names_the_unbound_constraint(
     poll_until(lambda: all(each.get_result() for each in (a, b)))
     a.run_command("add constraint m w c/z --distance 1 --wait", exit_code=5)
     assert a.get_result().unverified == ("c",)
-    output = a.run_command("add constraint k x b/y --distance 1 --dry-run --disclose")
-    assert "Left out until a neighbour consents: k" in output
+    output = a.run_command("add constraint k x b/y --distance 1 --dry-run --disclose", exit_code=5)
+    assert "Not checked: k." in output
 
 
 def test_preview_names_the_neighbour_whose_deferred_constraint_it_releases(live):

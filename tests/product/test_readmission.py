@@ -3,8 +3,8 @@
 import pytest
 
 from chanmesh.agent.host import Host
-from tests.product.test_watch import run_watch, wait_for_event
 from tests.support.cooperative import create_separation
+from tests.support.event_log import run_watch, wait_for_event
 from tests.support.live import WITHOUT_NINE, poll_until
 
 
@@ -50,8 +50,9 @@ def test_missed_revocation_withdraws_the_channels(live, has_store):
     constraints = {"k": create_separation("x", "birch/y")}
     alder = live.add_operator("alder", cells={"x": {"channels": [1]}}, constraints=constraints)
     cedar = live.add_operator("cedar", cells={"x": {"channels": [2, 3]}}, constraints=constraints)
+    birch.run_command("confirm y --channel 2")
     with run_watch(alder):
-        wait_for_event(is_enforced=True)
+        wait_for_event(is_enforced=True, assignment={"x": 1})
         alder.stop_agent()
         if not has_store:
             alder.delete_store()

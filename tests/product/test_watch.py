@@ -18,33 +18,10 @@ from chanmesh.control_protocol import band_plan_file
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
 from tests.coordinator.test_rotation import rotate_authority
-from tests.support import radios
 from tests.support.control_plane import create_token
+from tests.support.event_log import COMMAND, list_moves, read_events, run_once, run_watch, wait_for_event
 from tests.support.live import poll_until
-from tests.support.radios import TIMEOUT_S, read_cell, read_json_lines, wait_for_last_event, wait_for_state
-
-COMMAND = "cat >> events.jsonl"
-
-
-def read_events():
-    return read_json_lines(Path("events.jsonl"))
-
-
-def wait_for_event(**fields):
-    return wait_for_last_event(read_events, **fields)
-
-
-def list_moves(cell="x"):
-    return [event["changes"][cell] for event in read_events() if cell in event["changes"]]
-
-
-def run_watch(operator, command=COMMAND, options="--confirm", **arguments):
-    return radios.run_watch(operator, command, options, **arguments)
-
-
-def run_once(operator, is_failing=False, exit_code=0):
-    line = f"watch --state watch.json --exec '{COMMAND}; exit {int(is_failing)}' --confirm --count 1"
-    operator.run_command(line, exit_code=int(is_failing) or exit_code)
+from tests.support.radios import TIMEOUT_S, read_cell, read_json_lines, wait_for_state
 
 
 def set_channel(operator, cell, channel):
@@ -195,7 +172,7 @@ def test_replaced_key_and_lost_store_switch_no_radio_off(live, alder):
         alder.delete_store()
         Path("replacement/identity.pem").replace(alder.directory / "identity.pem")
         alder.start_agent(is_connected=False)
-        poll_until(lambda: "lacks revision 1" in Path("stderr.txt").read_text(), TIMEOUT_S)
+        poll_until(lambda: "the agent is frozen" in Path("stderr.txt").read_text(), TIMEOUT_S)
     assert all(event["assignment"] == {"x": 1} for event in read_events())
 
 
@@ -361,32 +338,20 @@ def test_readmission_with_channels_replays_nothing_from_before_an_unseen_removal
     alder.start_agent()
     set_channel(alder, "x", 6)
     with run_watch(alder):
-        wait_for_event(assignment={"x": 6}, is_latest=True)
-    assert {"x": 4} not in [event["assignment"] for event in read_events()]
+        assert "chanmesh confirm" in wait_for_event(status="unconfirmed", assignment={"x": 1})["reason"]
+        alder.run_command("confirm x --channel 1")
+        wait_for_event(assignment={"x": 6})
+    assert list_moves() == [[None, 1], [1, 6]]
 
 
-@pytest.mark.parametrize(
-    "status",
-    [
-        "unconfirmed",
-        pytest.param(
-            "revoked",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the agent trusts no replica"
-            ),
-            id="told_after_a_rotation",
-        ),
-    ],
-)
-def test_member_that_was_revoked_while_offline_is_not_enforced(live, alder, status):
+def test_member_that_was_revoked_while_offline_is_told_after_a_rotation(live, alder):
     with run_watch(alder):
         wait_for_event(is_enforced=True)
         alder.stop_agent()
         live.run_coroutine(live.cooperative.client.revoke_member("alder", is_forced=True))
         live.run_coroutine(rotate_authority(live.cooperative))
         alder.start_agent(is_connected=False)
-        if (event := wait_for_event(is_enforced=False))["status"] not in (status, "revoked"):
-            pytest.fail(f"the command got status={event['status']!r}")
+        wait_for_event(status="revoked", assignment={}, is_enforced=False)
 
 
 def test_restart_goes_straight_to_the_latest_channels(alder):
@@ -583,9 +548,9 @@ def test_idle_cooperative_is_not_stale(alder):
 @pytest.mark.parametrize(
     ("first_plans", "later_plans", "expected"),
     [
-        ([(100, 1000)], [(100, 2000)], ["2.5 kHz"]),
-        ([(100, 1000), (200, 1000)], [(100, 1000)], ["1.5 kHz"]),
-        ([], [(100, 1000)], [None, None, "1.5 kHz"]),
+        ([(100, 1000)], [(100, 2000)], ["2500 Hz"]),
+        ([(100, 1000), (200, 1000)], [(100, 1000)], ["1500 Hz"]),
+        ([], [(100, 1000)], [None, None, "1500 Hz"]),
     ],
     ids=["origin", "unit_changed_back", "first_plan"],
 )
@@ -605,4 +570,4 @@ def test_printed_replay_never_has_the_frequencies_of_a_later_plan(
     publish_plans(later_plans)
     set_channel(alder, "x", 5)
     output = alder.run_command(f"watch --after {after} --count {len(expected)}")
-    assert re.findall(r"^x .*?(\S+ kHz)?$", output, re.MULTILINE) == [each or "" for each in expected]
+    assert re.findall(r"^x .*?(\d+ Hz)?$", output, re.MULTILINE) == [each or "" for each in expected]

@@ -41,14 +41,14 @@ def test_local_answer_names_the_own_moves_sends_nothing_and_matches_the_save(ope
     with monkeypatch.context() as patches:
         patches.setattr(alder.host, "send_peer", lambda *message: sent.append(message))
         answer = alder.call_client(lambda client: client.run_what_if(patch=patch))
-        output = alder.run_command("patch - --dry-run", stdin=json.dumps(patch))
+        output = alder.run_command("patch - --dry-run", 5, json.dumps(patch))
     assert (answer.status, answer.retuned, answer.unbound, answer.is_local) == (
-        "fits",
+        "unchecked",
         {"x": (1, 3)},
         ("new",),
         True,
     )
-    assert "Fits as things are. 1 of your cells would be retuned." in output
+    assert "Not checked: new." in output and "has a solution. 1 of your cells would be retuned." in output
     assert (sent, read_versions(operators)) == ([], versions)
     alder.run_command("patch - --wait", 5, json.dumps(patch))
     assert (alder.get_result().assignment, birch.get_result().assignment) == (answer.assignment, {"x": 2})

@@ -214,6 +214,10 @@ async def watch_command(
         if command is None:
             feed = Feed(client, 0 if state_file.state.is_removed else state_file.state.epoch)
             printer = ResultPrinter(state_file, is_unfiltered, is_json)
+            if not is_json:
+                output.print_line(
+                    "These are targets. `chanmesh get` says which may be used now.", is_error=True
+                )
             return await _print_results(feed, printer, state_file, result_count)
         options = HookOptions(
             command, bool(is_confirming), is_per_cell, stale_after_s, result_count, lock_descriptor
