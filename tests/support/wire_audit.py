@@ -16,6 +16,7 @@ from chanmesh.search.engine import SearchEngine
 from chanmesh.search.sealing import LiteralCipher, derive_cell_alias, hash_cell_name
 from chanmesh.search.spaces.variable import Variable
 from chanmesh.testing.simulator.recorder import Recorder, decode_message
+from chanmesh.wire.clearance import ClearanceMessage
 from chanmesh.wire.control import AgentMessage, LeaderMessage
 from chanmesh.wire.fields import decode_coded_token
 from chanmesh.wire.peer import PeerMessage
@@ -37,6 +38,8 @@ class Content(Enum):
     """A constraint that one end of the link declares or accepts."""
     OWN_VALUES = auto()
     """Values that the sender's cell has held on the link."""
+    OWN_CLAIMS = auto()
+    """Channels that the sender's cell may be on. `tests/clearance/test_privacy.py` checks them."""
     RECEIVER_VALUES = auto()
     """Values that the receiver has sent."""
     INTERVALS = auto()
@@ -50,6 +53,7 @@ CONTENTS = {
     for content, names in {
         Content.CONSTRAINT: "Allowed Forbidden Offset Separation",
         Content.OWN_VALUES: "CellAnswer Frame LaneValues SealedEnd SpaceValues",
+        Content.OWN_CLAIMS: "ClaimReport",
         Content.RECEIVER_VALUES: "Codebook CopyReply",
         Content.INTERVALS: "BlockClaim",
         Content.LITERALS: "Nogood",
@@ -58,6 +62,7 @@ CONTENTS = {
             NonceMessage TraceReply TraceRequest UsedConstraint
             Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
+            ClaimAck ClaimRequest CycleAnswer CycleProbe CycleWave
             Echo Plan Probe
             FollowedCell SpaceNogoods SpaceSubscription
             Abort AuditResult LinkReport LinkVote Progress ProofReport Rechecked Revision StateSummary Sync
@@ -76,7 +81,10 @@ class SealedEnd(Struct):
 
 def list_wire_types():
     """Return the `msgspec.inspect` description of each struct that a message can hold, by name."""
-    found, pending = {}, list(msgspec.inspect.multi_type_info([PeerMessage, AgentMessage, LeaderMessage]))
+    found, pending = (
+        {},
+        list(msgspec.inspect.multi_type_info([PeerMessage, ClearanceMessage, AgentMessage, LeaderMessage])),
+    )
     for node in pending:
         if hasattr(node, "fields"):
             if found.setdefault(node.cls.__name__, node).cls is not node.cls:

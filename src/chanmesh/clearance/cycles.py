@@ -17,7 +17,7 @@ from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.retries import RetryQueue
 from chanmesh.clearance.rows import Stage
 from chanmesh.core.agent.committed_view import CommittedView
-from chanmesh.wire.clearance import ClearanceMessage, Probe, ProbeAnswer, Wave
+from chanmesh.wire.clearance import ClearanceMessage, CycleAnswer, CycleProbe, CycleWave
 
 WAVE_BACKOFF = Backoff(0.5, 30.0)
 RETRANSMISSION_INTERVAL_S = 1.0
@@ -33,16 +33,16 @@ other cell is off while it waits for that group."""
 @dataclass(slots=True, eq=False)
 class _Visit:
     id: int
-    wave: Wave
+    wave: CycleWave
     cell: str
     parent: tuple[str, int] | None
-    """(peer, `Probe.visit_id`). None at the initiator."""
+    """(peer, `CycleProbe.visit_id`). None at the initiator."""
     edges: frozenset[Edge]
     pending: dict[tuple[str, str], str]
     """(peer, its cell) of each unanswered probe, to the own cell that waits for it."""
     has_cycle: bool = False
     send_count: int = 0
-    answer: ProbeAnswer | None = None
+    answer: CycleAnswer | None = None
 
 
 @dataclass(eq=False)
@@ -61,7 +61,7 @@ class CycleBreaker:
         self._edges: dict[str, frozenset[Edge]] = {}
         """For each cell that is on an old channel, and that only other operators' cells delay."""
         self._tokens: dict[str, int] = {}
-        self._visits: dict[tuple[Wave, str], _Visit] = {}
+        self._visits: dict[tuple[CycleWave, str], _Visit] = {}
         self._open_visits: dict[int, _Visit] = {}
         self._own_waves: dict[str, _Visit] = {}
 
@@ -119,7 +119,7 @@ class CycleBreaker:
             if visit is None:
                 if wave_count > 1:
                     self._view.request_catch_up()  # A cell on the way may have changed in a later epoch.
-                wave = Wave(self._get_token(cell), self._draw_number(), self._view.applied_epoch)
+                wave = CycleWave(self._get_token(cell), self._draw_number(), self._view.applied_epoch)
                 self._own_waves[cell] = self._forward_wave(wave, cell, None)
                 self.timers.start_timer(cell, now + RETRANSMISSION_INTERVAL_S, wave_count)
             elif visit.send_count < MAX_SEND_COUNT:
@@ -133,7 +133,7 @@ class CycleBreaker:
         self._open_visits.pop(visit.id, None)
         self.timers.start_timer(visit.cell, now + WAVE_BACKOFF.get_delay_s(wave_count), wave_count)
 
-    def _forward_wave(self, wave: Wave, cell: str, parent: tuple[str, int] | None) -> _Visit:
+    def _forward_wave(self, wave: CycleWave, cell: str, parent: tuple[str, int] | None) -> _Visit:
         edges = self._edges[cell]
         pending = {(peer, peer_cell): own_cell for peer, peer_cell, own_cell in sorted(edges)}
         visit = _Visit(self._draw_number(), wave, cell, parent, edges, pending)
@@ -146,9 +146,9 @@ class CycleBreaker:
     def _send_probes(self, visit: _Visit) -> None:
         visit.send_count += 1
         for (peer, peer_cell), own_cell in visit.pending.items():
-            self._send(peer, Probe(visit.wave, visit.id, own_cell, peer_cell))
+            self._send(peer, CycleProbe(visit.wave, visit.id, own_cell, peer_cell))
 
-    def _is_blocking(self, sender: str, probe: Probe) -> bool:
+    def _is_blocking(self, sender: str, probe: CycleProbe) -> bool:
         link, claims = self._view.get_link(sender), self._gate.stale.get(probe.cell) or ()
         return link is not None and any(
             has_conflict(each, claims, (link.peer_targets[each.peer_cell],))
@@ -156,27 +156,27 @@ class CycleBreaker:
             if (each.own_cell, each.peer_cell) == (probe.cell, probe.waiting_cell)
         )
 
-    def receive_probe(self, sender: str, probe: Probe, now: float) -> None:
+    def receive_probe(self, sender: str, probe: CycleProbe, now: float) -> None:
         """The epoch of the probe's wave must be applied."""
         wave, cell, parent = probe.wave, probe.cell, (sender, probe.visit_id)
         visit, edges = self._visits.get((wave, cell)), self._edges.get(cell)
         is_current = edges is not None and self._is_unchanged(wave.epoch, edges | {(sender, "", "")})
         if not (is_current and self._is_blocking(sender, probe)):
-            self._send(sender, ProbeAnswer(probe.visit_id, cell, False))
+            self._send(sender, CycleAnswer(probe.visit_id, cell, False))
         elif self._get_token(cell) > wave.token:
-            self._send(sender, ProbeAnswer(probe.visit_id, cell, False))
+            self._send(sender, CycleAnswer(probe.visit_id, cell, False))
             if cell not in self._own_waves:  # The sender may have refused the last wave, and be ready now.
                 self.timers.start_timer(cell, now, self.timers.get_try_count(cell))
         elif visit is None:
             self._forward_wave(wave, cell, parent)
         elif visit.parent != parent:  # The first probe's answer covers the cells behind this one.
-            self._send(sender, ProbeAnswer(probe.visit_id, cell, True, visit.parent is None))
+            self._send(sender, CycleAnswer(probe.visit_id, cell, True, visit.parent is None))
         elif visit.answer is None:
             self._send_probes(visit)
         else:
             self._send(sender, visit.answer)
 
-    def receive_answer(self, sender: str, answer: ProbeAnswer, now: float) -> None:
+    def receive_answer(self, sender: str, answer: CycleAnswer, now: float) -> None:
         visit = self._open_visits.get(answer.visit_id)
         if visit is None or visit.pending.pop((sender, answer.cell), None) is None:
             return
@@ -187,7 +187,7 @@ class CycleBreaker:
         is_agreed = answer.is_agreed and self._edges.get(visit.cell) == visit.edges
         if visit.parent is not None:
             peer, visit_id = visit.parent
-            visit.answer = ProbeAnswer(visit_id, visit.cell, is_agreed, is_agreed and visit.has_cycle)
+            visit.answer = CycleAnswer(visit_id, visit.cell, is_agreed, is_agreed and visit.has_cycle)
             self._send(peer, visit.answer)
         elif self._own_waves.get(visit.cell) is visit:
             self._end_wave(visit, self.timers.get_try_count(visit.cell), now)

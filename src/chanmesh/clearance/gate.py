@@ -67,7 +67,14 @@ class Gate:
         row = self._cells.rows[cell]
         return row.is_unknown or row.stage is Stage.RUNNING or cell in self._openings
 
+    def _has_withdrawn_target(self, cell: str) -> bool:
+        """A cell keeps such a target while its move is refuted or blocked."""
+        target = self._cells.get_target(cell)
+        return target is not None and self._view.is_outside_band_plan(target)
+
     def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:
+        if self._has_withdrawn_target(cell):
+            return {self._view.operator: {Blocker(self._view.operator, cell, "", "band_plan")}}
         is_exempt = self._cells.rows[cell].is_forced or cell not in self._cells.state.targets
         return {} if is_exempt else self._blockers.by_cell.get(cell, {})
 

@@ -34,7 +34,14 @@ from chanmesh.model.clearance import (
     Run,
     RunOutcome,
 )
-from chanmesh.wire.clearance import ClaimAck, ClaimReport, ClaimRequest, ClearanceMessage, Probe, ProbeAnswer
+from chanmesh.wire.clearance import (
+    ClaimAck,
+    ClaimReport,
+    ClaimRequest,
+    ClearanceMessage,
+    CycleAnswer,
+    CycleProbe,
+)
 
 CLIENT_TIMEOUT_S = 60.0
 """For this long after a client has asked for a run, the cells count as ready to follow an instruction."""
@@ -69,7 +76,7 @@ class Clearance:
         self._exchange = ClaimExchange(transaction, view, cells, neighbours, self._queue_message)
         self._cycles = CycleBreaker(view, cells, neighbours, self._gate, random_bytes, self._queue_message)
         self._inbox: list[tuple[str, ClearanceMessage]] = []
-        self._held_messages: dict[tuple[object, ...], tuple[int, str, ClaimRequest | Probe]] = {}
+        self._held_messages: dict[tuple[object, ...], tuple[int, str, ClaimRequest | CycleProbe]] = {}
         """(epoch, sender, message) until that epoch is applied. A repeated request replaces the last one."""
         self._outbox: list[tuple[str, ClearanceMessage]] = []
         self._synced_outbox: list[tuple[str, ClearanceMessage]] = []
@@ -77,7 +84,7 @@ class Clearance:
         """The peers whose blockers must be found again, each with whether more than a report has changed."""
         self._certainty_epoch = -1
         """The one with which all blockers were found."""
-        self._overdue, self._overdue_key = Overdue(), (-1, view.saved_revision)
+        self._overdue, self._overdue_key = Overdue(), (-1, view.settings_version)
         self._has_event = True
         self._seen: object = None
         self._evaluated: object = None
@@ -236,7 +243,7 @@ class Clearance:
         """Add to the `output` of the agent's step, and return the messages that may be sent at once."""
         view, messages = self._view, self._synced_outbox
         self._apply_commits()
-        seen = (view.applied_epoch, view.is_current, view.saved_revision, view.certainty_epoch)
+        seen = (view.applied_epoch, view.is_current, view.settings_version, view.certainty_epoch)
         if self._has_event or now >= self._wake_at or seen != self._seen:
             self._seen, self._synced_outbox = seen, []
             self._handle_events(now)
@@ -290,7 +297,7 @@ class Clearance:
             elif isinstance(message, ClaimAck):
                 self._exchange.receive_ack(sender, message)
             elif (
-                not isinstance(message, ProbeAnswer) and len(self._held_messages) < MAX_WAITING_MESSAGE_COUNT
+                not isinstance(message, CycleAnswer) and len(self._held_messages) < MAX_WAITING_MESSAGE_COUNT
             ):
                 self._hold_message(sender, message)
         self._evaluate(now)
@@ -300,7 +307,7 @@ class Clearance:
             return
         self._answer_messages(now)
         for sender, message in inbox:
-            if isinstance(message, ProbeAnswer):
+            if isinstance(message, CycleAnswer):
                 self._cycles.receive_answer(sender, message, now)
                 self._evaluate(now)
         self._cycles.start_waves(now)
@@ -312,14 +319,14 @@ class Clearance:
 
     def _report_overdue(self) -> float:
         """Return the delay after which the report changes without an event."""
-        wall_time, key = self._wall_clock(), (self._cells.change_count, self._view.saved_revision)
+        wall_time, key = self._wall_clock(), (self._cells.change_count, self._view.settings_version)
         if key != self._overdue_key or wall_time >= self._overdue.changes_at:
             self._overdue, self._overdue_key = find_overdue(self._view, self._cells, wall_time), key
             count = self._overdue.cell_count
             self._view.report_overdue(count, int(self._overdue.since) if count else 0)
         return self._overdue.changes_at - wall_time
 
-    def _hold_message(self, sender: str, message: ClaimRequest | Probe) -> None:
+    def _hold_message(self, sender: str, message: ClaimRequest | CycleProbe) -> None:
         if isinstance(message, ClaimRequest):
             epoch, key = message.epoch, (sender, "", 0)
         else:
@@ -345,16 +352,15 @@ class Clearance:
         if not cells.header.has_client:
             self._evaluate_at = inf
             return
-        redeclared = view.take_redeclared_peers()
         peers, self._changed_peers = self._changed_peers, {}
-        peers |= dict.fromkeys(redeclared or (), True)
+        peers |= dict.fromkeys(view.take_redeclared_peers(), True)
         if self._certainty_epoch != view.certainty_epoch:
             self._certainty_epoch = view.certainty_epoch
             peers |= dict.fromkeys(view.list_linked_peers(), True)
         for cell in retargeted:
             named = view.list_declared_peers(cell) if cell in cells.rows else ()
             peers |= dict.fromkeys((*named, *self._blockers.by_cell.get(cell, ())), True)
-        is_changed = redeclared is not None or now >= self._evaluate_at
+        is_changed = now >= self._evaluate_at
         for peer, is_new_need in peers.items():
             link = view.get_link(peer)
             is_changed |= self._blockers.update_peer(peer, link) or is_new_need
@@ -365,18 +371,12 @@ class Clearance:
             )
             self._exchange.set_report_needed(peer, is_needed, is_new_need, now)
         is_ready = self._is_current and (cells.header.mode == "manual" or now < self._client_deadline)
-        evaluated = (
-            cells.change_count,
-            self._is_current,
-            is_ready,
-            len(self._cycles.stops),
-            self._has_open_query,
-        )
-        if not is_changed and evaluated == self._evaluated:
+        inputs = (cells.change_count, view.settings_version, self._is_current, is_ready)
+        if not is_changed and (inputs, len(self._cycles.stops), self._has_open_query) == self._evaluated:
             return
         window_delay_s = self._gate.update_cells() - self._wall_clock()
         self._cycles.update_cells(is_ready, now)
-        self._evaluated = (*evaluated[:3], len(self._cycles.stops), self._has_open_query)
+        self._evaluated = (inputs, len(self._cycles.stops), self._has_open_query)
         self._evaluate_at = min(
             now + min(max(window_delay_s, 0.001), MAX_WINDOW_SLEEP_S) if window_delay_s < inf else inf,
             self._runs.get_retry_time(now),

@@ -25,11 +25,12 @@ class Blocker(Struct, frozen=True, order=True):
     cell: str
     constraint: str = ""
     """A neighbour's constraint is named "operator/name". Empty for an own cell or an unverified link."""
-    cause: Literal["channel", "no_report", "consent", "own_cell"] = "channel"
+    cause: Literal["channel", "no_report", "consent", "own_cell", "band_plan"] = "channel"
     """channel: `cell` may still be on a conflicting channel.
     no_report: `operator` has not said which channels `cell` may be on.
     consent: `constraint` is unbound, and the waiting cell has never been on the air.
     own_cell: both cells must retune in one run, and `cell` is not ready.
+    band_plan: `cell` is the waiting cell itself, and the band plan lacks its target.
     """
 
 

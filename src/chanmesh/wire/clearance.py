@@ -34,7 +34,7 @@ class ClaimAck(Struct, frozen=True, array_like=True, tag=34, gc=False):
     version: Counter
 
 
-class Wave(Struct, frozen=True, array_like=True, gc=False):
+class CycleWave(Struct, frozen=True, array_like=True, gc=False):
     """One search for a cycle of cells that wait for each other. It names neither a cell nor an operator."""
 
     token: Counter
@@ -44,17 +44,17 @@ class Wave(Struct, frozen=True, array_like=True, gc=False):
     epoch: Counter
 
 
-class Probe(Struct, frozen=True, array_like=True, tag=35, gc=False):
+class CycleProbe(Struct, frozen=True, array_like=True, tag=35, gc=False):
     """The sender's `waiting_cell` waits for the receiver's `cell`, and for nothing but other cells."""
 
-    wave: Wave
+    wave: CycleWave
     visit_id: Counter
     """Random. It stands for the sender's cell that forwards the wave, which may be private."""
     waiting_cell: CellName
     cell: CellName
 
 
-class ProbeAnswer(Struct, frozen=True, array_like=True, tag=36, gc=False):
+class CycleAnswer(Struct, frozen=True, array_like=True, tag=36, gc=False):
     visit_id: Counter
     cell: CellName
     is_agreed: bool
@@ -63,4 +63,4 @@ class ProbeAnswer(Struct, frozen=True, array_like=True, tag=36, gc=False):
     """One of those cells waits for the initiator."""
 
 
-ClearanceMessage = ClaimRequest | ClaimReport | ClaimAck | Probe | ProbeAnswer
+ClearanceMessage = ClaimRequest | ClaimReport | ClaimAck | CycleProbe | CycleAnswer

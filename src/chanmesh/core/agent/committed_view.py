@@ -105,8 +105,13 @@ class CommittedView:
         return self._session.is_sync_requested and self._session.is_connected
 
     @property
-    def saved_revision(self) -> object:
-        return self._context.revisions.saved
+    def settings_version(self) -> object:
+        """Changes with the saved document and with the band plan."""
+        return self._context.revisions.saved, self._committed.restrictions.plan_version
+
+    def is_outside_band_plan(self, channel: int) -> bool:
+        plan = self._committed.restrictions.plan
+        return plan is not None and not plan.has_channel(channel)
 
     @property
     def saved_document(self) -> Document:
@@ -140,11 +145,11 @@ class CommittedView:
     def _get_indexes(self) -> tuple[DeclarationIndex, DeclarationIndex]:
         return self._committed.index, self._committed.get_index(self._context.revisions.saved)
 
-    def take_redeclared_peers(self) -> list[str] | None:
-        """Return the peers whose declarations have changed since the last call, or None without a change."""
+    def take_redeclared_peers(self) -> list[str]:
+        """Return the peers whose declarations have changed since the last call."""
         previous, saved = self._compared, self._context.revisions.saved
         if previous and previous[0] is self._committed.index and saved == self._compared_revision:
-            return None
+            return []
         self._compared, self._compared_revision = self._get_indexes(), saved
         if previous is None:
             return [peer for index in self._compared for peer in index.declarations]

@@ -71,7 +71,13 @@ class AirLog:
     events: list[Event] = field(default_factory=list)
     """In order of time."""
     losses: list[tuple[float, str]] = field(default_factory=list)
-    """(time, operator) for each store that was lost or went back."""
+    """(time, operator) for each store that was lost or went back, and each revocation."""
+    saved_documents: dict[str, JsonObject] = field(default_factory=dict)
+    """Each operator's last one, which may not be in force."""
+    frozen_operators: set[str] = field(default_factory=set)
+    """Those whose agents have not regained their channels by the end."""
+    withdrawn_channels: frozenset[int] = frozenset()
+    """Those that the last band plan lacks."""
     excluded_from: dict[str, float] = field(default_factory=dict)
     """For each operator whose store went back in a way that no process can detect: the time of that fault."""
     is_fault_free: bool = False

@@ -1,7 +1,9 @@
 """With working radios, every cell reaches its target, and none goes off unless it is in a deadlock."""
 
 from collections.abc import Iterator, Mapping
+from math import inf
 
+from chanmesh.checkers.problem import get_terms, is_shared
 from chanmesh.testing.air.log import AirLog, Cell, Confirmation, Order, Tuning
 from chanmesh.testing.air.relations import EpochRelations, Timeline
 
@@ -111,16 +113,48 @@ def _check_stop(
             yield f"off without a cycle: {'/'.join(cell)} at {order.time}"
 
 
+def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
+    """Return the cells that lack consent, and that their agents' present stores have never seen on the air."""
+    relations, loss_times = timeline.relations[-1], {operator: time for time, operator in sorted(log.losses)}
+    bound = {key for key, each in relations.constraints.items() if each.removed_at is None}
+    held = relations.unbound_cells.union(
+        (operator, constraint["cells"][0])
+        for operator, document in log.saved_documents.items()
+        for name, constraint in document.get("constraints", {}).items()
+        if (operator, name, get_terms(constraint)) not in bound
+    )
+    for event in log.events:
+        if isinstance(event, Confirmation) or (isinstance(event, Tuning) and not event.epoch):
+            if event.channel is not None and event.time > loss_times.get(event.cell[0], -inf):
+                held.discard(event.cell)
+    return held
+
+
+def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> list[Cell]:
+    """Return the `late` cells that cannot move, and those that may wait for one of them."""
+    epoch, constraints = timeline.epochs[-1], timeline.relations[-1].constraints.values()
+    excused = [
+        (operator, name)
+        for operator, name in late
+        if epoch.targets.get((operator, name)) in log.withdrawn_channels
+        or operator in log.frozen_operators
+        or any(is_shared(epoch.documents[operator], name, each) for each in log.frozen_operators)
+    ]
+    for cell in excused:
+        related = {other for each in constraints if cell in each.cells for other in each.cells}
+        excused += [each for each in late.difference(excused) if each in related or each[0] == cell[0]]
+    return excused
+
+
 def check_targets(log: AirLog, timeline: Timeline) -> Iterator[str]:
-    """All radios must have worked for a while. A cell that was never confirmed on may lack consent."""
-    tunings = [event for event in log.events if isinstance(event, Tuning)]
-    air = {each.cell: each.channel for each in tunings}
-    epoch, unbound = timeline.epochs[-1], timeline.relations[-1].unbound_cells
-    confirmed = {
-        each.cell for each in log.events if isinstance(each, Confirmation) and each.channel is not None
+    air = {each.cell: each.channel for each in log.events if isinstance(each, Tuning)}
+    targets, held = timeline.epochs[-1].targets, _find_held_cells(log, timeline)
+    late = {
+        cell
+        for cell in {*air, *targets}
+        if cell[0] in timeline.epochs[-1].documents
+        and air.get(cell) != targets.get(cell)
+        and not (air.get(cell) is None and cell in held)
     }
-    confirmed.update(each.cell for each in tunings if not each.epoch and each.channel is not None)
-    for cell in sorted({*air, *epoch.targets}):
-        is_held = cell in unbound and cell not in confirmed and air.get(cell) is None
-        if cell[0] in epoch.documents and not is_held and air.get(cell) != epoch.targets.get(cell):
-            yield f"no progress: {'/'.join(cell)} is on {air.get(cell)}; expected {epoch.targets.get(cell)}"
+    for cell in sorted(late.difference(_find_excused_cells(late, log, timeline))):
+        yield f"no progress: {'/'.join(cell)} is on {air.get(cell)}; expected {targets.get(cell)}"

@@ -60,7 +60,7 @@ def _build_relations(epoch: AirEpoch, previous: EpochRelations | None) -> EpochR
     for operator, entry, indexes, definition in problem.relations:
         relation = Relation(f"{operator}'s {entry}", tuple(problem.cells[i] for i in indexes), definition)
         if entry.startswith("constraints."):
-            found.constraints[operator, get_terms(definition)] = relation
+            found.constraints[operator, entry.partition(".")[2], get_terms(definition)] = relation
         elif definition["type"] == "separation":
             found.rules.extend(relation._replace(cells=pair) for pair in combinations(relation.cells, 2))
         else:

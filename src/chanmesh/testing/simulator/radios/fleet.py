@@ -7,6 +7,7 @@ from random import Random
 from chanmesh.testing.air.log import AirEpoch, AirLog, Cell
 from chanmesh.testing.air.progress import check_targets
 from chanmesh.testing.air.relations import Timeline
+from chanmesh.testing.simulator.attempt_recorder import convert_document
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.fault_model import is_undetectable
 from chanmesh.testing.simulator.history import Epoch, History
@@ -101,6 +102,11 @@ class Fleet:
         log.epochs = [self._convert_epoch(epoch) for epoch in history.epochs]
         faults = [(operator, fault) for operator, each in history.disk_faults.items() for fault in each]
         log.losses = [(fault.time, operator) for operator, fault in faults]
+        log.losses += [(time, operator) for operator, times in history.revocations.items() for time in times]
+        drivers = self._cluster.agents.items()
+        log.saved_documents = {name: convert_document(each.agent.document) for name, each in drivers}
+        log.frozen_operators = {name for name, each in drivers if each.agent.is_frozen}
+        log.withdrawn_channels = history.band_plans[-1][1]
         excluded = (each for each in reversed(faults) if is_undetectable(history, *each))
         log.excluded_from = {operator: fault.time for operator, fault in excluded}
 
