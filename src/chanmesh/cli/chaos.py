@@ -5,6 +5,7 @@ import shutil
 import tempfile
 from collections import Counter
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,7 @@ from chanmesh.testing.history.check import check_history
 from chanmesh.testing.history.format import read_history
 from chanmesh.testing.launcher.chaos.clients import ChangeTiming
 from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS
+from chanmesh.testing.launcher.chaos.radios import generate_rotations
 from chanmesh.testing.launcher.chaos.run import FaultOptions, LoadOptions, record_history, run_chaos
 from chanmesh.testing.launcher.chaos.workload import (
     MIN_OPERATOR_COUNT,
@@ -82,7 +84,7 @@ def _add_load_options(command: Callable[..., None]) -> Callable[..., None]:
 
 
 def _get_timeout(load: LoadOptions) -> float:
-    return DEFAULT_TIMEOUT_S + load.duration_s + 2 * load.recovery_timeout_s
+    return DEFAULT_TIMEOUT_S + load.duration_s + (2 + load.has_radios) * load.recovery_timeout_s
 
 
 def _report_history(path: Path, timings: Sequence[ChangeTiming] = (), failed_logs: Sequence[str] = ()) -> int:
@@ -132,6 +134,7 @@ def chaos_command() -> None:
     type=_POSITIVE,
     help="Once in this many seconds, also lose the registry and some disks while members are offline.",
 )
+@click.option("--radios", is_flag=True, help="Give every operator radios that are slow, fail and crash.")
 @click.option(
     "--data-dir",
     "data_directory",
@@ -149,6 +152,7 @@ def run_command(
     fault_interval: float,
     fault_duration: float,
     loss_interval: float | None,
+    radios: bool,
     data_directory: Path | None,
 ) -> None:
     """Start a local cluster, inject faults under load, and check the recorded history."""
@@ -156,6 +160,10 @@ def run_command(
     create_empty_directory(directory)
     click.echo(f"History, stores and logs: {directory}", err=True)
     history_path = directory / "history.jsonl"
+    if radios:
+        operators = [document.operator for document in workload.documents]
+        changes = [*changes, *generate_rotations(operators, load.seed, load.duration_s)]
+        changes, load = sorted(changes, key=lambda change: change.at_s), replace(load, has_radios=True)
     faults = FaultOptions(kinds or _FAULTS.kinds, fault_interval, fault_duration, loss_interval)
     timings, failed_logs = run_with_timeout(
         lambda on_progress: run_chaos(

@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from chanmesh.checkers.problem import JsonObject
 
 Cell = tuple[str, str]
@@ -18,7 +20,7 @@ class AirEpoch(NamedTuple):
     targets: dict[Cell, int]
 
 
-class Order(NamedTuple):
+class Order(Struct, frozen=True, tag="order", gc=False):
     """An agent told a hook or a person to put cells on channels. None is off."""
 
     time: float
@@ -31,7 +33,7 @@ class Order(NamedTuple):
     """The cells whose window was closed from the request until the reply."""
 
 
-class Tuning(NamedTuple):
+class Tuning(Struct, frozen=True, tag="tuning", gc=False):
     """A radio changed its channel."""
 
     time: float
@@ -43,7 +45,7 @@ class Tuning(NamedTuple):
     """The agent said that the cell may transmit."""
 
 
-class Completion(NamedTuple):
+class Completion(Struct, frozen=True, tag="completion", gc=False):
     """The radios of `cells` followed an order of `epoch`, and nothing failed."""
 
     time: float
@@ -52,7 +54,7 @@ class Completion(NamedTuple):
     epoch: int
 
 
-class Confirmation(NamedTuple):
+class Confirmation(Struct, frozen=True, tag="confirmation", gc=False):
     """The agent, which had applied `epoch`, acknowledged that `cell` was on `channel`."""
 
     time: float

@@ -114,7 +114,7 @@ def _check_stop(
 
 
 def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
-    """Return the cells that lack consent, and that their agents' present stores have never seen on the air."""
+    """Return the cells that lack consent, and that their agents' stores have never seen on the air."""
     relations, loss_times = timeline.relations[-1], {operator: time for time, operator in sorted(log.losses)}
     bound = {key for key, each in relations.constraints.items() if each.removed_at is None}
     held = relations.unbound_cells.union(
@@ -124,9 +124,10 @@ def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
         if (operator, name, get_terms(constraint)) not in bound
     )
     for event in log.events:
-        if isinstance(event, Confirmation) or (isinstance(event, Tuning) and not event.epoch):
-            if event.channel is not None and event.time > loss_times.get(event.cell[0], -inf):
-                held.discard(event.cell)
+        if not (isinstance(event, Confirmation) or (isinstance(event, Tuning) and not event.epoch)):
+            continue
+        if event.channel is not None and event.time > loss_times.get(event.cell[0], -inf):
+            held.discard(event.cell)
     return held
 
 

@@ -15,6 +15,7 @@ from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
 from chanmesh.testing.history import reads
+from chanmesh.testing.history.air import check_radios
 from chanmesh.testing.history.completeness import check_liveness
 from chanmesh.testing.history.epochs import Report, check_solution
 from chanmesh.testing.history.format import (
@@ -67,6 +68,7 @@ def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIM
         *check_listings(history),
         *check_liveness(history, refutations),
         *check_quiet_nightly(history),
+        *check_radios(history),
     ]
     return HistoryReport(violations, dict(sorted(history.counts.items())), history.convergence_s)
 

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.errors import InputError
+from chanmesh.testing.air import log as air
 
 Outcome = Literal["ok", "refused", "unknown"]
 """`refused` promises that nothing changed. `unknown` is a lost reply, a timeout or a server error."""
@@ -164,6 +165,21 @@ class QuietNightly(Struct, tag="quiet_nightly", gc=False):
     epoch: int
 
 
+class Targets(Struct, tag="targets", gc=False):
+    """The channels in force that came with a run of instructions."""
+
+    operator: str
+    epoch: int
+    channels: dict[str, int]
+
+
+class RadiosSettled(Struct, tag="radios_settled", gc=False):
+    """The radios have had the time to reach their targets. No change follows."""
+
+    at: float
+
+
+RadioEvent = air.Event | Targets | RadiosSettled
 Event = (
     Initial
     | Write
@@ -179,11 +195,12 @@ Event = (
     | Blocked
     | Frozen
     | QuietNightly
+    | RadioEvent
 )
 
 
 class Violation(Struct, frozen=True):
-    promise: Literal["P1", "P2", "P3", "P4", "P6", "P9", "P10", "P11", "P12"]
+    promise: Literal["P1", "P2", "P3", "P4", "P6", "P9", "P10", "P11", "P12", "P13"]
     message: str
 
 

@@ -29,6 +29,7 @@ from chanmesh.testing.history.format import (
     Listing,
     Outcome,
     QuietNightly,
+    RadioEvent,
     Request,
     WhatIf,
     Withdrawal,
@@ -117,6 +118,9 @@ class Recorder:
 
     def record_quiet_nightly(self, epoch: int) -> None:
         self._append_event(QuietNightly(self.get_time(), epoch))
+
+    def record_radio(self, event: RadioEvent) -> None:
+        self._append_event(event)
 
     def record_audit(self, state: str) -> None:
         self._append_event(Audit(self.get_time(), state))

@@ -20,6 +20,7 @@ from chanmesh.testing.history.format import Decision
 from chanmesh.testing.launcher.chaos.clients import ChangeTiming, ClientLoad
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
 from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults, plan_losses
+from chanmesh.testing.launcher.chaos.radios import RadioLoad
 from chanmesh.testing.launcher.chaos.recorder import Recorder
 from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S, ClusterDriver, retry_request
 from chanmesh.testing.launcher.layout import ClusterOptions
@@ -44,6 +45,7 @@ class LoadOptions:
     cold_solve_interval_s: float | None = None
     what_ifs: Sequence[tuple[Change, bool]] = ()
     """Changes to try, each with whether it is satisfiable."""
+    has_radios: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -117,6 +119,7 @@ async def record_history(
 
     with Recorder(clients, documents, history_path, earlier_changes) as recorder:
         load = ClientLoad(recorder, documents, options.seed, earlier_changes)
+        radios = RadioLoad(recorder, changes, options.seed) if options.has_radios else None
         operations = [
             load.run_changes(changes, options.read_rate, options.duration_s),
             load.run_what_ifs(options.what_ifs),
@@ -127,10 +130,16 @@ async def record_history(
             faults = [asyncio.ensure_future(inject_faults(recorder, load))] if inject_faults else []
             await join_tasks([*map(asyncio.create_task, operations), *faults])
             on_progress("Reading after the repair", 0, 1)
+            if radios is not None:
+                radios.repair_radios()
             await load.finish(options.recovery_timeout_s, request_solve, wait_for_cold_solve, run_audit)
+            if radios is not None:
+                await radios.wait_for_radios(options.recovery_timeout_s)
             on_progress("Reading after the repair", 1, 1)
         finally:
             async with session:
+                if radios is not None:
+                    await radios.close()
                 await load.close()
         recorder.record_decisions(read_decisions())
     return load.timings

@@ -1,0 +1,72 @@
+"""Checks the radios of a history (P13), with the epochs that the leaders' decisions and the reads show."""
+
+import math
+from collections.abc import Iterator
+
+from chanmesh.checkers.neighbours import remove_neighbours
+from chanmesh.checkers.problem import JsonObject
+from chanmesh.checkers.refuted import get_in_force
+from chanmesh.testing.air import log as air
+from chanmesh.testing.air.check import check_air
+from chanmesh.testing.history.format import Decision, Fault, RadiosSettled, Targets, Violation
+from chanmesh.testing.history.index import HistoryIndex
+
+
+def _find_document(history: HistoryIndex, operator: str, epoch: int) -> JsonObject | None:
+    if (decided := history.decisions.find_in_force(operator, epoch)) is None:
+        return None
+    version = history.logs[operator].find_version(
+        decided.revision, history.decisions.revision_times[decided.identifier]
+    )
+    if version is None:
+        return None
+    return remove_neighbours(version.document, decided.deferred) if decided.deferred else version.document
+
+
+def _list_epochs(history: HistoryIndex) -> Iterator[air.AirEpoch]:
+    """An operator's targets are the last that a client was given, which includes those of each run."""
+    seen: dict[int, dict[str, dict[str, int]]] = {}
+    for read, result in history.reads:
+        if in_force := get_in_force(result):
+            seen.setdefault(result["epoch"], {})[read.operator] = in_force["assignment"]
+    for event in history.events:
+        if isinstance(event, Targets):
+            seen.setdefault(event.epoch, {})[event.operator] = event.channels
+    channels: dict[str, dict[str, int]] = {}
+    times = {event.epoch: event.at for event in history.events if isinstance(event, Decision)}
+    for number in sorted(times):
+        channels |= seen.get(number, {})
+        documents = {name: found for name in history.logs if (found := _find_document(history, name, number))}
+        targets = {(name, cell): each[cell] for name, each in channels.items() for cell in each}
+        yield air.AirEpoch(number, times[number], documents, targets)
+
+
+def check_radios(history: HistoryIndex) -> Iterator[Violation]:
+    events = [event for event in history.events if isinstance(event, air.Event)]
+    if not events:
+        return
+    tunings = [each for each in events if isinstance(each, air.Tuning) and each.is_cleared]
+    history.counts["radio_start_count"] = sum(each.channel is not None for each in tunings)
+    history.counts["radio_stop_count"] = sum(each.channel is None for each in tunings)
+    faults = [event for event in history.events if isinstance(event, Fault)]
+    has_lost_registry = history.has_lost_registry(-math.inf, math.inf)
+    log = air.AirLog(
+        list(_list_epochs(history)),
+        events,
+        losses=[(fault.at, name) for fault in faults for name in fault.lost_disks],
+        saved_documents={name: each.versions[-1].document for name, each in history.logs.items()},
+        frozen_operators={
+            name
+            for name, epochs in history.epochs_without_channels.items()
+            if max(epochs, default=0) >= history.final_epoch
+        },
+        withdrawn_channels=frozenset(each.channel for each in history.withdrawals),
+        excluded_from={
+            name: fault.at
+            for fault in reversed(faults)
+            for name in fault.lost_disks
+            if fault.is_silent and has_lost_registry
+        },
+        is_settled=any(isinstance(event, RadiosSettled) for event in history.events),
+    )
+    yield from (Violation("P13", message) for message in check_air(log))
