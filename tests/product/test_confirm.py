@@ -8,7 +8,7 @@ import pytest
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.model.instructions import Confirmation, InstructionRequest
 from tests.support.cooperative import create_separation
-from tests.support.live import poll_until
+from tests.support.live import WITHOUT_NINE, poll_until
 from tests.support.radios import read_cell, wait_for_state
 
 
@@ -213,3 +213,42 @@ def test_preview_never_fits_a_constraint_that_it_did_not_check(live, neighbour):
     assert all("Not checked: k." in text and "fits" not in text.casefold() for text in (first, later))
     answer = alder.call_client(lambda client: client.run_what_if(patch=sections))
     assert (answer.status, answer.unbound) == ("unchecked", ("k",))
+
+
+def test_cell_on_a_withdrawn_channel_may_not_transmit(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [9], "current": 9}, "y": {"channels": [1]}})
+    assert live.publish_plan(WITHOUT_NINE).exit_code == 0
+    poll_until(lambda: alder.get_result().outside_band_plan)
+    assert "The band plan has withdrawn the targets of: x." in (output := alder.run_command("export", 5))
+    assert '9,"on_air","no"' in output and '"retune_due","yes"' in output
+
+
+def test_cells_are_unknown_after_a_lost_disk_until_they_are_confirmed(operators):
+    alder, birch = operators
+    document = birch.read_json("get document")
+    birch.delete_store()
+    birch.start_frozen_agent()
+    assert "frozen" in birch.run_command("get", exit_code=4)
+    assert "frozen" in birch.run_command("confirm y --channel 3", exit_code=1)
+    assert "frozen" in birch.run_command("get instructions", exit_code=4)
+    birch.run_command("apply - --force --wait", stdin=json.dumps(document))
+    assert "y 3 unknown unknown no" in normalize_text(output := birch.run_command("get"))
+    assert "The agent does not know what these cells transmit: y." in output
+    assert not read_cell(alder, "x").may_transmit
+    birch.run_command("confirm y --channel 3")
+    wait_for_state(alder, "x", "retune_due", may_transmit=True)
+
+
+def test_restored_backup_clears_no_cell_without_a_coordinator(live, operators):
+    _, birch = operators
+    birch.run_command("confirm y --channel 3")
+    birch.run_command("backup birch.backup")
+    birch.delete_store()
+    live.stop_coordinator()
+    birch.run_command("restore birch.backup --force")
+    birch.start_agent(is_connected=False)
+    assert "cells" not in birch.read_json("status")
+    assert "restored" in birch.run_command("confirm y --off", exit_code=4)
+    live.start_coordinator()
+    poll_until(lambda: birch.read_json("status")["state"] == "idle")
+    wait_for_state(birch, "y", "unknown", may_transmit=False)

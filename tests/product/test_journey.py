@@ -1,4 +1,4 @@
-"""Runs the commands of docs/quickstart.md on real processes, and compares exit codes and output."""
+"""Runs the commands of docs/quickstart.md and docs/radios.md on real processes, and compares exit codes and output."""
 
 import asyncio
 import csv
@@ -21,6 +21,11 @@ COMMAND = [sys.executable, "-m", "chanmesh"]
 
 def read_blocks(page, language):
     return re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
+
+
+def read_steps(page):
+    """Return each command of `page`, with its expected output in the following lines."""
+    return re.split(r"^\$ ", "".join(read_blocks(page, "console")), flags=re.MULTILINE)[1:]
 
 
 def normalize_line(line):
@@ -50,7 +55,7 @@ class Shell:
         log_path = self.directory / log_name
         with log_path.open("w") as log:
             job = self.jobs[log_name] = self.start_process(arguments, stderr=log)
-        while not re.search("agent started|leading", log_path.read_text()):
+        while arguments[0] != "watch" and not re.search("agent started|leading", log_path.read_text()):
             assert job.poll() is None, log_path.read_text()
             time.sleep(0.05)
 
@@ -79,8 +84,8 @@ class Shell:
 
 
 @pytest.fixture
-def shell(tmp_path):
-    directory = shutil.copytree(ROOT / "examples" / "operator", tmp_path / "quickstart")
+def shell(tmp_path, request):
+    directory = shutil.copytree(ROOT / "examples" / getattr(request, "param", "operator"), tmp_path / "trial")
     # A bound socket that does not listen reserves the port while the coordinator is down.
     with socket.socket() as reservation:
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -95,7 +100,7 @@ def shell(tmp_path):
 @pytest.mark.timeout(300)
 def test_quickstart(shell):
     assert read_blocks("quickstart.md", "csv") == [(shell.directory / "cells.csv").read_text()]
-    steps = re.split(r"^\$ ", "".join(read_blocks("quickstart.md", "console")), flags=re.MULTILINE)[1:]
+    steps = read_steps("quickstart.md")
     assert len(steps) > 20
     for step in steps:
         command, *expected_lines = step.splitlines()
@@ -147,3 +152,19 @@ def test_quickstart(shell):
     assert "ridge" in shell.run_line("chanmesh get neighbour-constraints --data-dir birch")
     shell.run_line("chanmesh get --wait")
     shell.run_line("chanmesh get")
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("shell", ["radios"], indirect=True)
+def test_guide_to_a_confirmed_retuning(shell):
+    def split_lines(text):
+        return {tuple(line.split()) for line in text.splitlines()}
+
+    assert read_blocks("radios.md", "csv") == [(shell.directory / "cells.csv").read_text()]
+    for step in read_steps("radios.md"):
+        command, _, expected = step.partition("\n")
+        deadline = time.monotonic() + 30  # A read can precede the hook, or a neighbour's report.
+        while not split_lines(expected) <= split_lines(output := shell.run_line(command)):
+            assert command.split()[1] in ("get", "mode") and time.monotonic() < deadline, f"{command}\n{output}"
+        assert "Warning" not in output
+    assert (shell.directory / "radios.log").read_text().endswith("north off\nnorth 1\n")

@@ -17,6 +17,7 @@ from selenium.webdriver.support.select import Select
 from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.model import glossary
 from chanmesh.model.band_plan import Band, BandPlan
+from chanmesh.model.clearance import CellState, ClearanceMode
 from chanmesh.model.consent import ConsentState
 from chanmesh.model.glossary import UNBOUND_CAUSES, UNVERIFIED_ADVICE
 from chanmesh.model.result import AgentState, RetuningCause, UnboundCause
@@ -174,8 +175,9 @@ def test_first_document_has_a_preview_that_sends_nothing(browser, live, monkeypa
         "rules": {"apart": create_separation("x", "y")},
         "constraints": {"k": create_separation("y", "birch/east")},
     }
-    assert "Fits by itself" in alder.apply_document("--dry-run", **sections)
-    answer = json.loads(alder.apply_document("--dry-run --json", **sections))["what_if"]
+    assert "Not checked: k." in alder.apply_document("--dry-run", 5, **sections)
+    assert "Fits by itself" in alder.apply_document("--dry-run", cells=sections["cells"])
+    answer = json.loads(alder.apply_document("--dry-run --json", 5, **sections))["what_if"]
     assert answer["retuned"] == {"y": [1, 2]}
     assert answer["requests"] == {
         "birch": {"constraints": ["k"], "cells": ["y"]},
@@ -297,7 +299,7 @@ def test_offline_member_hinders_neither_a_preview_nor_a_revert(live):
     alder = live.add_operator("alder")
     constraints = {"k": create_separation("x", "birch/x")}
     alder.apply_document(exit_code=5, cells={"x": {"channels": [1]}}, constraints=constraints)
-    assert "Fits as things are" in alder.run_command("add cell y --channels 2 --dry-run --local")
+    assert "The rest has a solution." in alder.run_command("add cell y --channels 2 --dry-run --local", 5)
     alder.run_command("add rule never x --type forbidden --tuples 1 --force --wait", 3)
     alder.run_command("revert --wait", 5)
     assert list(alder.read_json("get constraints")) == ["k"]
@@ -310,6 +312,8 @@ def test_offline_member_hinders_neither_a_preview_nor_a_revert(live):
         (UnboundCause, glossary.UNBOUND_CAUSES),
         (ConsentState, glossary.CONSENT_STATES),
         (RetuningCause, glossary.RETUNING_CAUSES),
+        (CellState, glossary.CELL_STATES),
+        (ClearanceMode, glossary.CLEARANCE_MODES),
     ],
 )
 def test_every_state_has_a_text_and_is_documented(names, texts):

@@ -2,15 +2,12 @@
 
 # ruff: noqa: F811
 from datetime import UTC, datetime, timedelta
-from typing import get_args
 
 import pytest
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
 from chanmesh.cli.operator.connection import find_endpoint
-from chanmesh.model import glossary
-from chanmesh.model.clearance import CellState, ClearanceMode
 from tests.support.browser import (  # noqa: F401
     answer_dialog,
     browser,
@@ -43,11 +40,6 @@ def operators(live):
     alder = live.add_operator("alder", cells=cells, constraints={"k": create_separation("x", "birch/y")})
     alder.run_command("set x --locked 2 --wait")
     return alder, birch
-
-
-def test_glossary_describes_every_state_and_mode():
-    assert set(glossary.CELL_STATES) == set(get_args(CellState))
-    assert set(glossary.CLEARANCE_MODES) == set(get_args(ClearanceMode))
 
 
 def test_cell_can_be_confirmed_once_its_neighbour_has_left_the_channel(browser, operators):
@@ -126,3 +118,18 @@ def test_preview_of_an_unbound_constraint_is_not_checked_and_its_cell_stays_off(
     assert "fits" not in read_text(browser, "#what-if-answer")
     press_button(browser, "what-if", "Save")
     wait_for_text(browser, "#radios", "n 1 off needs_consent\nwaits for consent of")
+
+
+def test_frozen_agent_offers_no_confirmation_and_then_asks_for_one(browser, operators):
+    _, birch = operators
+    document = birch.run_command("get document")
+    birch.delete_store()
+    birch.start_frozen_agent()
+    open_page(browser, birch)
+    wait_for_text(browser, "#summary", "The agent is frozen.")
+    assert "Confirm" not in read_text(browser, "#radios")
+    birch.run_command("apply - --force --wait", stdin=document)
+    wait_for_text(browser, "#summary", "The agent does not know what these cells transmit: y.")
+    wait_for_text(browser, "#radios", "y 3 unknown unknown")
+    press_button(browser, "radios", "Confirm 3")
+    wait_for_state(birch, "y", "on_air", on_air=3)

@@ -548,9 +548,9 @@ def test_idle_cooperative_is_not_stale(alder):
 @pytest.mark.parametrize(
     ("first_plans", "later_plans", "expected"),
     [
-        ([(100, 1000)], [(100, 2000)], ["2500 Hz"]),
-        ([(100, 1000), (200, 1000)], [(100, 1000)], ["1500 Hz"]),
-        ([], [(100, 1000)], [None, None, "1500 Hz"]),
+        ([(100, 1000)], [(100, 2000)], ["0.0025 MHz"]),
+        ([(100, 1000), (200, 1000)], [(100, 1000)], ["0.0015 MHz"]),
+        ([], [(100, 1000)], [None, None, "0.0015 MHz"]),
     ],
     ids=["origin", "unit_changed_back", "first_plan"],
 )
@@ -570,4 +570,21 @@ def test_printed_replay_never_has_the_frequencies_of_a_later_plan(
     publish_plans(later_plans)
     set_channel(alder, "x", 5)
     output = alder.run_command(f"watch --after {after} --count {len(expected)}")
-    assert re.findall(r"^x .*?(\d+ Hz)?$", output, re.MULTILINE) == [each or "" for each in expected]
+    assert re.findall(r"^x .*?([\d.]+ MHz)?$", output, re.MULTILINE) == [each or "" for each in expected]
+
+
+def test_frozen_agent_switches_no_radio_off_even_if_its_replacement_is_refuted(alder):
+    document = alder.read_json("get document")
+    with run_watch(alder):
+        wait_for_event(is_enforced=True)
+        alder.delete_store()
+        alder.start_frozen_agent()
+        assert "frozen" in wait_for_event(status="unconfirmed")["reason"]
+        rules = {"never": {"type": "forbidden", "cells": ["x"], "tuples": [[1], [2]]}}
+        alder.run_command("apply - --force --wait", 3, json.dumps(document | {"rules": rules}))
+        poll_until(lambda: "until its new document" in Path("stderr.txt").read_text(), TIMEOUT_S)
+        alder.run_command("apply - --force --wait", stdin=json.dumps(document))
+        poll_until(lambda: "chanmesh confirm" in read_events()[-1]["reason"], TIMEOUT_S)
+        alder.run_command("confirm x --channel 1")
+        wait_for_event(is_enforced=True)
+    assert all(event["assignment"] == {"x": 1} for event in read_events())

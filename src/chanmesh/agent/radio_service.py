@@ -13,10 +13,11 @@ from chanmesh.agent.clearance_reads import read_cells
 from chanmesh.agent.reads import read_result
 from chanmesh.agent.runner import COMMIT_TIMEOUT_S, AgentRunner
 from chanmesh.agent.watchers import Lease, WatcherLeases
-from chanmesh.errors import ConflictError, UndecidedError
+from chanmesh.errors import ChanmeshError, ConflictError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.clearance import ClearanceStatus, RetuningCounts, Run
 from chanmesh.model.connectivity import Connectivity
+from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
 from chanmesh.model.instructions import Confirmation, InstructionRequest, Instructions, RadioStatus
 from chanmesh.model.result import Result
 from chanmesh.model.window import describe_local_zone
@@ -24,6 +25,7 @@ from chanmesh.net.removal_marker import has_removal_marker
 
 logger = logging.getLogger(__name__)
 
+REPLACEMENT_PENDING_REASON = "the agent is frozen until its new document is in force"
 RECHECK_INTERVAL_S = 1.0
 """A new band plan and an expired lease wake no poll, so a poll looks for them at this interval."""
 
@@ -77,6 +79,7 @@ class RadioService:
 
     async def confirm_radios(self, confirmation: Confirmation) -> RadioStatus:
         """Return once the confirmation is durable."""
+        self._require_state(ConflictError)
         if confirmation.epoch is not None:
             result = await read_result(self._runner, confirmation.epoch, None, None, None)
             if result.channels is None:
@@ -110,17 +113,28 @@ class RadioService:
     def _extend_status(self, status: ClearanceStatus) -> RadioStatus:
         recipient = self._leases.find_recipient()
         watcher = None if recipient is None else recipient.kind
-        zone = describe_local_zone()
-        return RadioStatus(status.mode, status.epoch, status.sequence, status.cells, zone, watcher)
+        plan = self._get_band_plan()
+        withdrawn = {
+            name: msgspec.structs.replace(cell, may_transmit=False)
+            for name, cell in status.cells.items()
+            if plan is not None and cell.target is not None and not plan.has_channel(cell.target)
+        }
+        cells, zone = status.cells | withdrawn, describe_local_zone()
+        return RadioStatus(status.mode, status.epoch, status.sequence, cells, zone, watcher, tuple(withdrawn))
 
     def _find_refusal(self) -> str | None:
-        """Return why this agent has no channels in force, whatever its store says, or None."""
-        connectivity = self._get_connectivity()
+        """Return why the store's channels may not be in force, or None."""
+        core, connectivity = self._runner.get_core(), self._get_connectivity()
         if connectivity.coordinator == "revoked":
             return f"the coordinator refuses this agent: {connectivity.reason}"
-        if not self._runner.get_core().is_ready and has_removal_marker(self._directory):
+        if not core.is_ready and has_removal_marker(self._directory):
             return "the operator has left or was revoked, and no coordinator has confirmed a later revision"
-        return None
+        return MARKED_REASON if core.is_marked else None
+
+    def _require_state(self, error_class: type[ChanmeshError]) -> None:
+        core = self._runner.get_core()
+        if core.is_frozen:
+            raise error_class(FROZEN_REASON if core.needs_replacement else REPLACEMENT_PENDING_REASON)
 
     def _require_membership(self) -> None:
         if (reason := self._find_refusal()) is not None:
@@ -153,6 +167,7 @@ class RadioService:
     async def _instruct_person(self, request: InstructionRequest, deadline: float) -> Instructions:
         """Issue what is clear, unless a watcher gets the runs. A cycle needs a wait to be detected."""
         self._require_membership()
+        self._require_state(UndecidedError)
         await read_cells(self._runner)
         while self._leases.find_recipient() is None:
             run, clearance = self._issue_run(request), self._runner.get_clearance()

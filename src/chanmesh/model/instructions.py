@@ -31,6 +31,8 @@ class RadioStatus(Struct, frozen=True):
     """The offset from UTC that the agent gives a window without a time zone."""
     watcher: WatcherKind | None = None
     """The kind of the watcher that gets the runs, if one is connected."""
+    outside_band_plan: tuple[str, ...] = ()
+    """The cells whose targets the band plan has withdrawn. None of them may transmit."""
 
 
 class InstructionRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -25,6 +25,7 @@ _BLOCKER_FORMATS = {
     "no_report": "a report from {0.operator}",
     "consent": "consent of {0.operator} to {0.constraint}",
     "own_cell": "your cell {0.cell}",
+    "band_plan": "a target inside the band plan",
 }
 
 
@@ -137,7 +138,12 @@ def list_warnings(radios: RadioStatus) -> Iterator[str]:
         yield f"Switch these cells off now: {names}."
     if names := _list_cells(radios, lambda cell: cell.state == "failed"):
         yield f"The retuning of these cells failed, so their old channels stay reserved: {names}."
-    if names := _list_cells(radios, lambda cell: cell.target is not None and not cell.may_transmit):
+    if radios.outside_band_plan:
+        yield f"The band plan has withdrawn the targets of: {output.format_names(radios.outside_band_plan)}."
+    withheld = {
+        name for name, cell in radios.cells.items() if cell.target is not None and not cell.may_transmit
+    }
+    if names := output.format_names(sorted(withheld.difference(radios.outside_band_plan))):
         yield f"Do not use the targets of these cells yet: {names}."
 
 

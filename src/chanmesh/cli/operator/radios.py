@@ -90,7 +90,7 @@ async def confirm_command(
     if is_all and channel_text is not None:
         raise click.UsageError("--all takes --epoch or --off, not --channel")
     before, plan = await client.radios.get_status(), await client.get_band_plan()
-    for name in cells:
+    for name in cells if before.cells else ():  # Without any, the agent says why it has none.
         _get_cell(before, name)
     names = list(cells) or sorted(before.cells)
     if epoch is not None and is_all:

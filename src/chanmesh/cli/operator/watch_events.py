@@ -99,6 +99,7 @@ class Delivery(NamedTuple):
             is_latest=True,
             is_removed=self.verdict.status == "revoked",
             undelivered_removal=None,
+            reason=self.verdict.reason,
             is_stale=self.verdict.is_stale,
         )
 

@@ -63,6 +63,8 @@ def _find_loss(status: AgentStatus, result: Result | None = None) -> Loss | None
         return Loss(FROZEN_REASON)
     if result is None or result.channels is not None:
         return None
+    if status.is_frozen:
+        return Loss("the agent is frozen until its new document is in force")
     if result.status == "unsatisfiable" and not (status.solved_revision or status.unverified):
         return Loss("no revision is in force, and the saved one is unsatisfiable", is_removed=True)
     return Loss("the agent has not regained its channels since a lost store or a revocation")

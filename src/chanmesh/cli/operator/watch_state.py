@@ -34,6 +34,8 @@ class WatchState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The reason of a `revoked` delivery, from its start until its success."""
     stopped_cells: tuple[str, ...] = ()
     """The cells that a `revoked` delivery has switched off, until the agent has been told."""
+    reason: str | None = None
+    """Why the last delivery was `unconfirmed` or `revoked`."""
     is_stale: bool = False
     """The last delivery said that no coordinator had confirmed the channels within --stale-after."""
     confirmed_at: float | None = None
@@ -44,7 +46,7 @@ class WatchState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return (
             self.assignment != new.assignment
             or (self.is_enforced, self.unenforced) != (new.is_enforced, new.unenforced)
-            or self.is_stale != new.is_stale
+            or (self.is_stale, self.reason) != (new.is_stale, new.reason)
             or new.frequencies_hz not in (None, self.frequencies_hz)
             or (new.is_latest and not self.is_latest)
         )

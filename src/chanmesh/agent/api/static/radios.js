@@ -13,21 +13,24 @@ const BLOCKER_TEXTS = {
   no_report: ({ operator }) => `a report from ${operator}`,
   consent: ({ operator, constraint }) => `consent of ${operator} to ${constraint}`,
   own_cell: ({ cell }) => `your cell ${cell}`,
+  band_plan: () => "a target inside the band plan",
 };
 
 const formatPosition = (channel, plan) => (channel === null ? "off" : formatChannel(channel, plan));
 const isDue = (cell) => cell.may_transmit && cell.state !== "on_air";
 const isWithheld = (cell) => cell.target !== null && !cell.may_transmit;
 const listNames = (radios, predicate) =>
-  Object.keys(radios.cells).filter((name) => predicate(radios.cells[name]));
+  Object.keys(radios.cells).filter((name) => predicate(radios.cells[name], name));
 
 // Return a sentence for each group of cells that must not simply be put on their targets.
 export function listRadioWarnings(radios) {
+  const isWithdrawn = (_, name) => radios.outside_band_plan.includes(name);
   const groups = [
     [(cell) => cell.state === "unknown", "The agent does not know what these cells transmit"],
     [(cell) => cell.must_stop, "Switch these cells off now"],
     [(cell) => cell.state === "failed", "The retuning of these cells failed"],
-    [isWithheld, "Do not use the targets of these cells yet"],
+    [isWithdrawn, "The band plan has withdrawn the targets of"],
+    [(cell, name) => isWithheld(cell) && !isWithdrawn(cell, name), "Do not use the targets of these cells yet"],
     [(cell) => isDue(cell) && radios.watcher !== "confirming", "Tune these cells now, and confirm them"],
   ];
   return groups
@@ -98,7 +101,8 @@ function createPermission(cell, plan) {
   return createText(hasOldChannel ? `only on ${formatChannel(cell.on_air, plan)}` : "no", "warning");
 }
 
-function createActions(name, cell, { radios, plan }, session) {
+function createActions(name, cell, { radios, plan, status }, session) {
+  if (status.is_frozen) return "";
   // The command of a confirming `watch` is retuning this cell, and its outcome is not known yet.
   if (cell.state === "on_air" || (cell.state === "retune_due" && radios.watcher === "confirming")) return "";
   const createConfirmation = (channel) => {

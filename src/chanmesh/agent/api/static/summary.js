@@ -10,7 +10,9 @@ import { LARGE_REQUEST } from "./state.js";
 function describeResult(result, status) {
   if (!result) {
     return [
-      status.state !== "revoked" && "The agent cannot establish the latest epoch with the coordinator.",
+      status.state !== "revoked" &&
+        !status.is_frozen &&
+        "The agent cannot establish the latest epoch with the coordinator.",
       status.last_known &&
         `Epoch ${status.epoch} is the last known, and a later one may have moved your cells.`,
     ];
@@ -19,10 +21,12 @@ function describeResult(result, status) {
   const unbound = new Set(status.unbound);
   const excluded = (result.excluded ?? []).filter((name) => !unbound.has(name));
   return [
+    result.outside_band_plan &&
+      `Still on a channel that the band plan has withdrawn: ${formatNames(result.outside_band_plan)}.`,
     result.saved_revision && `Revision ${result.saved_revision} is saved and waits for an epoch.`,
     result.status === "unsatisfiable" && `Revision ${result.revision} is unsatisfiable.`,
     inForce && `Use the channels of revision ${inForce.revision}, which stay in force.`,
-    !inForce && !result.assignment && "No channels are in force.",
+    !inForce && !result.assignment && !status.is_frozen && "No channels are in force.",
     ...Object.entries(status.unbound_causes).map(
       ([cause, names]) => `Unbound, so not enforced: ${formatNames(names)} (${UNBOUND_CAUSES[cause]}).`,
     ),
@@ -41,6 +45,7 @@ function describeAgent(status) {
       `No session with the coordinator (${coordinator.replace("_", " ")})${reason ? `: ${reason}` : ""}.`,
     status.waiting_for.length && `Waiting for ${formatWaitingFor(status.waiting_for)}.`,
     status.needs_replacement && "The agent is frozen. Restore a newer backup, or apply the whole document.",
+    status.is_frozen && !status.needs_replacement && "The agent is frozen until its new document is in force.",
     status.mirror_error && `Saves are refused, because ${status.mirror_error}.`,
     ...status.pending_protections,
     ...status.band_plan_violations,

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""A command for `chanmesh watch --exec --confirm`. Replace `set_radio` with the call to your equipment."""
+
+import json
+import sys
+from pathlib import Path
+
+
+def set_radio(cell: str, channel: int | None) -> None:
+    """Return only once the radio is on `channel`, or off for None. Raise if it is not."""
+    with Path("radios.log").open("a") as log:
+        print(cell, "off" if channel is None else channel, file=log)
+
+
+def apply_changes(changes: dict[str, list[int | None]]) -> None:
+    """Switch every changing cell off first, because one may take the old channel of another."""
+    for cell in changes:
+        set_radio(cell, None)
+    for cell, (_, channel) in changes.items():
+        if channel is not None:
+            set_radio(cell, channel)
+
+
+if __name__ == "__main__":
+    apply_changes(json.load(sys.stdin)["changes"])
