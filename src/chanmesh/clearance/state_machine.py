@@ -203,8 +203,9 @@ class Clearance:
         )
 
     def set_manual_mode(self) -> None:
-        self._cells.set_mode("manual")
-        self._schedule_step()
+        if self._cells.header.mode != "manual":
+            self._cells.set_mode("manual")
+            self._schedule_step()
 
     def _list_stops(self) -> list[str]:
         """Return the cells that must go off although they have a target."""

@@ -104,6 +104,7 @@ class SearchEngine:
 
     def begin_attempt(self, context: AttemptContext, now: float) -> None:
         self._problem.set_initial_channels(context.preferred)
+        self._problem.update_retune_costs(now + context.clock_offset_s)
         assignment = Assignment(self._problem, self._peer_weights)
         scope = AttemptScope(
             self._operator, assignment, self._weight, context, self._options, self.counters, self._seed

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from chanmesh.testing.air.log import AirLog
-from chanmesh.testing.air.progress import check_stops, check_targets
+from chanmesh.testing.air.progress import StopChecker, check_targets
 from chanmesh.testing.air.relations import Timeline
 from chanmesh.testing.air.safety import check_safety
 
@@ -14,6 +14,6 @@ def check_air(log: AirLog | None) -> Iterator[str]:
     timeline = Timeline(log.epochs)
     yield from check_safety(log, timeline)
     if log.is_fault_free:
-        yield from check_stops(log, timeline)
+        yield from StopChecker(timeline).check_log(log)
     if log.is_settled:
         yield from check_targets(log, timeline)

@@ -1,4 +1,4 @@
-"""With working radios, every cell reaches its target, and none goes off unless it is in a deadlock."""
+"""With working radios, every cell reaches its target, and none goes off without a cycle."""
 
 from collections.abc import Iterator, Mapping
 from math import inf
@@ -30,87 +30,92 @@ def _find_group(
     return set(group)
 
 
-def find_stuck_cells(
-    possible: Channels, whole_operators: set[str], timeline: Timeline, index: int
-) -> set[Cell]:
-    """Return the cells that never reach their targets if no cell goes off."""
+def _is_on_cycle(start: Cell, possible: Channels, whole: set[str], timeline: Timeline, index: int) -> bool:
+    """Return whether `start` waits for a cell that waits for it, directly or not."""
     targets, relations = timeline.epochs[index].targets, timeline.relations[index]
-    stuck = {cell for cell, target in targets.items() if possible.get(cell) != {target}}
-    while True:
-        old = {cell: possible.get(cell, set()) - {targets[cell]} for cell in stuck}
-        for cell in sorted(stuck):
-            group = _find_group(cell, old, targets, relations)
-            if cell[0] in whole_operators:
-                group.update(each for each in stuck if each[0] == cell[0] and old[each])
-            if not any(
-                relation.is_violated({member: targets[member], other: channel})
-                for relation in relations.constraints.values()
-                for member, other in (relation.cells, relation.cells[::-1])
-                if member in group
-                for channel in old.get(other, ())
-            ):
-                stuck -= group
-                break
-        else:
-            return stuck
+    old = {cell: possible.get(cell, set()) - {target} for cell, target in targets.items()}
+    reached = [start]
+    for cell in reached:
+        group = _find_group(cell, old, targets, relations)
+        group.update(each for each in old if old[each] and each[0] == cell[0] and cell[0] in whole)
+        blockers = {
+            other
+            for relation in relations.constraints.values()
+            for member, other in (relation.cells, relation.cells[::-1])
+            if member in group
+            and any(
+                relation.is_violated({member: targets[member], other: each}) for each in old.get(other, ())
+            )
+        }
+        if start in blockers:
+            return True
+        reached += blockers.difference(reached)
+    return False
 
 
-def check_stops(log: AirLog, timeline: Timeline) -> Iterator[str]:
+class StopChecker:
     """It needs agents that never restart, because a restart can leave a claim that no radio was told."""
-    told: Channels = {}
-    confirmed_epochs: dict[Cell, int] = {}
-    confirmed: set[Cell] = set()
-    modes: dict[str, str] = {}
-    manual_epochs: dict[str, int] = {}
-    """For each operator with a hook: the epoch in which the hook replaced a person."""
-    for event in log.events:
-        if isinstance(event, Tuning) and event.channel is not None:
-            told.setdefault(event.cell, set()).add(event.channel)
-            confirmed.update(() if event.epoch else (event.cell,))
-        elif isinstance(event, Confirmation):
-            told[event.cell] = set() if event.channel is None else {event.channel}
-            confirmed_epochs[event.cell] = event.epoch
-            confirmed.update(() if event.channel is None else (event.cell,))
-        elif isinstance(event, Order):
-            if modes.get(event.operator, "manual") == "manual" and event.mode != "manual":
-                manual_epochs[event.operator] = event.epoch
-            modes[event.operator] = event.mode
-            for name, channel in event.channels.items():
-                told.setdefault((event.operator, name), set()).update(() if channel is None else (channel,))
-            stopped = [(event.operator, name) for name, channel in event.channels.items() if channel is None]
-            if not stopped:
-                continue
-            possible = {cell: set(channels) for cell, channels in told.items()}
-            for index, epoch in enumerate(timeline.epochs):
-                for cell, target in epoch.targets.items():  # A person may use any target.
-                    is_recent = index >= timeline.get_index(confirmed_epochs.get(cell, 0))
-                    if is_recent and epoch.number <= manual_epochs.get(cell[0], epoch.number):
-                        possible.setdefault(cell, set()).add(target)
-            whole = {operator for operator, mode in modes.items() if mode == "whole"}
-            yield from _check_stop(event, stopped, possible, whole, confirmed, timeline)
 
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        self._told: Channels = {}
+        """The channels that each cell was on or was told, since it was last confirmed or told to go off."""
+        self._reset_epochs: dict[Cell, int] = {}
+        """The epoch of that confirmation or order."""
+        self._confirmed: set[Cell] = set()
+        self._modes: dict[str, str] = {}
+        self._hook_epochs: dict[str, int] = {}
+        """For each operator with a hook: the epoch in which the hook first asked for a run."""
 
-def _check_stop(
-    order: Order,
-    stopped: list[Cell],
-    possible: Channels,
-    whole: set[str],
-    confirmed: set[Cell],
-    timeline: Timeline,
-) -> Iterator[str]:
-    """The deadlock may be that of any epoch since the cell's target changed: no later one recalls a stop."""
-    last = timeline.get_index_at(order.time)
-    for cell in stopped:
-        epochs = timeline.epochs[timeline.get_index(order.epoch) : last + 1]
-        if not all(cell in epoch.targets for epoch in epochs):
-            continue  # It is removed.
-        indexes = range(timeline.get_index(order.epoch), last + 1)
-        if cell not in confirmed and any(
-            cell in timeline.relations[index].unbound_cells for index in indexes
-        ):
-            continue  # It has never been confirmed on the air, and lacks consent.
-        if not any(cell in find_stuck_cells(possible, whole, timeline, index) for index in indexes):
-            yield f"off without a cycle: {'/'.join(cell)} at {order.time}"
+    def check_log(self, log: AirLog) -> Iterator[str]:
+        for event in log.events:
+            if isinstance(event, Order):
+                yield from self._check_order(event)
+            elif isinstance(event, Confirmation):
+                self._reset_cell(event.cell, event.channel, event.epoch)
+            elif isinstance(event, Tuning) and not event.epoch:
+                self._reset_cell(event.cell, event.channel, 0)
+
+    def _reset_cell(self, cell: Cell, channel: int | None, epoch: int) -> None:
+        self._told[cell], self._reset_epochs[cell] = set() if channel is None else {channel}, epoch
+        self._confirmed.update(() if channel is None else (cell,))
+
+    def _check_order(self, order: Order) -> Iterator[str]:
+        self._modes[order.operator] = order.mode
+        if order.mode != "manual":
+            self._hook_epochs.setdefault(order.operator, order.epoch)
+        cells = {(order.operator, name): channel for name, channel in order.channels.items()}
+        for cell in (cell for cell, channel in cells.items() if channel is None):
+            if not self._is_stop_needed(cell, order):
+                yield f"off without a cycle: {'/'.join(cell)} at {order.time}"
+        for cell, channel in cells.items():
+            if channel is None:
+                self._reset_cell(
+                    cell, None, self._timeline.epochs[self._timeline.get_index_at(order.time)].number
+                )
+            else:
+                self._told.setdefault(cell, set()).add(channel)
+
+    def _collect_possible_channels(self) -> Channels:
+        """Until its operator has a hook, a cell may be on any of its targets."""
+        possible = {cell: set(channels) for cell, channels in self._told.items()}
+        for index, epoch in enumerate(self._timeline.epochs):
+            for cell, target in epoch.targets.items():
+                is_recent = index >= self._timeline.get_index(self._reset_epochs.get(cell, 0))
+                if is_recent and epoch.number <= self._hook_epochs.get(cell[0], epoch.number):
+                    possible.setdefault(cell, set()).add(target)
+        return possible
+
+    def _is_stop_needed(self, cell: Cell, order: Order) -> bool:
+        """The reason may be that of any epoch from the order's on, because no later one recalls it."""
+        timeline, possible = self._timeline, self._collect_possible_channels()
+        whole = {operator for operator, mode in self._modes.items() if mode == "whole"}
+        return any(
+            cell not in timeline.epochs[index].targets
+            or (cell not in self._confirmed and cell in timeline.relations[index].unbound_cells)
+            or _is_on_cycle(cell, possible, whole, timeline, index)
+            for index in range(timeline.get_index(order.epoch), timeline.get_index_at(order.time) + 1)
+        )
 
 
 def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:

@@ -74,6 +74,9 @@ class Fleet:
                 if (operator, name) not in previous:
                     self._get_station(operator).add_radio(name, current)
 
+    def replace_client(self, operator: str) -> None:
+        self._get_station(operator).behaviour = self._get_behaviour(operator)
+
     def repair_stations(self) -> None:
         """From now on every radio works, and every operator follows its agent."""
         for station in self.stations.values():

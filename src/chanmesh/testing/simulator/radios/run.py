@@ -18,7 +18,7 @@ class RadioRun:
     def __init__(
         self, seed: int, has_faults: bool, agent_options: AgentOptions, trace: Trace | None = None
     ) -> None:
-        """With `has_faults`, radios fail, hooks crash and agents restart."""
+        """With `has_faults`, radios fail, hooks crash or are replaced, and agents restart."""
         self._plan = plan = Random(f"{seed} radios {has_faults}")
         self._has_faults = has_faults
         self._scheduler = scheduler = Scheduler()
@@ -58,6 +58,9 @@ class RadioRun:
                 scheduler.call_at(
                     time + 3.0 * plan.random(), self._crash_agent, operator, plan.choice([0.1, 15.0])
                 )
+            if self._has_faults and plan.random() < 0.2:
+                operator = plan.choice(list(self.cluster.agents))
+                scheduler.call_at(time + 3.0 * plan.random(), self._fleet.replace_client, operator)
         scheduler.run_until(time + 20.0)
         self.recorder.log("HEALED")
         self._fleet.repair_stations()

@@ -27,6 +27,8 @@ class Behaviour:
     failure_probability: float = 0.0
     crash_probability: float = 0.0
     """Both apply before each radio and before the confirmation. After a crash, the agent hears nothing."""
+    is_confirming: bool = True
+    """False crashes after the last radio of every run."""
 
 
 def _is_closed(window: str | None, time: float) -> bool:
@@ -111,6 +113,7 @@ class Station:
         if client == "whole" or client == "per_cell":
             self._take_run(driver, client)
         elif self.is_idle:
+            driver.clearance.set_manual_mode()
             self._follow_status(driver, driver.clearance.get_status(), is_careful=client == "person")
 
     def _await_reply(self, driver: AgentDriver, on_reply: Callable[[], None]) -> None:
@@ -208,7 +211,7 @@ class Station:
         elif remaining:
             self._scheduler.call_later(behaviour.max_delay_s * self._random.random() ** 3, tune_next)
         else:
-            on_end("done")
+            on_end("done" if behaviour.is_confirming else None)
 
     def _finish_part(self, run: Run, part: dict[str, int | None], outcome: RunOutcome | None) -> None:
         if outcome == "done":
