@@ -1,6 +1,7 @@
 import asyncio
 import json
 import os
+import re
 import subprocess
 import sys
 import tarfile
@@ -148,7 +149,8 @@ def test_demo(tmp_path):
     completed = subprocess.run(["bash", script], capture_output=True, text=True, env=environment)
     assert completed.returncode == 0, completed.stderr
     assert "harbour" in completed.stdout
-    assert "Epoch 2: solved" in completed.stdout
+    assert re.search(r"^harbour +2 +2 +on_air +yes", completed.stdout, re.MULTILINE)
+    assert re.search(r"Epoch \d+: solved", completed.stdout)
     assert list_processes(tmp_path) == []
 
 

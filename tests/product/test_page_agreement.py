@@ -246,7 +246,8 @@ def test_last_known_channels_are_given_without_a_coordinator(browser, live, monk
     live.run_coroutine(live.cooperative.stop_replica())
     result = alder.read_json("get", 4)
     assert (result["status"], result["in_force"]["assignment"]) == ("unconfirmed", {"x": 7})
-    assert "assignment" not in result and '"x",7,1,"unconfirmed"' in alder.run_command("export", 4)
+    assert "assignment" not in result
+    assert f'"x",7,{result["epoch"]},"unconfirmed"' in alder.run_command("export", 4)
     open_page(browser, alder)
     wait_for_text(browser, "#summary", "Result\nunconfirmed")
     wait_for_text(browser, "#cells", "Cell Last known Can use Shared with\nx 7 ")

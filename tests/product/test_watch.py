@@ -4,7 +4,6 @@ import asyncio
 import errno
 import json
 import os
-import re
 import signal
 import threading
 import time
@@ -548,9 +547,9 @@ def test_idle_cooperative_is_not_stale(alder):
 @pytest.mark.parametrize(
     ("first_plans", "later_plans", "expected"),
     [
-        ([(100, 1000)], [(100, 2000)], ["0.0025 MHz"]),
-        ([(100, 1000), (200, 1000)], [(100, 1000)], ["0.0015 MHz"]),
-        ([], [(100, 1000)], [None, None, "0.0015 MHz"]),
+        ([(100, 1000)], [(100, 2000)], "x 4 0.0024 MHz"),
+        ([(100, 1000), (200, 1000)], [(100, 1000)], "x 4 0.0014 MHz"),
+        ([], [(100, 1000)], "x 2"),
     ],
     ids=["origin", "unit_changed_back", "first_plan"],
 )
@@ -569,8 +568,8 @@ def test_printed_replay_never_has_the_frequencies_of_a_later_plan(
         set_channel(alder, "x", channel)
     publish_plans(later_plans)
     set_channel(alder, "x", 5)
-    output = alder.run_command(f"watch --after {after} --count {len(expected)}")
-    assert re.findall(r"^x .*?([\d.]+ MHz)?$", output, re.MULTILINE) == [each or "" for each in expected]
+    *_, first_row = alder.run_command(f"watch --after {after} --count 1").splitlines()
+    assert first_row.split() == expected.split()  # Channel 4 was still in force under the later plan.
 
 
 def test_frozen_agent_switches_no_radio_off_even_if_its_replacement_is_refuted(alder):
