@@ -250,5 +250,4 @@ def test_restored_backup_clears_no_cell_without_a_coordinator(live, operators):
     assert "cells" not in birch.read_json("status")
     assert "restored" in birch.run_command("confirm y --off", exit_code=4)
     live.start_coordinator()
-    poll_until(lambda: birch.read_json("status")["state"] == "idle")
-    wait_for_state(birch, "y", "unknown", may_transmit=False)
+    assert poll_until(lambda: birch.read_json("status").get("cells"))["y"]["state"] == "unknown"

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/quickstart.md and docs/radios.md on real processes, and compares exit codes and output."""
+"""Runs the commands of docs/quickstart.md and docs/radios.md on real processes, and compares the output."""
 
 import asyncio
 import csv
@@ -165,6 +165,7 @@ def test_guide_to_a_confirmed_retuning(shell):
         command, _, expected = step.partition("\n")
         deadline = time.monotonic() + 30  # A read can precede the hook, or a neighbour's report.
         while not split_lines(expected) <= split_lines(output := shell.run_line(command)):
-            assert command.split()[1] in ("get", "mode") and time.monotonic() < deadline, f"{command}\n{output}"
+            is_read = command.split()[1] in ("get", "mode")
+            assert is_read and time.monotonic() < deadline, f"{command}\n{output}"
         assert "Warning" not in output
     assert (shell.directory / "radios.log").read_text().endswith("north off\nnorth 1\n")
