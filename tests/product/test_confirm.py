@@ -8,8 +8,8 @@ import pytest
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.model.instructions import Confirmation, InstructionRequest
 from tests.support.cooperative import create_separation
+from tests.support.hook_radios import read_cell, wait_for_state
 from tests.support.live import WITHOUT_NINE, poll_until
-from tests.support.radios import read_cell, wait_for_state
 
 
 def add_pair(live, birch_channels):

@@ -10,8 +10,8 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from chanmesh.net.http_client import create_session
+from tests.support.hook_radios import TIMEOUT_S, Radios, read_cell, wait_for_state
 from tests.support.live import LiveOperator, poll_until
-from tests.support.radios import TIMEOUT_S, Radios, read_cell, wait_for_state
 from tests.support.shell import Shell
 
 _operator_numbers = itertools.count()

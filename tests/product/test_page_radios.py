@@ -20,8 +20,8 @@ from tests.support.browser import (  # noqa: F401
     wait_for_text,
 )
 from tests.support.cooperative import create_separation
+from tests.support.hook_radios import read_cell, wait_for_state
 from tests.support.live import poll_until
-from tests.support.radios import read_cell, wait_for_state
 
 
 def open_page(browser, operator):

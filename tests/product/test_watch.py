@@ -19,8 +19,8 @@ from chanmesh.model.band_plan import Band, BandPlan
 from tests.support.control_plane import create_token
 from tests.support.coordinator import rotate_authority
 from tests.support.event_log import COMMAND, list_moves, read_events, run_once, run_watch, wait_for_event
+from tests.support.hook_radios import TIMEOUT_S, read_cell, read_json_lines, wait_for_state
 from tests.support.live import poll_until
-from tests.support.radios import TIMEOUT_S, read_cell, read_json_lines, wait_for_state
 
 
 def set_channel(operator, cell, channel):

@@ -2,17 +2,17 @@
 
 from pathlib import Path
 
-from tests.support import radios
+from tests.support import hook_radios
 
 COMMAND = "cat >> events.jsonl"
 
 
 def read_events():
-    return radios.read_json_lines(Path("events.jsonl"))
+    return hook_radios.read_json_lines(Path("events.jsonl"))
 
 
 def wait_for_event(**fields):
-    return radios.wait_for_last_event(read_events, **fields)
+    return hook_radios.wait_for_last_event(read_events, **fields)
 
 
 def list_moves(cell="x"):
@@ -20,7 +20,7 @@ def list_moves(cell="x"):
 
 
 def run_watch(operator, command=COMMAND, options="--confirm", **arguments):
-    return radios.run_watch(operator, command, options, **arguments)
+    return hook_radios.run_watch(operator, command, options, **arguments)
 
 
 def run_once(operator, is_failing=False, exit_code=0):
