@@ -13,9 +13,10 @@ def set_radio(cell: str, channel: int | None) -> None:
 
 
 def apply_changes(changes: dict[str, list[int | None]]) -> None:
-    """Switch every changing cell off first, because one may take the old channel of another."""
-    for cell in changes:
-        set_radio(cell, None)
+    """Switch the changing cells off first, because one may take the old channel of another."""
+    for cell, (old_channel, channel) in changes.items():
+        if old_channel is not None or channel is None:
+            set_radio(cell, None)
     for cell, (_, channel) in changes.items():
         if channel is not None:
             set_radio(cell, channel)

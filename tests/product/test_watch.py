@@ -19,7 +19,7 @@ from chanmesh.model.band_plan import Band, BandPlan
 from tests.support.control_plane import create_token
 from tests.support.coordinator import rotate_authority
 from tests.support.event_log import COMMAND, list_moves, read_events, run_once, run_watch, wait_for_event
-from tests.support.hook_radios import TIMEOUT_S, read_cell, read_json_lines, wait_for_state
+from tests.support.hook_radios import TIMEOUT_S, Radios, read_cell, read_json_lines, wait_for_state
 from tests.support.live import poll_until
 
 
@@ -587,3 +587,23 @@ def test_frozen_agent_switches_no_radio_off_even_if_its_replacement_is_refuted(a
         alder.run_command("confirm x --channel 1")
         wait_for_event(is_enforced=True)
     assert all(event["assignment"] == {"x": 1} for event in read_events())
+
+
+def test_radio_that_fails_from_the_first_start_keeps_no_other_cell_unconfirmed(alder):
+    alder.run_command("add cell broken --channels 7 --current 7 --wait")
+    simulated = Radios(Path.cwd())
+    simulated.set_fault("alder/broken", "broken")
+    with simulated.run_watch(alder):
+        simulated.wait_for_event(alder, changes={"broken": [None, 7], "x": [None, 1]})
+        set_channel(alder, "x", 4)
+        wait_for_state(alder, "x", "on_air", on_air=4)
+
+
+def test_cell_that_takes_the_channel_of_a_failed_own_cell_is_not_retried_alone(live):
+    cells = {"p": {"channels": [1, 2], "current": 1}, "q": {"channels": [2, 3], "current": 2}}
+    rules = {"apart": {"type": "separation", "cells": ["p", "q"], "distance": 1}}
+    alder = live.add_operator("alder", cells=cells | {"r": {"channels": [7, 8], "current": 7}}, rules=rules)
+    run_once(alder)
+    alder.save_patch({"cells": {"p": {"locked": 2}, "r": {"locked": 8}}})
+    run_once(alder, is_failing=True)
+    assert [sorted(event["changes"]) for event in read_events()[1:]] == [["p", "q", "r"], ["p", "q"], ["r"]]

@@ -44,6 +44,8 @@ class Delivery(NamedTuple):
     """None for a report."""
     cells: tuple[str, ...] = ()
     """The cells of `run` that the outcome applies to."""
+    is_group: bool = False
+    """`cells` is one of `run.groups`, and `changes` has no other cell."""
 
     def build_event(self, state: WatchState, is_per_cell: bool) -> dict[str, object]:
         event: dict[str, object] = {"operator": state.operator, "epoch": self.epoch}
@@ -185,7 +187,7 @@ def build_group_retuning(
     """Return the event for one of `run.groups` in the mode `per_cell`."""
     changes = {name: run.changes[name] for name in cells}
     assignment = {name: channel for name, (_, channel) in changes.items() if channel is not None}
-    return Delivery(verdict, run.epoch, assignment, changes, plan, run, cells)
+    return Delivery(verdict, run.epoch, assignment, changes, plan, run, cells, is_group=True)
 
 
 def build_whole_retuning(

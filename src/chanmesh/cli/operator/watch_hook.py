@@ -29,6 +29,7 @@ MAX_COMMAND_COUNT = 16
 FIRST_OBSERVATION_TIMEOUT_S = 3.0
 """How long the first run waits for a coordinator, so that its event has a confirmed status."""
 REPORT_BACKOFF = Backoff(1.0, 60.0)
+MAX_TIMER_INTERVAL_S = 1.0
 STALE_CHECK_COUNT = 4
 """How often the channels are confirmed within --stale-after."""
 
@@ -113,6 +114,8 @@ class HookDriver:
                 is_open = self._options.is_per_cell and not (signals or self._is_count_reached)
                 has_report = any(each.run is None for each in self._list_deliveries())
                 await self._wait_for_event(may_get_run=is_open and not has_report)
+                if self._find_removal_reason() is not None:
+                    self._queue.clear()
                 if is_open and not has_report:
                     self._queue_report()
             await self._connection.flush_confirmations()
@@ -142,10 +145,11 @@ class HookDriver:
             self._finish_command(self._commands.pop(task), task.result())
 
     def _get_timeout_s(self) -> float | None:
+        """The wall clock can jump, so a deadline is checked at least every `MAX_TIMER_INTERVAL_S`."""
         delays = [self._failed_report[1] - time.monotonic()] if self._failed_report else []
         if self._options.stale_after_s:
             delays.append(self._confirmed_at + self._options.stale_after_s - time.time())
-        return min((delay for delay in delays if delay > 0), default=None)
+        return min((MAX_TIMER_INTERVAL_S, *(delay for delay in delays if delay > 0))) if delays else None
 
     def _receive_instructions(self, instructions: Instructions) -> None:
         self._instructions, run = instructions, instructions.run
@@ -319,11 +323,13 @@ class HookDriver:
         self._state_file.save_state(state)
 
     def _finish_retuning(self, delivery: Delivery, run: Run, is_done: bool) -> None:
-        is_whole_run = not self._options.is_per_cell and len(delivery.cells) == len(run.changes)
-        if not is_done and is_whole_run and self._options.is_confirming and len(run.groups) > 1:
+        is_divisible = len(run.groups) > 1 or len(delivery.changes) > len(run.changes)
+        if not (is_done or delivery.is_group) and is_divisible and self._options.is_confirming:
             # Each group is repeated alone, so that one broken radio keeps no other cell unconfirmed.
             self._queue.extend(
-                delivery._replace(changes={name: run.changes[name] for name in cells}, cells=cells)
+                delivery._replace(
+                    changes={name: run.changes[name] for name in cells}, cells=cells, is_group=True
+                )
                 for cells in run.groups
             )
             return
@@ -334,7 +340,7 @@ class HookDriver:
         )
         self._instructions = None
         self._has_failure |= not is_done
-        if is_done and (is_whole_run or self._options.is_per_cell):
+        if is_done and (self._options.is_per_cell or not delivery.is_group):
             self._state_file.save_state(delivery.apply_to_state(self._state))
         elif is_done:
             self._state_file.save_state(delivery.apply_to_cells(self._state, delivery.cells))
