@@ -56,6 +56,7 @@ async def measure_hub(stopwatch: Stopwatch, client: AgentClient, repeat_count: i
     while any(not cell.may_transmit for cell in (await client.radios.get_status()).cells.values()):
         await asyncio.sleep(0.1)
     for _ in range(repeat_count):
+        await client.radios.set_manual_mode()
         with stopwatch.measure("read_of_cells"):
             await client.radios.get_status()
         await time_command(stopwatch, client, "confirm --all --off", "confirm --all --off")

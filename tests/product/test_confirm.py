@@ -64,7 +64,7 @@ def test_confirmation_of_an_earlier_epoch_leaves_the_later_target_due(operators)
 @pytest.mark.parametrize("channel", [2, 9])
 def test_confirmation_of_an_uncleared_channel_is_recorded_with_a_warning(operators, channel):
     alder, _ = operators
-    assert f"x was not cleared for {channel}" in alder.run_command(f"confirm x --channel {channel}")
+    assert f"may be disturbed: x on {channel}." in alder.run_command(f"confirm x --channel {channel}")
     assert read_cell(alder, "x").on_air == channel
 
 

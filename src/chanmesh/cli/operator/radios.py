@@ -30,18 +30,23 @@ def _print_cells(radios: RadioStatus, names: list[str], plan: BandPlan | None) -
     radio_output.print_advice(radios)
 
 
+def _is_cleared(cell: CellStatus, channel: int | None) -> bool:
+    """A cell in the state `unknown` has no clearance to compare with."""
+    if channel in (None, cell.on_air) or cell.state == "unknown":
+        return True
+    return cell.may_transmit if channel == cell.target else channel in cell.claims
+
+
 def _warn_of_uncleared_cells(before: RadioStatus, after: RadioStatus, plan: BandPlan | None) -> None:
     """A confirmation states a fact, so the agent takes it even if the channel was not cleared."""
-    for name, old in sorted(before.cells.items()):
-        channel = after.cells[name].on_air if name in after.cells else None
-        if channel in (None, old.on_air) or old.state == "unknown":
-            continue
-        if not old.may_transmit if channel == old.target else channel not in old.claims:
-            position = radio_output.format_position(channel, plan)
-            message = (
-                f"Warning: {name} was not cleared for {position}, so it may interfere with another cell."
-            )
-            output.print_line(message, is_error=True)
+    uncleared = [
+        f"{name} on {radio_output.format_position(cell.on_air, plan)}"
+        for name, cell in sorted(after.cells.items())
+        if name in before.cells and not _is_cleared(before.cells[name], cell.on_air)
+    ]
+    if uncleared:
+        names = output.format_names(uncleared)
+        output.print_line(f"Warning: not cleared, so another cell may be disturbed: {names}.", is_error=True)
 
 
 async def confirm_current(client: AgentClient, cells: Iterable[str], channel: int) -> None:
