@@ -65,6 +65,11 @@ def update_roles_always(self, operator):
 
 ProofTable.find_refuted, ProofTable.update_roles = add_pending, update_roles_always
 """
+IGNORE_CLAIMS = """
+from chanmesh.clearance import blockers
+
+blockers.has_conflict = lambda bound, own, other: False
+"""
 HIDE_EXCLUSIONS = """
 from chanmesh.core.agent.storage.committed import CommittedState
 
@@ -108,6 +113,13 @@ def test_promises_hold_if_the_registry_and_disks_are_lost_together(tmp_path):
     assert report["fault_registry_loss_count"] and report["fault_disk_loss_count"]
 
 
+def test_radios_start_into_no_conflict_under_faults(tmp_path):
+    arguments = ("--radios", "--duration=8", "--fault-interval=2", "--fault-duration=1", "--seed=4")
+    exit_code, report = run_chaos(tmp_path, *arguments)
+    assert (report["violations"], report["logs_with_exceptions"]) == ([], [])
+    assert exit_code == 0 and report["radio_start_count"] and report["fault_repair_count"]
+
+
 def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
     arguments = ("--duration=3", "--cold-solve-interval=0.2", "--fault=kill-all", "--fault-interval=1")
     _, report = run_chaos(tmp_path, *arguments, "--fault-duration=0.5")
@@ -129,6 +141,7 @@ def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
         (HIDE_EXCLUSIONS, ("--duration=7", "--fault=pause", "--rate=30"), "P1"),
         (SKIP_FEED_CHANGES, ("--duration=3", "--fault=pause", "--rate=50", "--read-rate=400"), "P2"),
         (HIDE_NEIGHBOUR_CONSTRAINT, ("--duration=0.5", "--fault=pause"), "P11"),
+        (IGNORE_CLAIMS, ("--duration=8", "--fault=pause", "--radios"), "P13"),
     ],
     ids=[
         "acknowledge_before_write",
@@ -139,6 +152,7 @@ def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
         "hide_exclusions",
         "skip_feed_changes",
         "hide_neighbour_constraint",
+        "ignore_claims",
     ],
 )
 def test_sabotaged_system_is_caught(tmp_path, sabotage, arguments, promise):

@@ -96,6 +96,9 @@ class OwnCells:
                 self.header.has_had_state = True
                 self.record_loss()
             return
+        if state.targets is old.targets and state.document is old.document:
+            self.state = state  # The epoch has changed only links.
+            return
         changed = {
             cell: self.get_reported_channels(cell)
             for cell in ({**old.targets, **state.targets} if state.targets != old.targets else ())
