@@ -2,6 +2,7 @@
 
 import json
 import logging
+from pathlib import Path
 
 import pytest
 
@@ -251,3 +252,22 @@ def test_restored_backup_clears_no_cell_without_a_coordinator(live, operators):
     assert "restored" in birch.run_command("confirm y --off", exit_code=4)
     live.start_coordinator()
     assert poll_until(lambda: birch.read_json("status").get("cells"))["y"]["state"] == "unknown"
+
+
+def test_confirmation_takes_a_frequency_even_if_the_band_plan_has_withdrawn_it(live):
+    assert live.publish_plan(WITHOUT_NINE, origin_hz=450_000_000).exit_code == 0
+    alder = live.add_operator("alder", cells={"x": {"channels": [8]}})
+    poll_until(lambda: alder.read_json("get band-plan"))
+    output = normalize_text(alder.run_command("confirm x --channel '450.225 MHz'"))
+    assert "x 450.2 MHz 450.225 MHz retune_due yes" in output
+    alder.run_command("confirm x --channel '450.2 MHz'")
+    assert "x 8 450.2 MHz 450.2 MHz on_air yes" in normalize_text(alder.run_command("get"))
+
+
+def test_export_with_states_is_still_a_result_that_verifies(live):
+    document = {"operator": "alder", "cells": {"x": {"channels": [1]}}}
+    alder = live.add_operator("alder", cells=document["cells"])
+    Path("scenario.jsonl").write_text(json.dumps(document) + "\n")
+    alder.run_command("export -o result.jsonl")
+    assert "may_transmit" in Path("result.jsonl").read_text()
+    alder.run_command("verify scenario.jsonl result.jsonl")

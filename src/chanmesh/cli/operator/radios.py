@@ -106,7 +106,7 @@ async def confirm_command(
             raise InputError(f"epoch {epoch} has no channel for {output.format_names(missing)}")
         after = await client.radios.confirm_channels({name: channels[name] for name in names})
     else:
-        numbers = notation.NumberFormat(plan, comma=comma)
+        numbers = notation.NumberFormat(plan, comma=comma, allows_withdrawn=True)
         channel = None if channel_text is None else notation.parse_channel("--channel", channel_text, numbers)
         after = await client.radios.confirm_channels(dict.fromkeys(names, channel))
     _warn_of_uncleared_cells(before, after, plan)
