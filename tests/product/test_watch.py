@@ -383,6 +383,7 @@ def test_failed_first_delivery_is_repeated_and_undone(alder):
     run_once(alder)
     assert [event["changes"] for event in read_events()] == [
         {"n": [None, 5], "x": [None, 1]},
+        {"n": [None, 5]},
         {"n": [None, None], "x": [None, 1]},
     ]
     assert read_cell(alder, "n") is None
