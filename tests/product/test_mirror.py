@@ -11,6 +11,7 @@ import pytest
 from chanmesh.agent.api.metrics import render_metrics
 from chanmesh.agent.mirror.file import MirrorFile
 from chanmesh.errors import InputError, UndecidedError
+from chanmesh.model.clearance import RetuningCounts
 from tests.support.cooperative import create_separation
 from tests.support.live import poll_until
 
@@ -34,9 +35,8 @@ def get_mirror_path(operator):
 
 def read_metrics(operator):
     status = operator.call_client(lambda client: client.get_status())
-    samples = (
-        line.split() for line in render_metrics(status, {}).decode().splitlines() if "operator=" in line
-    )
+    text = render_metrics(status, RetuningCounts(0, 0.0, 0, 0), {}).decode()
+    samples = (line.split() for line in text.splitlines() if "operator=" in line)
     return {name.removeprefix("chanmesh_agent_").partition("{")[0]: float(value) for name, value in samples}
 
 
