@@ -27,12 +27,23 @@ ALLOWED_IMPORTS = {
     "core.transaction": {"core.io"},
     "core.options": {"search.options"},
     "core.consent": CORE | {"search.interface"},
+    "core.sealing": {"errors"},
+    "core.recovery": CORE | {"core.consent", "core.sealing"},
     "core.agent": CORE
-    | {"core.consent", "search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
+    | {"core.consent", "core.recovery", "core.sealing"}
+    | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
     "core.leader": UTILITIES
     | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
     "clearance": CORE | {"core.agent.committed_view"},
-    "migration": CORE | {"core.agent", "core.consent", "core.leader.rows", "search.derivation"},
+    "migration": CORE
+    | {
+        "core.agent",
+        "core.consent",
+        "core.leader.rows",
+        "core.recovery",
+        "core.sealing",
+        "search.derivation",
+    },
     "net": FOUNDATION | {"wire"},
     "radio_client": FOUNDATION,
     "client": FOUNDATION | {"net.http_client", "radio_client"},
@@ -53,7 +64,8 @@ ALLOWED_IMPORTS = {
         "clearance",
         "core.agent",
         "core.consent",
-        "migration.consent",
+        "core.recovery",
+        "migration.converting_agent",
         "migration.store",
         "net",
         "control_client",

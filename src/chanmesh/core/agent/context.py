@@ -9,7 +9,7 @@ from chanmesh.core.agent.attempt.search_pool import SearchPool
 from chanmesh.core.agent.peers import PeerDirectory
 from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.committed import CommittedState
-from chanmesh.core.agent.storage.disclosure import DisclosureLog
+from chanmesh.core.agent.storage.disclosure import BudgetStamp, DisclosureLog
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.io import AgentOutput, StoreReader
@@ -31,6 +31,8 @@ class AgentContext:
         operator, random_bytes, options = self.operator, self.random_bytes, self.options
         self.counters: Counter[str] = Counter()
         self.vote_count = 0
+        self.leader_number = 0
+        """The number of the last update. A session that begins after that update has a higher id."""
         self.has_event = True
         """The next step must run all parts, and not only the open attempts."""
         self.output = AgentOutput()
@@ -39,6 +41,7 @@ class AgentContext:
         self.stamps = StampLog(transaction, random_bytes)
         self.revisions = RevisionLog(operator, transaction)
         self.disclosure = DisclosureLog(transaction)
+        self.budget_stamp = BudgetStamp(transaction, self.stamps)
         self.committed = CommittedState(
             transaction, self.revisions, self.disclosure, self.stamps, random_bytes
         )
