@@ -2,6 +2,7 @@
 
 from typing import Protocol
 
+from chanmesh.agent.api.radio_backend import RadioBackend
 from chanmesh.core.agent.editing import Edit, Idempotency
 from chanmesh.errors import UndecidedError
 from chanmesh.model.band_plan import BandPlan
@@ -18,6 +19,9 @@ class FrozenError(UndecidedError):
 
 
 class Backend(Protocol):
+    @property
+    def radios(self) -> RadioBackend: ...
+
     @property
     def token(self) -> str: ...
 

@@ -33,19 +33,25 @@ from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.terms import TermsOracle
+from chanmesh.wire.clearance import ClearanceMessage
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Revision
 from chanmesh.wire.peer import PeerMessage
 
 Trace = Callable[[str], None]
 
 
-def decode_message(sender: str, receiver: str, payload: bytes) -> PeerMessage | AgentMessage | LeaderMessage:
+def decode_message(
+    sender: str, receiver: str, payload: bytes
+) -> PeerMessage | ClearanceMessage | AgentMessage | LeaderMessage:
     if sender == COORDINATOR:
         return msgpack.decode(payload, type=LeaderMessage)
     if receiver == COORDINATOR:
         message: AgentMessage = msgpack.decode(payload, type=AgentMessage)
         return message
-    return msgpack.decode(payload, type=PeerMessage)
+    peer_message: PeerMessage | ClearanceMessage = msgpack.decode(
+        payload, type=PeerMessage | ClearanceMessage
+    )
+    return peer_message
 
 
 class Recorder(Observer):

@@ -1,0 +1,88 @@
+"""What the radios were told and did, and the epochs of that time: the only input of the checks."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from chanmesh.checkers.problem import JsonObject
+
+Cell = tuple[str, str]
+"""(operator, name)."""
+
+
+class AirEpoch(NamedTuple):
+    number: int
+    time: float
+    """When it was decided, or earlier."""
+    documents: dict[str, JsonObject]
+    """Those in force."""
+    targets: dict[Cell, int]
+
+
+class Order(Struct, frozen=True, tag="order", gc=False):
+    """An agent told a hook or a person to put cells on channels. None is off."""
+
+    time: float
+    operator: str
+    mode: str
+    epoch: int
+    channels: dict[str, int | None]
+    assignment: dict[str, int] | None = None
+    closed_cells: frozenset[str] = frozenset()
+    """The cells whose window was closed from the request until the reply."""
+
+
+class Tuning(Struct, frozen=True, tag="tuning", gc=False):
+    """A radio changed its channel."""
+
+    time: float
+    cell: Cell
+    channel: int | None
+    epoch: int
+    """The epoch that the channel was taken from. 0 for a cell's `current`."""
+    is_cleared: bool
+    """The agent said that the cell may transmit."""
+
+
+class Completion(Struct, frozen=True, tag="completion", gc=False):
+    """The radios of `cells` followed an order of `epoch`, and nothing failed."""
+
+    time: float
+    operator: str
+    cells: tuple[str, ...]
+    epoch: int
+
+
+class Confirmation(Struct, frozen=True, tag="confirmation", gc=False):
+    """The agent, which had applied `epoch`, acknowledged that `cell` was on `channel`."""
+
+    time: float
+    cell: Cell
+    channel: int | None
+    epoch: int
+
+
+Event = Order | Tuning | Completion | Confirmation
+
+
+@dataclass(slots=True)
+class AirLog:
+    epochs: list[AirEpoch] = field(default_factory=list)
+    """In order of their numbers."""
+    events: list[Event] = field(default_factory=list)
+    """In order of time."""
+    losses: list[tuple[float, str]] = field(default_factory=list)
+    """(time, operator) for each store that was lost or went back, and each revocation."""
+    saved_documents: dict[str, JsonObject] = field(default_factory=dict)
+    """Each operator's last one, which may not be in force."""
+    frozen_operators: set[str] = field(default_factory=set)
+    """Those whose agents have not regained their channels by the end."""
+    withdrawn_channels: frozenset[int] = frozenset()
+    """Those that the last band plan lacks."""
+    excluded_from: dict[str, float] = field(default_factory=dict)
+    """For each operator whose store went back in a way that no process can detect: the time of that fault."""
+    is_fault_free: bool = False
+    """No radio has failed, and no agent has restarted."""
+    is_settled: bool = False
+    """All radios and agents have worked for long enough, and the last epoch is the latest."""

@@ -1,0 +1,166 @@
+"""With working radios, every cell reaches its target, and none goes off without a cycle."""
+
+from collections.abc import Iterator, Mapping
+from math import inf
+
+from chanmesh.checkers.problem import get_terms, is_shared
+from chanmesh.testing.air.log import AirLog, Cell, Confirmation, Order, Tuning
+from chanmesh.testing.air.relations import EpochRelations, Timeline
+
+Channels = dict[Cell, set[int]]
+
+
+def _find_group(
+    cell: Cell, old: Channels, targets: Mapping[Cell, int], relations: EpochRelations
+) -> set[Cell]:
+    """Return the cells that the own rules make retune with `cell`. `old` has their other channels."""
+    group = [cell]
+    for member in group:
+        for rule in (each for each in relations.rules if member in each.cells):
+            is_pairwise = rule.definition["type"] == "separation"
+            group += [
+                other
+                for other in rule.cells
+                if other not in group
+                and any(
+                    not is_pairwise or rule.is_violated({member: targets[member], other: channel})
+                    for channel in old.get(other, ())
+                )
+            ]
+    return set(group)
+
+
+def _is_on_cycle(start: Cell, possible: Channels, whole: set[str], timeline: Timeline, index: int) -> bool:
+    """Return whether `start` waits for a cell that waits for it, directly or not."""
+    targets, relations = timeline.epochs[index].targets, timeline.relations[index]
+    old = {cell: possible.get(cell, set()) - {target} for cell, target in targets.items()}
+    reached = [start]
+    for cell in reached:
+        group = _find_group(cell, old, targets, relations)
+        group.update(each for each in old if old[each] and each[0] == cell[0] and cell[0] in whole)
+        blockers = {
+            other
+            for relation in relations.constraints.values()
+            for member, other in (relation.cells, relation.cells[::-1])
+            if member in group
+            and any(
+                relation.is_violated({member: targets[member], other: each}) for each in old.get(other, ())
+            )
+        }
+        if start in blockers:
+            return True
+        reached += blockers.difference(reached)
+    return False
+
+
+class StopChecker:
+    """It needs agents that never restart, because a restart can leave a claim that no radio was told."""
+
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        self._told: Channels = {}
+        """The channels that each cell was on or was told, since it was last confirmed or told to go off."""
+        self._reset_epochs: dict[Cell, int] = {}
+        """The epoch of that confirmation or order."""
+        self._confirmed: set[Cell] = set()
+        self._modes: dict[str, str] = {}
+        self._hook_epochs: dict[str, int] = {}
+        """For each operator with a hook: the epoch in which the hook first asked for a run."""
+
+    def check_log(self, log: AirLog) -> Iterator[str]:
+        for event in log.events:
+            if isinstance(event, Order):
+                yield from self._check_order(event)
+            elif isinstance(event, Confirmation):
+                self._reset_cell(event.cell, event.channel, event.epoch)
+            elif isinstance(event, Tuning) and not event.epoch:
+                self._reset_cell(event.cell, event.channel, 0)
+
+    def _reset_cell(self, cell: Cell, channel: int | None, epoch: int) -> None:
+        self._told[cell], self._reset_epochs[cell] = set() if channel is None else {channel}, epoch
+        self._confirmed.update(() if channel is None else (cell,))
+
+    def _check_order(self, order: Order) -> Iterator[str]:
+        self._modes[order.operator] = order.mode
+        if order.mode != "manual":
+            self._hook_epochs.setdefault(order.operator, order.epoch)
+        cells = {(order.operator, name): channel for name, channel in order.channels.items()}
+        for cell in (cell for cell, channel in cells.items() if channel is None):
+            if not self._is_stop_needed(cell, order):
+                yield f"off without a cycle: {'/'.join(cell)} at {order.time}"
+        for cell, channel in cells.items():
+            if channel is None:
+                self._reset_cell(
+                    cell, None, self._timeline.epochs[self._timeline.get_index_at(order.time)].number
+                )
+            else:
+                self._told.setdefault(cell, set()).add(channel)
+
+    def _collect_possible_channels(self) -> Channels:
+        """Until its operator has a hook, a cell may be on any of its targets."""
+        possible = {cell: set(channels) for cell, channels in self._told.items()}
+        for index, epoch in enumerate(self._timeline.epochs):
+            for cell, target in epoch.targets.items():
+                is_recent = index >= self._timeline.get_index(self._reset_epochs.get(cell, 0))
+                if is_recent and epoch.number <= self._hook_epochs.get(cell[0], epoch.number):
+                    possible.setdefault(cell, set()).add(target)
+        return possible
+
+    def _is_stop_needed(self, cell: Cell, order: Order) -> bool:
+        """The reason may be that of any epoch from the order's on, because no later one recalls it."""
+        timeline, possible = self._timeline, self._collect_possible_channels()
+        whole = {operator for operator, mode in self._modes.items() if mode == "whole"}
+        return any(
+            cell not in timeline.epochs[index].targets
+            or (cell not in self._confirmed and cell in timeline.relations[index].unbound_cells)
+            or _is_on_cycle(cell, possible, whole, timeline, index)
+            for index in range(timeline.get_index(order.epoch), timeline.get_index_at(order.time) + 1)
+        )
+
+
+def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
+    """Return the cells that lack consent, and that their agents' stores have never seen on the air."""
+    relations, loss_times = timeline.relations[-1], {operator: time for time, operator in sorted(log.losses)}
+    bound = {key for key, each in relations.constraints.items() if each.removed_at is None}
+    held = relations.unbound_cells.union(
+        (operator, constraint["cells"][0])
+        for operator, document in log.saved_documents.items()
+        for name, constraint in document.get("constraints", {}).items()
+        if (operator, name, get_terms(constraint)) not in bound
+    )
+    for event in log.events:
+        if not (isinstance(event, Confirmation) or (isinstance(event, Tuning) and not event.epoch)):
+            continue
+        if event.channel is not None and event.time > loss_times.get(event.cell[0], -inf):
+            held.discard(event.cell)
+    return held
+
+
+def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> list[Cell]:
+    """Return the `late` cells that cannot move, and those that may wait for one of them."""
+    epoch, constraints = timeline.epochs[-1], timeline.relations[-1].constraints.values()
+    excused = [
+        (operator, name)
+        for operator, name in late
+        if epoch.targets.get((operator, name)) in log.withdrawn_channels
+        or operator in log.frozen_operators
+        or any(is_shared(epoch.documents[operator], name, each) for each in log.frozen_operators)
+    ]
+    for cell in excused:
+        related = {other for each in constraints if cell in each.cells for other in each.cells}
+        excused += [each for each in late.difference(excused) if each in related or each[0] == cell[0]]
+    return excused
+
+
+def check_targets(log: AirLog, timeline: Timeline) -> Iterator[str]:
+    air = {each.cell: each.channel for each in log.events if isinstance(each, Tuning)}
+    targets, held = timeline.epochs[-1].targets, _find_held_cells(log, timeline)
+    late = {
+        cell
+        for cell in {*air, *targets}
+        if cell[0] in timeline.epochs[-1].documents
+        and air.get(cell) != targets.get(cell)
+        and not (air.get(cell) is None and cell in held)
+    }
+    for cell in sorted(late.difference(_find_excused_cells(late, log, timeline))):
+        yield f"no progress: {'/'.join(cell)} is on {air.get(cell)}; expected {targets.get(cell)}"
