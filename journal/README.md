@@ -13,13 +13,16 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Overloaded agents that were taken for stuck ones](decisions/agent-overload.md) | adopted |
 | [Auditing a refutation without gathering secrets](decisions/audit.md) | adopted |
 | [Rotating the certificate authority](decisions/authority-rotation.md) | adopted |
+| [A band plan does not test private cells](decisions/band-plan-privacy.md) | built |
 | [Blocked or refuted](decisions/blocked-or-refuted.md) | adopted |
 | [One meaning for a channel number](decisions/channel-numbers.md) | adopted |
 | [Client paths: what a patch costs at a hub](decisions/client-paths.md) | adopted |
 | [Why cold solves are slower than in 0.2.0](decisions/cold-solve-time.md) | adopted |
 | [A cold solve that survives its members](decisions/cold-solves.md) | adopted |
+| [Cold starts and continuity](decisions/cold-starts.md) | decided and built |
 | [Concurrent attempts](decisions/concurrent-attempts.md) | adopted |
 | [The cost of the concurrent protocol](decisions/concurrent-performance.md) | adopted |
+| [One diff of grants, inside the simulated core](decisions/consent-in-the-core.md) | built |
 | [A coordinator that returns with an old disk](decisions/coordinator-rollback.md) | adopted |
 | [Counting on held values](decisions/counting-held-values.md) | adopted |
 | [Counting with translated blocks](decisions/counting-translated-blocks.md) | adopted |
@@ -38,12 +41,16 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The acceptance matrix](decisions/matrix.md) | adopted |
 | [Membership and authentication](decisions/membership.md) | adopted |
 | [Merging attempts that search the same area](decisions/merged-attempts.md) | adopted |
+| [A second copy of the store](decisions/mirror.md) | built |
 | [Reusing nogoods across attempts and epochs](decisions/nogood-reuse.md) | adopted |
 | [Full towns that have channels on the air](decisions/on-air-towns.md) | adopted |
+| [One protocol version](decisions/one-protocol-version.md) | decided and built |
 | [Consent, feeds, tokens and memory at the operator's API](decisions/operator-guards.md) | adopted |
 | [Operator input: strict documents, tolerant spreadsheets](decisions/operator-input.md) | adopted |
+| [A saved withdrawal pins its cell](decisions/pinned-withdrawals.md) | built |
 | [Locks, band plans and consent that hold while a revision waits](decisions/protections.md) | adopted |
-| [Recovery by copying](decisions/recovery-by-copying.md) | adopted |
+| [How radios and people get cleared channels](decisions/radio-interfaces.md) | built |
+| [Recovery by copying](decisions/recovery-by-copying.md) | replaced by [shared records](shared-records.md) |
 | [Recovery of 20,000 control connections](decisions/recovery.md) | adopted |
 | [Refutations and public instances under one scheduler](decisions/refutations.md) | adopted |
 | [The registry and the replicas](decisions/registry.md) | adopted |
@@ -60,6 +67,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A read-only problem, and what the search could lose](decisions/search-simplification.md) | adopted |
 | [Concurrent search spaces](decisions/search-spaces.md) | adopted |
 | [The search's backbone: priorities and value choice](decisions/search.md) | adopted |
+| [Recovery by shared records](decisions/shared-records.md) | decided and built |
 | [Protecting channels after a silent rollback](decisions/silent-rollbacks.md) | adopted |
 | [Deterministic simulation](decisions/simulation.md) | adopted |
 | [Hard changes to small, sparse networks](decisions/sparse-changes.md) | adopted |
@@ -83,7 +91,8 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | Entry | Status |
 | --- | --- |
 | [Baseline](reviews/baseline.md) | recorded |
-| [What the checkers excuse, and why](reviews/checker-exemptions.md) | recorded |
+| [What the checkers excused before shared records](reviews/checker-exemptions-before-shared-records.md) | replaced by [the current list](checker-exemptions.md) |
+| [What the checkers excuse, and why](reviews/checker-exemptions.md) | current |
 | [The tests and checkers that changed for 0.6.0](reviews/checker-review-0.6.0.md) | recorded |
 | [Review of the fault tests, checkers and models of 0.4.0](reviews/checker-review.md) | recorded |
 | [What the fixes of 0.6.0 cost](reviews/cost-of-the-0.6.0-fixes.md) | recorded |
