@@ -28,10 +28,10 @@ OPTIONS = SearchOptions(
 
 
 class Instance:
-    """Cell i belongs to operator `op{i}`."""
+    """Cell i belongs to operator `op{i}`, unless `owners` maps i to another number."""
 
     def __init__(self):
-        self.domains, self.edges = [], []
+        self.domains, self.edges, self.owners = [], [], {}
 
     def add_cell(self, domain, neighbours=()):
         self.edges += [(len(self.domains), each, DIFFERENT) for each in neighbours]
@@ -59,7 +59,7 @@ class Instance:
 
     def start_network(self, seed, options=OPTIONS, has_current=False):
         """With `has_current`, each cell is on the air on the first channel of its domain."""
-        owners = [f"op{index}" for index in range(len(self.domains))]
+        owners = [f"op{self.owners.get(index, index)}" for index in range(len(self.domains))]
         network = SearchNetwork(build_documents(owners, self.domains, self.edges), options, seed)
         for index, owner in enumerate(owners) if has_current else ():
             network.context_fields[owner] = {"preferred": {f"c{index}": self.domains[index][0]}}
@@ -102,7 +102,8 @@ def assert_separate_regions(instance, towns, seed):
 def test_two_towns_that_are_joined_by_hub_cells_stay_in_separate_regions(seed):
     instance, *towns = build_two_towns()
     for index in range(4):
-        instance.add_hub_cell((index, index + 1), [town[index] for town in towns], [(20, 21)] * 8)
+        hub = instance.add_hub_cell((2, 8), [], [(20, 21)] * 12)
+        instance.edges += [(hub, town[index], {"type": "separation", "distance": 4}) for town in towns]
     assert_separate_regions(instance, towns, seed)
 
 
@@ -113,13 +114,18 @@ def test_two_towns_with_constraints_between_them_stay_in_separate_regions(seed):
     assert_separate_regions(instance, towns, seed)
 
 
-def solve_blocked_town(seed, blocker_neighbour_count):
-    """The hub's cell must leave the town's channels, and three outside cells are on its only other one."""
+def build_blocked_town(blocker_count, blocker_neighbour_count):
+    """The hub's cell must leave the town's channels, and outside cells are on its only other one."""
     instance = Instance()
     hub = instance.add_cell((0, 50), instance.add_clique(9, range(9)))
-    for _ in range(3):
+    for _ in range(blocker_count):
         instance.add_hub_cell((50, 51), [hub], [(60,)] * blocker_neighbour_count)
-    network = instance.start_network(seed, has_current=True)
+    return instance
+
+
+def solve_blocked_town(seed, blocker_count=3, blocker_neighbour_count=0):
+    """Return the cell count of the cluster that solved the town, and the count of released edges."""
+    network = build_blocked_town(blocker_count, blocker_neighbour_count).start_network(seed, has_current=True)
     members, plans = record_regions(network)
     assert assert_central_verdict(network, 60.0) == "solved"
     (cluster,) = (each.region for each in plans.values() if each.is_cluster and each.phase is Phase.ADOPT)
@@ -127,13 +133,17 @@ def solve_blocked_town(seed, blocker_neighbour_count):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_a_cluster_takes_in_the_sparse_cells_that_make_it_unsatisfiable(seed):
-    assert solve_blocked_town(seed, blocker_neighbour_count=0) == (13, 0)
+def test_a_cluster_admits_the_sparse_cells_that_make_it_unsatisfiable(seed):
+    assert solve_blocked_town(seed) == (13, 0)
 
 
 @pytest.mark.parametrize("seed", range(2))
 def test_a_cluster_releases_the_hub_cells_that_make_it_unsatisfiable(seed):
     assert solve_blocked_town(seed, blocker_neighbour_count=12) == (10, 3)
+
+
+def test_a_hub_cell_in_a_cluster_releases_its_many_sparse_neighbours_and_invites_none():
+    assert solve_blocked_town(0, blocker_count=10) == (10, 10)
 
 
 def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
@@ -148,3 +158,27 @@ def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
     assert network.get_total("released_edge_count") > 0
     assert {len(members[region]) for region, plan in plans.items() if plan.round_number} >= {32}
     check_derivations(network)
+
+
+def test_a_duplex_partner_joins_a_cluster_without_support():
+    instance = Instance()
+    town = instance.add_clique(12, range(11))
+    partner = instance.add_hub_cell(range(100, 111), [], [(20, 21)] * 12)
+    instance.edges.append((town[0], partner, {"type": "offset", "distance": 100}))
+    instance.owners[partner] = town[0]
+    network = instance.start_network(0)
+    assert network.run(6.0) == "timeout"
+    (region,) = network.engines[f"op{town[0]}"]._attempt._list_regions()
+    assert region.plan.is_cluster
+    assert {cell.name for cell in region.cells} == {f"c{town[0]}", f"c{partner}"}
+
+
+def test_no_agent_keeps_a_record_of_a_region_that_has_ended():
+    network = build_blocked_town(blocker_count=3, blocker_neighbour_count=12).start_network(
+        0, has_current=True
+    )
+    records = [engine._attempt._neighbour_regions._regions for engine in network.engines.values()]
+    assert network.run(8.0) == "timeout"
+    assert sum(map(bool, records)) >= 13
+    assert network.run_until_idle(60.0)
+    assert not any(records)
