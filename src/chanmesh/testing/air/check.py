@@ -14,6 +14,6 @@ def check_air(log: AirLog | None) -> Iterator[str]:
     timeline = Timeline(log.epochs)
     yield from check_safety(log, timeline)
     if log.is_fault_free:
-        yield from StopChecker(timeline).check_log(log)
+        yield from StopChecker(log, timeline).check_log()
     if log.is_settled:
         yield from check_targets(log, timeline)

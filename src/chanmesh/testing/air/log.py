@@ -74,8 +74,8 @@ class AirLog:
     """In order of time."""
     losses: list[tuple[float, str]] = field(default_factory=list)
     """(time, operator) for each store that was lost or went back, and each revocation."""
-    saved_documents: dict[str, JsonObject] = field(default_factory=dict)
-    """Each operator's last one, which may not be in force."""
+    saves: dict[str, list[tuple[float, JsonObject]]] = field(default_factory=dict)
+    """(time, document) of each operator's saves, in order. They may not be in force."""
     frozen_operators: set[str] = field(default_factory=set)
     """Those whose agents have not regained their channels by the end."""
     withdrawn_channels: frozenset[int] = frozenset()

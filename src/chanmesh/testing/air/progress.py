@@ -53,10 +53,23 @@ def _is_on_cycle(start: Cell, possible: Channels, whole: set[str], timeline: Tim
     return False
 
 
+def _find_unbound_cells(log: AirLog, relations: EpochRelations, time: float) -> set[Cell]:
+    """Return the cells on which the document in force, or that saved at `time`, has an unbound constraint."""
+    bound = {key for key, each in relations.constraints.items() if each.removed_at is None}
+    return relations.unbound_cells.union(
+        (operator, constraint["cells"][0])
+        for operator, saves in log.saves.items()
+        for document in [document for saved_at, document in saves if saved_at <= time][-1:]
+        for name, constraint in document.get("constraints", {}).items()
+        if (operator, name, get_terms(constraint)) not in bound
+    )
+
+
 class StopChecker:
     """It needs agents that never restart, because a restart can leave a claim that no radio was told."""
 
-    def __init__(self, timeline: Timeline) -> None:
+    def __init__(self, log: AirLog, timeline: Timeline) -> None:
+        self._log = log
         self._timeline = timeline
         self._told: Channels = {}
         """The channels that each cell was on or was told, since it was last confirmed or told to go off."""
@@ -67,8 +80,8 @@ class StopChecker:
         self._hook_epochs: dict[str, int] = {}
         """For each operator with a hook: the epoch in which the hook first asked for a run."""
 
-    def check_log(self, log: AirLog) -> Iterator[str]:
-        for event in log.events:
+    def check_log(self) -> Iterator[str]:
+        for event in self._log.events:
             if isinstance(event, Order):
                 yield from self._check_order(event)
             elif isinstance(event, Confirmation):
@@ -112,7 +125,10 @@ class StopChecker:
         whole = {operator for operator, mode in self._modes.items() if mode == "whole"}
         return any(
             cell not in timeline.epochs[index].targets
-            or (cell not in self._confirmed and cell in timeline.relations[index].unbound_cells)
+            or (
+                cell not in self._confirmed
+                and cell in _find_unbound_cells(self._log, timeline.relations[index], order.time)
+            )
             or _is_on_cycle(cell, possible, whole, timeline, index)
             for index in range(timeline.get_index(order.epoch), timeline.get_index_at(order.time) + 1)
         )
@@ -120,14 +136,8 @@ class StopChecker:
 
 def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
     """Return the cells that lack consent, and that their agents' stores have never seen on the air."""
-    relations, loss_times = timeline.relations[-1], {operator: time for time, operator in sorted(log.losses)}
-    bound = {key for key, each in relations.constraints.items() if each.removed_at is None}
-    held = relations.unbound_cells.union(
-        (operator, constraint["cells"][0])
-        for operator, document in log.saved_documents.items()
-        for name, constraint in document.get("constraints", {}).items()
-        if (operator, name, get_terms(constraint)) not in bound
-    )
+    held = _find_unbound_cells(log, timeline.relations[-1], inf)
+    loss_times = {operator: time for time, operator in sorted(log.losses)}
     for event in log.events:
         if not (isinstance(event, Confirmation) or (isinstance(event, Tuning) and not event.epoch)):
             continue

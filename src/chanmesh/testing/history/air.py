@@ -54,7 +54,10 @@ def check_radios(history: HistoryIndex) -> Iterator[Violation]:
         list(_list_epochs(history)),
         events,
         losses=[(fault.at, name) for fault in faults for name in fault.lost_disks],
-        saved_documents={name: each.versions[-1].document for name, each in history.logs.items()},
+        saves={
+            name: [(version.invoked_at, version.document) for version in each.versions]
+            for name, each in history.logs.items()
+        },
         frozen_operators={
             name
             for name, epochs in history.epochs_without_channels.items()

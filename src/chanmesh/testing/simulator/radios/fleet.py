@@ -107,7 +107,9 @@ class Fleet:
         log.losses = [(fault.time, operator) for operator, fault in faults]
         log.losses += [(time, operator) for operator, times in history.revocations.items() for time in times]
         drivers = self._cluster.agents.items()
-        log.saved_documents = {name: convert_document(each.agent.document) for name, each in drivers}
+        for name, driver in drivers:  # After a loss, the present document may be an earlier one.
+            saves = [(each.time, each.revision.document) for each in history.saves.get(name, ())]
+            log.saves[name] = [*saves, (self._cluster.scheduler.now, convert_document(driver.agent.document))]
         log.frozen_operators = {name for name, each in drivers if each.agent.is_frozen}
         log.withdrawn_channels = history.band_plans[-1][1]
         excluded = (each for each in reversed(faults) if is_undetectable(history, *each))
