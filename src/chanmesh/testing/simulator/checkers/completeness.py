@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from itertools import combinations
 
 from chanmesh.checkers.neighbours import (
-    collect_link_entries,
+    is_removal,
     list_named_neighbours,
     list_shared_cells,
     list_withdrawn_cells,
@@ -84,7 +84,9 @@ def _names_fixed_member(snapshot: Snapshot, operator: str) -> bool:
 def _restrict_saved(snapshot: Snapshot, operator: str, is_strictest: bool = True) -> JsonObject:
     saved = snapshot.saved[operator]
     document = saved.strictest if is_strictest else saved.document
-    return restrict_document(document, snapshot.withdrawn, find_kept_channels(snapshot, operator))
+    return restrict_document(
+        document, snapshot.withdrawn, find_kept_channels(snapshot, operator, is_strictest)
+    )
 
 
 def _list_documents_in_force(snapshot: Snapshot, is_strictest: bool = True) -> dict[str, JsonObject]:
@@ -135,7 +137,7 @@ def _needs_frozen_vote(snapshot: Snapshot, operator: str, owners: set[str]) -> b
     if operator in snapshot.frozen or operator not in snapshot.states:
         return bool(peers)
     old = snapshot.states[operator].revision.document
-    return any(not collect_link_entries(saved, peer) <= collect_link_entries(old, peer) for peer in peers)
+    return any(not is_removal(old, saved, peer) for peer in peers)
 
 
 def _iterate_pending_sets(snapshot: Snapshot, operator: str) -> Iterator[tuple[str, ...]]:
