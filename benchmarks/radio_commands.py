@@ -49,7 +49,7 @@ async def wait_until_on_air(client: AgentClient, channel: int) -> None:
         await asyncio.sleep(0.005)
 
 
-async def measure_hub(stopwatch: Stopwatch, client: AgentClient, repeat_count: int) -> None:
+async def measure_hub(stopwatch: Stopwatch, client: AgentClient, repeat_count: int, directory: Path) -> None:
     epoch = (await client.wait_for_assignment(timeout_s=TIMEOUT_S)).epoch
     with stopwatch.measure("first_read_of_cells"):
         await client.radios.get_status()
@@ -63,7 +63,8 @@ async def measure_hub(stopwatch: Stopwatch, client: AgentClient, repeat_count: i
         await time_command(stopwatch, client, "confirm --all --epoch", f"confirm --all --epoch {epoch}")
         for line in COMMANDS:
             await time_command(stopwatch, client, line, line)
-    watch = await start_command(client, "watch", "--exec=true", "--confirm", "--per-cell")
+    state_option = f"--state={directory / 'watch.json'}"
+    watch = await start_command(client, "watch", "--exec=true", "--confirm", "--per-cell", state_option)
     try:
         for index in range(repeat_count + 1):
             channel = CHANNELS[index % len(CHANNELS)]
@@ -83,7 +84,7 @@ async def measure_scale(scale: int, repeat_count: int) -> dict[str, tuple[float,
         async with LocalCluster(documents, Path(directory), options, dedicated_groups=[[HUB]]) as cluster:
             await cluster.supervise(asyncio.wait_for(cluster.driver.solve("cold"), TIMEOUT_S))
             client = cluster.driver.get_agent_client(HUB)
-            await asyncio.wait_for(measure_hub(stopwatch, client, repeat_count), TIMEOUT_S)
+            await asyncio.wait_for(measure_hub(stopwatch, client, repeat_count, Path(directory)), TIMEOUT_S)
     return {
         path: (round(statistics.median(samples), 1), round(max(samples), 1))
         for path, samples in stopwatch.samples_ms.items()

@@ -45,7 +45,7 @@ run_command chanmesh diff
 print_heading "Each operator starts a hook, which retunes and confirms each cell once it is cleared"
 for operator in "${operators[@]}"; do
     select_operator "$operator"
-    chanmesh watch --exec true --confirm >/dev/null &
+    chanmesh watch --exec true --confirm --state "$temporary_directory/$operator.json" >/dev/null &
     watch_pids+=($!)
 done
 select_operator alder

@@ -2,12 +2,15 @@
 
 import json
 import logging
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
 
+from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.model.instructions import Confirmation, InstructionRequest
+from tests.support.control_plane import create_token
 from tests.support.cooperative import create_separation
 from tests.support.hook_radios import read_cell, wait_for_state
 from tests.support.live import WITHOUT_NINE, poll_until
@@ -157,6 +160,17 @@ def test_removed_cell_keeps_its_channel_until_it_is_confirmed_off(operators):
     assert read_cell(birch, "y") is None
 
 
+def test_cell_that_was_confirmed_off_is_cleared_again_whatever_its_current(live):
+    alder, birch = add_pair(live, [2])
+    birch.run_command("remove cell y --wait")
+    birch.run_command("confirm y --off")
+    alder.run_command("confirm x --channel 2")
+    birch.apply_document(cells={"y": {"channels": [2], "current": 2, "shared_with": ["alder"]}})
+    wait_for_state(birch, "y", "waiting", on_air=None, may_transmit=False)
+    alder.run_command("confirm x --channel 1")
+    wait_for_state(birch, "y", "retune_due", may_transmit=True)
+
+
 def test_client_polls_as_a_watcher_and_reports_each_cell(live):
     alder = live.add_operator("alder", cells={"x": {"channels": [1]}, "y": {"channels": [2]}})
 
@@ -190,6 +204,30 @@ def test_window_names_its_time_zone(live):
     assert "expected HH:MM-HH:MM" in alder.run_command("set x --window night", exit_code=2)
     alder.run_command("set x --window none")
     assert alder.read_json("get cells") == {"x": {"channels": [1]}}
+
+
+def test_cell_that_waits_for_the_window_of_another_names_the_remedy(live):
+    def format_window(start_hours):
+        start, end = (datetime.now(UTC) + timedelta(hours=start_hours + hours) for hours in (0, 2))
+        return f"{start:%H:%M}-{end:%H:%M} UTC"
+
+    cells = {
+        name: {"channels": [channel], "current": 9, "window": format_window(start_hours)}
+        for name, channel, start_hours in (("x", 1, -1), ("y", 2, 5))
+    }
+    alder = live.add_operator("alder", cells=cells)
+    request = InstructionRequest("whole", "hook", is_confirming=True)
+    alder.call_client(lambda client: client.radios.request_instructions(request))
+    assert "never overlap: x. With `chanmesh watch --per-cell`" in alder.run_command("get")
+
+
+def test_agent_with_a_replaced_key_clears_no_cell(live, operators):
+    token = live.run_coroutine(create_token(live.cooperative, "birch", is_replacement=True))
+    _, birch = operators
+    live.run_coroutine(join_cooperative(token, birch.directory.with_name("replacement")))
+    poll_until(lambda: birch.read_json("status")["state"] == "revoked")
+    assert "cells" not in birch.read_json("status")
+    assert "a new one" in birch.run_command("get instructions", exit_code=4)
 
 
 def test_operator_that_has_left_may_transmit_nowhere(operators):

@@ -457,6 +457,7 @@ def test_state_file_ahead_of_the_store_makes_the_cells_unknown(alder):
     ("options", "message"),
     [
         ("--exec true", "--exec needs --confirm"),
+        ("--exec true --confirm", "--confirm needs --state"),
         ("--exec ' ' --confirm", "--exec is empty"),
         ("--confirm", "only to --exec"),
         ("--per-cell", "only to --exec"),
@@ -495,7 +496,7 @@ def test_confirming_command_gets_what_a_notifier_was_told_and_the_notifier_follo
 
 def test_second_confirming_watch_is_refused_until_the_lease_of_the_first_ends(alder, monkeypatch):
     monkeypatch.setattr("chanmesh.agent.watchers.LEASE_TIMEOUT_S", 1.0)
-    line = f"watch --exec '{COMMAND}' --confirm --count 1"
+    line = f"watch --exec '{COMMAND}' --confirm --state second.json --count 1"
     with run_watch(alder), monkeypatch.context() as patch:
         wait_for_event(assignment={"x": 1})
         patch.setattr("chanmesh.cli.operator.watch_connection.TAKEOVER_TIMEOUT_S", 0.1)
@@ -533,6 +534,33 @@ def test_staleness_counts_from_before_a_restart_without_an_agent(alder):
     Path("watch.json").write_text(json.dumps(state | {"confirmed_at": state["confirmed_at"] - 600}))
     alder.run_command(line)
     assert [event.get("is_stale") for event in read_events()] == [None, True]
+
+
+def test_stale_event_repeats_no_channel_that_was_released_while_watch_was_stopped(live, alder):
+    alder.run_command("add cell w --channels 7 --wait")
+    with run_watch(alder):
+        wait_for_event(assignment={"w": 7, "x": 1})
+    set_channel(alder, "x", 4)
+    alder.run_command("remove cell w --wait")
+    alder.run_command("confirm x --channel 4")
+    alder.run_command("confirm w --off")
+    live.stop_coordinator()
+    event_count = len(read_events())
+    with run_watch(alder, options="--confirm --stale-after 1"):
+        wait_for_event(is_stale=True, changes={"w": [7, None], "x": [1, 4]})
+    assert [event["assignment"] for event in read_events()[event_count:]] == [{"x": 4}]
+
+
+def test_added_cell_gets_its_current_channel_only_once_the_neighbour_has_left_it(alder, birch):
+    birch.run_command("add cell u --channels 5,6 --current 5 --share-with alder --wait")
+    constraints = {"wu": {"type": "separation", "cells": ["w", "birch/u"], "distance": 1}}
+    with run_watch(alder):
+        wait_for_event(assignment={"x": 1})
+        alder.save_patch({"cells": {"w": {"channels": [5], "current": 5}}, "constraints": constraints})
+        wait_for_state(alder, "w", "waiting", may_transmit=False)
+        birch.run_command("confirm u --channel 6")
+        wait_for_state(alder, "w", "on_air")
+    assert ["sequence" in event for event in read_events() if "w" in event["assignment"]] == [True]
 
 
 def test_idle_cooperative_is_not_stale(alder):

@@ -125,7 +125,7 @@ class RadioService:
     def _find_refusal(self) -> str | None:
         """Return why the store's channels may not be in force, or None."""
         core, connectivity = self._runner.get_core(), self._get_connectivity()
-        if connectivity.coordinator == "revoked":
+        if connectivity.is_key_revoked:
             return f"the coordinator refuses this agent: {connectivity.reason}"
         if not core.is_ready and has_removal_marker(self._directory):
             return "the operator has left or was revoked, and no coordinator has confirmed a later revision"

@@ -10,7 +10,15 @@ from copy import copy
 from msgspec.structs import replace
 
 from chanmesh.clearance.groups import list_couplings
-from chanmesh.clearance.rows import CELL_PREFIX, HEADER_KEY, CellRow, Header, Instruction, Stage
+from chanmesh.clearance.rows import (
+    CELL_PREFIX,
+    HEADER_KEY,
+    REMOVED_PREFIX,
+    CellRow,
+    Header,
+    Instruction,
+    Stage,
+)
 from chanmesh.core.agent.committed_view import StateView
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.clearance import ClearanceMode
@@ -33,6 +41,8 @@ class OwnCells:
         self.is_stored = self._stored_header is not None
         self.header = copy(self._stored_header) or Header()
         self.rows = Table(transaction, CELL_PREFIX, str, CellRow)
+        self._removed = Table(transaction, REMOVED_PREFIX, str, bool)
+        """The removed cells. An old document adds one again with a `current` that is no longer true."""
         self.state = state or NO_STATE
         self.state_epoch = epoch
         """No later epoch has changed a target or a rule."""
@@ -121,9 +131,10 @@ class OwnCells:
         row, old_target = self.rows.get(cell), old.targets.get(cell)
         current = self.state.document.cells[cell].current if old_target is None else None
         if row is None and old_target is None:
-            return CellRow(current, self._wall_clock(), is_new=current is None)
+            return self._create_row(cell, current)
         row = replace(row or CellRow(old_target, self._wall_clock()), is_forced=False, peers=(), couplings=())
         if old_target is None:  # It is added again before its removal was confirmed.
+            self._removed.remove(cell)
             row = replace(row, manual_targets=_add_channels(row.manual_targets, current))
         elif old_target != row.confirmed and self.header.mode == "manual":
             row = replace(row, manual_targets=_add_channels(row.manual_targets, old_target))
@@ -131,8 +142,18 @@ class OwnCells:
             row = replace(row, unwitnessed_targets=_add_channels(row.unwitnessed_targets, old_target))
         if cell in self.state.targets:
             return row
+        self._removed.put(cell, True)
         couplings = tuple(each for each in list_couplings(old.document) if cell in each.cells)
         return replace(row, peers=tuple(old.peers_by_cell.get(cell, ())), couplings=couplings)
+
+    def _create_row(self, cell: str, current: int | None) -> CellRow:
+        if cell in self._removed:  # It was confirmed as off, so `current` is only a claim.
+            self._removed.remove(cell)
+            return CellRow(None, self._wall_clock(), is_new=True, manual_targets=_add_channels((), current))
+        # A hook tunes each cell that it is given, so it gets even `current` only in a cleared run.
+        needs_run = self.header.mode != "manual" and current == self.get_target(cell)
+        instructions = (Instruction(current, 0, 0, Stage.LOST),) if needs_run else ()
+        return CellRow(current, self._wall_clock(), is_new=current is None, instructions=instructions)
 
     def record_whole_epoch(self, epoch: int) -> None:
         self.header.whole_epoch, self.header.whole_targets = epoch, dict(self.state.targets)

@@ -10,6 +10,7 @@ from chanmesh.model.rules import Constraint
 PREFIX = "clearance/"
 HEADER_KEY = f"{PREFIX}header"
 CELL_PREFIX = f"{PREFIX}cell/"
+REMOVED_PREFIX = f"{PREFIX}removed/"
 PEER_PREFIX = f"{PREFIX}peer/"
 UNACKNOWLEDGED_PREFIX = f"{PREFIX}unacknowledged/"
 

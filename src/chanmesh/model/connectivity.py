@@ -24,6 +24,10 @@ class Connectivity(Struct, frozen=True):
     """Neighbour to the reason why there is no connection."""
 
     @property
+    def is_key_revoked(self) -> bool:
+        return self.coordinator in ("revoked", "replaced")
+
+    @property
     def is_removed(self) -> bool:
         """Whether the operator is out of force. It stays in force when only its key is replaced."""
         return self.coordinator == "revoked"

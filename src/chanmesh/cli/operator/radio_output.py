@@ -147,8 +147,17 @@ def list_warnings(radios: RadioStatus) -> Iterator[str]:
         yield f"Do not use the targets of these cells yet: {names}."
 
 
+def _awaits_own_window(cell: CellStatus) -> bool:
+    return cell.state == "scheduled" and any(each.cause == "own_cell" for each in cell.waiting_for)
+
+
 def list_next_steps(radios: RadioStatus) -> Iterator[str]:
-    """Yield what a person has to do, which is nothing while a confirming `watch` is connected."""
+    """Yield what a person has to do, which includes no retuning while a confirming `watch` is connected."""
+    if radios.mode == "whole" and (names := _list_cells(radios, _awaits_own_window)):
+        yield (
+            f"These cells also wait for the windows of your other cells, which may never overlap: {names}. "
+            "With `chanmesh watch --per-cell`, each needs only its own."
+        )
     if radios.watcher == "confirming":
         return
     if names := _list_cells(radios, lambda cell: cell.may_transmit and cell.state != "on_air"):

@@ -137,7 +137,11 @@ async def _run_until_first_ends(*starters: Callable[[], Awaitable[ExitCode]]) ->
 
 
 def _check_hook_options(
-    command: str | None, is_confirming: bool | None, is_per_cell: bool, stale_after_s: float | None
+    command: str | None,
+    is_confirming: bool | None,
+    is_per_cell: bool,
+    stale_after_s: float | None,
+    state_path: Path | None,
 ) -> None:
     if command is not None and not command.strip():
         raise click.UsageError("--exec is empty, so its success would confirm channels that no radio has")
@@ -148,6 +152,10 @@ def _check_hook_options(
         )
     if command is None and (is_confirming is not None or is_per_cell or stale_after_s is not None):
         raise click.UsageError("--confirm, --no-confirm, --per-cell and --stale-after apply only to --exec")
+    if is_confirming and state_path is None:
+        raise click.UsageError(
+            "--confirm needs --state FILE, so that a restarted `watch` waits for the commands of the last one"
+        )
 
 
 @click.command("watch")
@@ -184,7 +192,12 @@ def _check_hook_options(
     metavar="SECONDS",
     help="Tell COMMAND when no coordinator has confirmed the channels for this long.",
 )
-@click.option("--state", "state_path", type=FILE, help="Record each delivery here, and resume after it.")
+@click.option(
+    "--state",
+    "state_path",
+    type=FILE,
+    help="Record each delivery here, and resume after it. --confirm needs it.",
+)
 @add_json_option
 @pass_client
 async def watch_command(
@@ -204,7 +217,7 @@ async def watch_command(
     With --exec, the command gets a channel only once no other cell can still be on a conflicting one. If it
     fails, the old channel stays reserved, and the retuning is repeated.
     """
-    _check_hook_options(command, is_confirming, is_per_cell, stale_after_s)
+    _check_hook_options(command, is_confirming, is_per_cell, stale_after_s, state_path)
     async with lock_state_file(state_path) if state_path else contextlib.nullcontext() as lock_descriptor:
         initial = WatchState(client.operator, after or 0, {})
         stored = load_state(state_path, client.operator) if state_path else None

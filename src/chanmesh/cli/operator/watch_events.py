@@ -128,7 +128,7 @@ def _select_channel(cell: CellStatus, delivered: int | None, is_confirming: bool
     if delivered in cell.claims:
         return delivered
     # A waiting cell that the command has never been given stays absent.
-    return cell.on_air if delivered is not None or cell.on_air == cell.target else None
+    return None if delivered is None else cell.on_air
 
 
 def build_report(
@@ -165,11 +165,31 @@ def build_report(
 
 
 def build_unconfirmed_report(
-    state: WatchState, verdict: Verdict, plan: BandPlan | None, busy_cells: Collection[str]
+    state: WatchState, verdict: Verdict, instructions: Instructions | None, busy_cells: Collection[str]
 ) -> Delivery:
-    """Return the event that repeats the delivered channels, for an agent that gives none."""
-    assignment = {name: channel for name, channel in state.assignment.items() if name not in busy_cells}
-    return Delivery(verdict, state.epoch, assignment, {}, plan)
+    """Return the event that repeats the delivered channels, apart from those that were released since."""
+    delivered = {name: channel for name, channel in state.assignment.items() if name not in busy_cells}
+    if instructions is None:
+        return Delivery(verdict, state.epoch, delivered, {}, None)
+    assignment, status = dict(delivered), instructions.status
+    for name, channel in delivered.items() if status.sequence >= state.sequence else ():
+        cell = status.cells.get(name)
+        if cell is not None and (cell.state == "unknown" or channel in cell.claims):
+            continue
+        if cell is not None and cell.on_air is not None:
+            assignment[name] = cell.on_air
+        elif cell is not None or _has_removed_cell(instructions, state, name):
+            del assignment[name]
+    changes = compare_assignments(delivered, assignment)
+    return Delivery(verdict, state.epoch, assignment, changes, instructions.band_plan)
+
+
+def _has_removed_cell(instructions: Instructions, state: WatchState, name: str) -> bool:
+    """A store that has gone back lacks cells too, so the result must be later than the delivery."""
+    result = instructions.result
+    if result is None or result.channels is None:
+        return False
+    return result.epoch > state.epoch and name not in result.channels
 
 
 def build_removal(state: WatchState, reason: str, instructions: Instructions | None) -> Delivery:

@@ -9,6 +9,7 @@ import contextlib
 import time
 from collections import deque
 from dataclasses import dataclass
+from math import inf
 
 from msgspec.structs import replace
 
@@ -28,6 +29,8 @@ MAX_COMMAND_COUNT = 16
 """The number of commands that execute at once with --per-cell."""
 FIRST_OBSERVATION_TIMEOUT_S = 3.0
 """How long the first run waits for a coordinator, so that its event has a confirmed status."""
+FIRST_REPLY_TIMEOUT_S = 5.0
+"""The state file may have channels that were released since, which only the agent knows."""
 REPORT_BACKOFF = Backoff(1.0, 60.0)
 MAX_TIMER_INTERVAL_S = 1.0
 STALE_CHECK_COUNT = 4
@@ -57,6 +60,8 @@ class HookDriver:
         """A coordinator has answered since this process started."""
         self._instructions: Instructions | None = None
         """The agent's last reply. None if it predates the end of a command."""
+        self._first_reply_deadline = inf
+        """Until this monotonic time, an `unconfirmed` report waits for the agent's first reply."""
         self._is_stop_confirmed = False
         """The agent's next reply follows the confirmation of `WatchState.stopped_cells`."""
         self._queue: deque[Delivery] = deque()
@@ -85,6 +90,7 @@ class HookDriver:
         """Return after `run_count` deliveries, with a failure if one of them failed."""
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._wake.wait(), FIRST_OBSERVATION_TIMEOUT_S)
+        self._first_reply_deadline = time.monotonic() + FIRST_REPLY_TIMEOUT_S
         try:
             while self._queue or not self._is_count_reached:
                 self._queue_report()
@@ -147,12 +153,15 @@ class HookDriver:
     def _get_timeout_s(self) -> float | None:
         """The wall clock can jump, so a deadline is checked at least every `MAX_TIMER_INTERVAL_S`."""
         delays = [self._failed_report[1] - time.monotonic()] if self._failed_report else []
+        if self._first_reply_deadline > time.monotonic():
+            delays.append(self._first_reply_deadline - time.monotonic())
         if self._options.stale_after_s:
             delays.append(self._confirmed_at + self._options.stale_after_s - time.time())
         return min((MAX_TIMER_INTERVAL_S, *(delay for delay in delays if delay > 0))) if delays else None
 
     def _receive_instructions(self, instructions: Instructions) -> None:
         self._instructions, run = instructions, instructions.run
+        self._first_reply_deadline = -inf
         if self._is_stop_confirmed:
             self._is_stop_confirmed = False
             self._state_file.save_state(replace(self._state, stopped_cells=()))
@@ -252,10 +261,9 @@ class HookDriver:
             return None
         verdict = self._find_verdict()
         if self._loss is not None or self._is_stale():
-            if not state.assignment:
+            if not state.assignment or time.monotonic() < self._first_reply_deadline:
                 return None
-            plan = instructions.band_plan if instructions else None
-            report = watch_events.build_unconfirmed_report(state, verdict, plan, busy_cells)
+            report = watch_events.build_unconfirmed_report(state, verdict, instructions, busy_cells)
         elif instructions is None or state.stopped_cells or not self._has_confirmed_cells(instructions):
             return None
         else:
