@@ -16,6 +16,7 @@ from chanmesh.search.outbox import Outbox
 from tests.support.cooperative import Cooperative
 from tests.support.overfull_instances import OVERFULL_BUILDERS, build_raster, build_separation, relax_instance
 from tests.support.protocol_exercise import EAGER_SEARCH, create_documents, exercise_protocol
+from tests.support.radios import RadioCooperative, create_cell_document
 from tests.support.random_instances import DIFFERENT, build_clique, build_documents
 from tests.support.search_network import EAGER_SPACES
 from tests.support.wire_audit import (
@@ -82,6 +83,17 @@ def save_refuted_link(cooperative, operator, peer):
     cooperative.run_for(5)
 
 
+def swap_channels_on_the_air():
+    """b then states that its radio is on an earlier channel, which a has to acknowledge."""
+    first, second = scale_channel(1), scale_channel(2)
+    cooperative = RadioCooperative(
+        create_cell_document("a", [first], differs_from="b"), create_cell_document("b", [second, first], "a")
+    )
+    cooperative.move_cell("a", second)
+    cooperative.get_clearance("b").confirm_channels({"x": second})
+    cooperative.run_for(1)
+
+
 def list_unrecorded(audit, cooperative):
     """Return the (owner, cell, receiver) whose owner counts fewer channels than the receiver was sent."""
     records = {operator: driver.agent.get_disclosure() for operator, driver in cooperative.agents.items()}
@@ -108,6 +120,7 @@ def test_every_message_names_only_held_values_and_nothing_of_a_rule(audit):
     cooperative = Cooperative(*clique, agent_options=AgentOptions(search=search), is_solved=False)
     cooperative.cluster.leader.request_solve(is_cold=True)
     cooperative.run_for(10)
+    swap_channels_on_the_air()
     assert audit.leaks == []
     expected = {"SealedEnd", "interval literal", "translated blocks"} | {
         name

@@ -39,7 +39,7 @@ class Content(Enum):
     OWN_VALUES = auto()
     """Values that the sender's cell has held on the link."""
     OWN_CLAIMS = auto()
-    """Channels that the sender's cell may be on. `tests/clearance/test_privacy.py` checks them."""
+    """Values that the sender's cell has held on the link, and may still be on."""
     RECEIVER_VALUES = auto()
     """Values that the receiver has sent."""
     LINK_ENDS = auto()
@@ -253,6 +253,8 @@ class WireAudit:
                     self.shown[sender, cell, receiver].add(channel)
                     if channel not in self._held[sender, receiver][cell]:
                         self.leaks.append((sender, receiver, name, channel))
+                numbers -= self._list_held(sender, receiver)
+            elif content is Content.OWN_CLAIMS:
                 numbers -= self._list_held(sender, receiver)
             elif content is Content.RECEIVER_VALUES:
                 numbers -= self._list_held(receiver, sender)
