@@ -10,7 +10,7 @@ demo: install
 	bash examples/demo.sh
 
 test: install test-tools
-	$(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 8
+	$(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 12 --dist worksteal
 
 lint: install
 	$(BIN)/ruff check .

@@ -94,7 +94,7 @@ groups:
         annotations:
           summary: "Members may transmit on withdrawn channels. Run `chanmesh cooperative members --condition {{ $labels.condition }}`."
       - alert: ChanmeshRetuningOverdue
-        expr: time() - min(chanmesh_coordinator_overdue_retuning_timestamp_seconds) > 3600
+        expr: time() - min(chanmesh_coordinator_overdue_retuning_timestamp_seconds > 0) > 3600
         labels: {severity: warning}
         annotations:
           summary: A shared cell has not left its old channel for over an hour. `chanmesh cooperative status` names the members.

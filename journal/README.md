@@ -16,6 +16,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A band plan does not test private cells](decisions/band-plan-privacy.md) | built |
 | [Blocked or refuted](decisions/blocked-or-refuted.md) | adopted |
 | [One meaning for a channel number](decisions/channel-numbers.md) | adopted |
+| [Clearance: no start into a conflict](decisions/clearance.md) | built |
 | [Client paths: what a patch costs at a hub](decisions/client-paths.md) | adopted |
 | [Why cold solves are slower than in 0.2.0](decisions/cold-solve-time.md) | adopted |
 | [A cold solve that survives its members](decisions/cold-solves.md) | adopted |
@@ -32,6 +33,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The cost of a frame](decisions/frames.md) | adopted |
 | [Workloads that are not planted](decisions/hard-regions.md) | adopted |
 | [The runtime around the core](decisions/host-cost.md) | adopted |
+| [Checkers that follow from the clients and the faults](decisions/independent-checkers.md) | built |
 | [Three-transmitter products and a guard distance](decisions/intermodulation.md) | adopted |
 | [Joint attempts that do not replace a change's own](decisions/joint-attempts.md) | adopted |
 | [One verdict for each owner of a joint proof](decisions/joint-verdicts.md) | adopted |
@@ -99,6 +101,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Review of the dependencies' contracts and of the defaults](reviews/dependency-review.md) | recorded |
 | [Design review](reviews/design-review.md) | recorded |
 | [Performance of release 0.2.0](reviews/performance-0.2.0.md) | recorded |
+| [Review of the tests that the recovery redesign deleted or rewrote](reviews/test-review-0.7.0.md) | done |
 | [Old failures that had no test](reviews/untraced-failures.md) | recorded |
 
 ## bugs/checkers
@@ -402,7 +405,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A cold solve retuned an offline member](bugs/recovery/cold-solve-retunes-offline-member.md) | fixed |
 | [A cold solve stalled in an audit whose participant was revoked](bugs/recovery/cold-solve-stalls-in-audit.md) | fixed |
 | [Consent to an offline member cannot be withdrawn from an unverified link](bugs/recovery/consent-pinned-on-unverified-link.md) | partly fixed |
-| [A contradictory change stays `blocked` instead of being refuted](bugs/recovery/contradiction-through-lost-cell-stays-blocked.md) | open |
+| [A contradictory change stays `blocked` instead of being refuted](bugs/recovery/contradiction-through-lost-cell-stays-blocked.md) | fixed |
 | [A new cooperative started at feature level 5 once its directories were copied](bugs/recovery/copied-new-cooperative-starts-at-level-5.md) | fixed |
 | [A registry that was detected as a copy accepted a used token](bugs/recovery/copied-registry-accepts-used-token.md) | fixed |
 | [A neighbour's copy undid a decision from after the loss](bugs/recovery/copy-undoes-later-decision.md) | fixed |

@@ -105,8 +105,8 @@ def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
         ),
         (
             "overdue_retuning_timestamp_seconds",
-            "When the first of those cells became overdue.",
-            min((each.since for each in status.overdue.values()), default=None),
+            "When the first of those cells became overdue, or 0 if none is.",
+            min((each.since for each in status.overdue.values()), default=0),
         ),
         (
             "stalled_attempts",
