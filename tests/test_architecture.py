@@ -18,7 +18,8 @@ ALLOWED_IMPORTS = {
     "collector": set(),
     "model": {"errors", "limits"},
     "checkers": {"errors"},
-    "testing.history": {"errors", "checkers"},
+    "testing.air": {"checkers"},
+    "testing.history": {"errors", "checkers", "testing.air"},
     "search": FOUNDATION | {"wire.fields", "wire.search"},
     "wire": FOUNDATION,
     "core.timeline": {"core.transaction"},
@@ -33,6 +34,7 @@ ALLOWED_IMPORTS = {
     | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
     "core.leader": UTILITIES
     | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
+    "clearance": CORE | {"core.agent.committed_view"},
     "migration": CORE
     | {
         "core.agent",
@@ -43,7 +45,8 @@ ALLOWED_IMPORTS = {
         "search.derivation",
     },
     "net": FOUNDATION | {"wire"},
-    "client": FOUNDATION | {"net.http_client"},
+    "radio_client": FOUNDATION,
+    "client": FOUNDATION | {"net.http_client", "radio_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
     "control_protocol": CORE | {"net"},
     "control_client": CORE | {"control_protocol", "net"},
@@ -58,6 +61,7 @@ ALLOWED_IMPORTS = {
     },
     "agent": CORE
     | {
+        "clearance",
         "core.agent",
         "core.consent",
         "core.recovery",
@@ -69,7 +73,16 @@ ALLOWED_IMPORTS = {
     },
     "testing.held_leader": {"core.leader", "model.result", "wire.control"},
     "testing.simulator": CORE
-    | {"testing.held_leader", "core", "search", "checkers", "testing.workloads", "net.conditions"},
+    | {
+        "testing.air",
+        "testing.held_leader",
+        "clearance",
+        "core",
+        "search",
+        "checkers",
+        "testing.workloads",
+        "net.conditions",
+    },
     "testing.launcher": FOUNDATION
     | {
         "agent.directory",
@@ -82,6 +95,7 @@ ALLOWED_IMPORTS = {
         "coordinator",
         "core.leader.status",
         "net",
+        "testing.air",
         "testing.held_leader",
         "testing.decision_log",
         "testing.history",
@@ -114,7 +128,7 @@ UNRESTRICTED = {
     "testing.stored_results",
     "testing.stuck_disk",
 }
-SANS_IO_PACKAGES = ("search", "wire", "core")
+SANS_IO_PACKAGES = ("search", "wire", "core", "clearance")
 IO_MODULES = {
     "aiohttp",
     "asyncio",

@@ -47,6 +47,20 @@ and the clients' replies. None is decided from an agent's store.
 | `operator/*` stands for a refuted neighbour's constraints while the two ends share no key. Once all are online, that neighbour must be frozen. | Both | It errs towards `incomplete`. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. It need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
 
+## The checker of the air
+
+P13 grants these through the limits in [the clearance page](../../docs/clearance.md#limits). The author of clearance wrote `testing/air`, and it has had no second reader.
+
+| Exemption | Grant |
+| --- | --- |
+| A constraint that bound after the instruction's epoch, or that any later epoch lacks. | An instruction is not recalled. |
+| The other cell took a later epoch's target without being cleared. | P13 speaks of what an agent tells a radio. |
+| The constraint of a removed cell, if either operator has lost a store or been revoked since the removal. | A lost store forgets removed cells. |
+| Any start after an undetectable rollback of either operator's store. In a history, that is any silent rollback in a run that also loses the registry. | E2 |
+| A cell stays off if it declares an unbound constraint, and was not confirmed on the air since its last loss. | The second sentence of P13 |
+| A cell misses its target if that is withdrawn, or its operator or a neighbour is frozen. So do the late cells of its operator, and those that a constraint ties to them. | P12, and a frozen member reports nothing. |
+| A cell that goes off is checked for a cycle only in runs without failures and restarts. | A failed run leaves claims that no radio has used. |
+
 ## What is not checked exactly
 
 | Case | Effect |

@@ -157,6 +157,7 @@ def test_demo(tmp_path):
     assert "harbour" in completed.stdout
     first_epoch = int(re.findall(r"Epoch (\d+) is solved", completed.stdout)[0])
     assert f"Epoch {first_epoch + 1}: solved" in completed.stdout
+    assert re.search(r"^harbour +2 +2 +on_air +yes", completed.stdout, re.MULTILINE)
     assert list_processes(tmp_path) == []
 
 

@@ -15,6 +15,7 @@ from chanmesh.agent.api.backend import FrozenError
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.mirror.sync import Mirror
 from chanmesh.agent.protections import get_committed_values
+from chanmesh.agent.radio_service import RadioService
 from chanmesh.agent.reads import add_durable_state, establish_read, list_durable_retunings, read_result
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.writes import (
@@ -87,6 +88,7 @@ class AgentService:
     ) -> None:
         self.operator = runner.operator
         self.token = token
+        self.radios = RadioService(runner, self.get_band_plan, get_connectivity, directory)
         self._runner = runner
         self._directory = directory
         self._get_connectivity = get_connectivity

@@ -26,7 +26,8 @@ from chanmesh.testing.workloads.files import read_changes, read_scenario, write_
 _OUTPUT_FILE = click.Path(dir_okay=False, writable=True, path_type=Path)
 _POSITIVE = NumberRange(0, 1e9, min_open=True)
 
-_SEED_MODES = ("faults", "losses", "held", "liveness")
+_FAULT_MODES = ("faults", "losses", "held", "liveness")
+_SEED_MODES = (*_FAULT_MODES, "radios")
 
 
 @click.command(context_settings={"show_default": True})
@@ -62,6 +63,7 @@ _SEED_MODES = ("faults", "losses", "held", "liveness")
 @click.option("--losses", is_flag=True, help="With --seeds: lose disks and the registry beside outages.")
 @click.option("--held", is_flag=True, help="With --seeds: go on editing the documents that are refuted.")
 @click.option("--liveness", is_flag=True, help="With --seeds: keep faults, and time unrelated changes.")
+@click.option("--radios", is_flag=True, help="With --seeds: retune radios, and check what is on the air.")
 @click.option(
     "--sweep", is_flag=True, help="With --seeds: run every sequence of up to three losses for each."
 )
@@ -97,7 +99,7 @@ def simulate_command(
     elif seeds is not None:
         _reject_flags(flags.keys() - {*_SEED_MODES, "processes", "trace", "report"}, "--seeds")
         if flags["liveness"]:
-            _reject_flags({"faults", "losses", "held"}, "--liveness")
+            _reject_flags({"faults", "losses", "held", "radios"}, "--liveness")
         _run_seeds(parse_seed_range(seeds), options, flags)
 
 
@@ -181,13 +183,14 @@ def _run_seeds(seeds: range, agent_options: AgentOptions, flags: dict[str, Any])
     with Console(stderr=True).status("starting") as display:
         summary = run_seeds(
             seeds,
-            any(flags[name] for name in _SEED_MODES),
+            any(flags[name] for name in _FAULT_MODES),
             agent_options,
             process_count,
             trace,
             lambda count: display.update(f"{count} of {len(seeds)} seeds"),
             flags["liveness"],
             flags["losses"],
+            flags["radios"],
             flags["held"],
         )
     _print_report(summary.build_report(), flags["report"])

@@ -27,6 +27,7 @@ _COUNTER_NAMES = (
     "promotion_count",
     "region_count",
     "region_join_count",
+    "released_edge_count",
     "solver_call_count",
     "solver_count",
     "space_import_count",
@@ -104,6 +105,7 @@ class SearchEngine:
 
     def begin_attempt(self, context: AttemptContext, now: float) -> None:
         self._problem.set_initial_channels(context.preferred)
+        self._problem.update_retune_costs(now + context.clock_offset_s)
         assignment = Assignment(self._problem, self._peer_weights)
         scope = AttemptScope(
             self._operator, assignment, self._weight, context, self._options, self.counters, self._seed

@@ -56,6 +56,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             saved_epoch=saved_epoch,
             has_record=not record.state_epoch or operator in registry.shared_records,
             is_certain=registry.is_certain(operator),
+            certainty_epoch=registry.certainty_epoch,
             record=registry.shared_records.find_record(operator) if session.sync.requests_record else None,
             relaxed_revisions=attempts.relaxed_solutions.list_solved_revisions(operator),
             naming_peers=tuple(registry.list_members_naming(operator))

@@ -15,6 +15,7 @@ from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.counters import collect_counters
 from chanmesh.testing.simulator.history import History
 from chanmesh.testing.simulator.liveness import CHANGE_TIMEOUT_S, LivenessRun
+from chanmesh.testing.simulator.radios.run import RadioRun
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scenario import summarize_latencies
 from chanmesh.testing.simulator.seed_run import SeedRun
@@ -84,12 +85,15 @@ def run_seed(
     trace: Trace | None = None,
     is_liveness: bool = False,
     has_losses: bool = False,
+    has_radios: bool = False,
     has_held_saves: bool = False,
 ) -> Outcome:
     arguments = (seed, has_faults, agent_options, trace)
-    return check_run(
-        LivenessRun(*arguments) if is_liveness else SeedRun(*arguments, has_losses, has_held_saves)
-    )
+    if has_radios and not (has_losses or has_held_saves):
+        return check_run(RadioRun(*arguments))
+    if is_liveness:
+        return check_run(LivenessRun(*arguments))
+    return check_run(SeedRun(*arguments, has_losses, has_radios, has_held_saves))
 
 
 def check_run(run: Run) -> Outcome:
@@ -127,6 +131,7 @@ def run_seeds(
     on_progress: Callable[[int], None] = lambda seed_count: None,
     is_liveness: bool = False,
     has_losses: bool = False,
+    has_radios: bool = False,
     has_held_saves: bool = False,
 ) -> Summary:
     summary, started_at = Summary(), perf_counter()
@@ -137,6 +142,7 @@ def run_seeds(
         trace=trace,
         is_liveness=is_liveness,
         has_losses=has_losses,
+        has_radios=has_radios,
         has_held_saves=has_held_saves,
     )
     for seed, outcome in zip(seeds, map_over_processes(run, seeds, process_count), strict=True):

@@ -4,6 +4,7 @@ import { saveChange } from "./changes.js";
 import { createButton, createFigures, createNote, renderContent } from "./common/dom.js";
 import { formatCount, formatNames, formatWaitingFor } from "./common/format.js";
 import { AGENT_STATES, SECTION_NOUNS, UNBOUND_CAUSES, UNVERIFIED_ADVICE } from "./common/glossary.js";
+import { listRadioWarnings } from "./radios.js";
 import { LARGE_REQUEST } from "./state.js";
 
 const describeEntry = (key) => key.replace(/^(\w+)\./, (_, section) => `${SECTION_NOUNS[section]} `);
@@ -12,7 +13,9 @@ const isPartial = (revision, held = {}) => Object.values(held).some((number) => 
 function describeResult(result, status) {
   if (!result) {
     return [
-      status.state !== "revoked" && "The agent cannot establish the latest epoch with the coordinator.",
+      status.state !== "revoked" &&
+        !status.is_frozen &&
+        "The agent cannot establish the latest epoch with the coordinator.",
       status.last_known &&
         `Epoch ${status.epoch} is the last known, and a later one may have moved your cells.`,
     ];
@@ -21,6 +24,8 @@ function describeResult(result, status) {
   const [unbound, held] = [new Set(status.unbound), Object.keys(result.held ?? {})];
   const excluded = (result.excluded ?? []).filter((name) => !unbound.has(name));
   return [
+    result.outside_band_plan &&
+      `Still on a channel that the band plan has withdrawn: ${formatNames(result.outside_band_plan)}.`,
     result.saved_revision && `Revision ${result.saved_revision} is saved and waits for an epoch.`,
     result.status === "unsatisfiable" && `Revision ${result.revision} is unsatisfiable.`,
     result.assignment && held.length && refutedCount && "There is no room for what you accepted.",
@@ -31,6 +36,7 @@ function describeResult(result, status) {
         : `Use the channels of revision ${inForce.revision}, which stay in force.`),
     !inForce &&
       !result.assignment &&
+      !status.is_frozen &&
       (status.solved_revision
         ? `Revision ${status.solved_revision} stays in force, but the agent does not know its channels.`
         : "No channels are in force."),
@@ -52,6 +58,7 @@ function describeAgent(status) {
       `No session with the coordinator (${coordinator.replace("_", " ")})${reason ? `: ${reason}` : ""}.`,
     status.waiting_for.length && `Waiting for ${formatWaitingFor(status.waiting_for)}.`,
     status.needs_replacement && "The agent is frozen. Restore a newer backup, or apply the whole document.",
+    status.is_frozen && !status.needs_replacement && "The agent is frozen until its new document is in force.",
     status.mirror_error && `Saves are refused, because ${status.mirror_error}.`,
     ...status.pending_protections,
     ...status.band_plan_violations,
@@ -78,14 +85,14 @@ function createRevertButton(session, status) {
   );
 }
 
-export function renderSummary({ status, result, isStale }, session) {
+export function renderSummary({ status, result, radios, isStale }, session) {
   const verdict = result?.status ?? (status.last_known ? "unconfirmed" : "unknown");
   const assigned = result?.held ? status.solved_revision : result?.revision;
   const revisionInForce = result?.assignment ? assigned : result?.in_force?.revision;
   const meaning = AGENT_STATES[status.state].replaceAll("`", "");
   const notes = isStale
     ? ["No channels are shown, because they may have changed. The rest of this page may be out of date."]
-    : [...describeResult(result, status), ...describeAgent(status)];
+    : [...describeResult(result, status), ...describeAgent(status), ...listRadioWarnings(radios)];
   renderContent(
     "summary",
     createFigures([

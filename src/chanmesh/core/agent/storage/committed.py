@@ -20,6 +20,7 @@ from chanmesh.core.agent.link.state import (
     compute_link_digest,
     has_same_effect,
 )
+from chanmesh.core.agent.storage.commit_feed import CommitFeed, OwnState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import (
@@ -66,6 +67,7 @@ class CommittedState:
         self.header = header or Header(FORMAT_VERSION, random_bytes(RECOVERY_KEY_BYTES))
         self._stored_header = copy(header)
         self.links = Table(transaction, LINK_PREFIX, str, Link)
+        self.feed = CommitFeed()
         self.candidates = Table(transaction, VOTE_PREFIX, bytes.fromhex, Candidate)
         self.tracker = StoreTracker(transaction, stamps, self.header.secret, is_empty=header is None)
         self.draft_ends = DraftEnds(transaction)
@@ -333,6 +335,14 @@ class CommittedState:
             for link in self.links.values()
         )
 
+    def get_own_state(self) -> OwnState | None:
+        """Return the state in force, also while the leader has yet to compare it after a gap."""
+        is_held = self.header.state_epoch and self.tracker.is_intact and self.held_revision.number
+        return OwnState(self.index, self.header.values) if is_held else None
+
+    def close_epoch(self, epoch: int) -> None:
+        self.feed.close_epoch(epoch, self.get_own_state(), self.links)
+
     def take_changes(self) -> tuple[dict[str, None], bool]:
         """Return the peers whose links have changed since the last call, and whether the own state has."""
         changes = (self._changed_peers, self._is_state_changed)
@@ -396,6 +406,7 @@ class CommittedState:
             link = replace(link, own=self.find_own_end(peer) or link.own)
         if (previous := self.links.get(peer)) is not None:
             self._disclosure.on_link_replaced(peer, previous, link)
+        self.feed.add_link(peer, previous)
         if link is not None and (link.state or not link.is_empty):
             self.links.put(peer, link)
         else:

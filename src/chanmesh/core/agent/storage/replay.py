@@ -107,6 +107,7 @@ class LogReplayer:
         committed.reset_state(NO_REVISION, {})
         committed.set_listing(Listing())
         committed.header.refuted = NO_REVISION
+        committed.close_epoch(first_epoch)
 
     def _apply_entry(self, entry: LogEntry, update: Update) -> None:
         committed, header, recovery = self._committed, self._committed.header, self._recovery
@@ -139,6 +140,7 @@ class LogReplayer:
         is_recorded = update.stamp == header.stamp and update.stamp_epoch < entry.epoch
         if header.gap is None or (committed.is_in_force and is_recorded and not update.is_diverged):
             self._record_result(self._build_result(entry.epoch, tuple(moves), entry.refuted_count))
+        committed.close_epoch(entry.epoch)
 
     def _apply_links(self, entry: LogEntry) -> None:
         committed = self._committed

@@ -1,0 +1,187 @@
+"""All that `chanmesh.clearance` sees of an agent. Nothing here changes an epoch, a vote or a result."""
+
+from collections.abc import Iterator, Mapping
+from functools import cached_property
+from typing import NamedTuple
+
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.link.state import Link, LinkState, map_values
+from chanmesh.core.agent.storage.commit_feed import OwnState
+from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.model.document import Document
+from chanmesh.model.rules import Constraint
+from chanmesh.model.terms import have_same_terms
+from chanmesh.search.interface import BoundConstraint
+
+__all__ = ["BoundConstraint", "Commit", "CommittedView", "LinkView", "StateView"]
+
+
+class StateView(NamedTuple):
+    """An operator's state in force."""
+
+    targets: Mapping[str, int]
+    document: Document
+    peers_by_cell: Mapping[str, list[str]]
+
+
+class LinkView:
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self.is_verified = not link.state
+        self.has_whole_log = link.state is not LinkState.UNVERIFIED
+        """The log since `CommittedView.certainty_epoch` has each change of the peer's end."""
+        self.own_cells = link.own.declaration.cells
+
+    @cached_property
+    def peer_targets(self) -> dict[str, int]:
+        return map_values(self._link.peer)
+
+    @cached_property
+    def constraints(self) -> list[BoundConstraint]:
+        return bind_constraints(self._link.own.declaration, self._link.peer.declaration)
+
+    def has_same_peer_end(self, other: "LinkView") -> bool:
+        return self._link.peer == other._link.peer and self.has_whole_log == other.has_whole_log
+
+
+class Commit(NamedTuple):
+    epoch: int
+    state: StateView | None
+    links: list[tuple[str, LinkView | None, LinkView | None]]
+    """(peer, previous link, link) for each link that `epoch` has changed."""
+
+
+def _view_state(state: OwnState | None) -> StateView | None:
+    return state and StateView(state.values, state.declarations.document, state.declarations.peers_by_cell)
+
+
+def _view_link(link: Link | None) -> LinkView | None:
+    return None if link is None else LinkView(link)
+
+
+class CommittedView:
+    def __init__(self, context: AgentContext, session: LeaderSession) -> None:
+        self.operator = context.operator
+        self._context = context
+        self._committed = context.committed
+        self._session = session
+        self._taken = (self._committed.header.values, self._committed.index)
+        self._compared: tuple[DeclarationIndex, DeclarationIndex] | None = None
+        self._compared_revision = context.revisions.saved
+
+    @property
+    def applied_epoch(self) -> int:
+        return self._committed.header.applied_epoch
+
+    @property
+    def is_current(self) -> bool:
+        """Whether a state is in force, and a leader has found since the start that this store holds it."""
+        return self._is_answered and self._committed.is_in_force
+
+    @property
+    def is_absent(self) -> bool:
+        """Whether a leader has found since the start that this member has no state in force."""
+        return self._is_answered and self.is_store_intact and not self._committed.header.state_epoch
+
+    @property
+    def _is_answered(self) -> bool:
+        return bool(self._session.id) and self._committed.header.gap is None
+
+    @property
+    def is_store_intact(self) -> bool:
+        """False from a restore, or from evidence that the store is old, at least until the next step."""
+        return self._committed.tracker.is_intact
+
+    @property
+    def certainty_epoch(self) -> int:
+        """The log may lack epochs before this one, which the neighbours have applied."""
+        return self._session.certainty_epoch
+
+    @property
+    def has_request_for_leader(self) -> bool:
+        """Whether the agent's next step sends a request to the leader."""
+        return self._session.is_sync_requested and self._session.is_connected
+
+    @property
+    def settings_version(self) -> object:
+        """Changes with the saved document and with the band plan."""
+        return self._context.revisions.saved, self._committed.restrictions.plan_version
+
+    def is_outside_band_plan(self, channel: int) -> bool:
+        plan = self._committed.restrictions.plan
+        return plan is not None and not plan.has_channel(channel)
+
+    @property
+    def saved_document(self) -> Document:
+        return self._context.revisions.saved_document
+
+    def get_state(self) -> StateView | None:
+        return _view_state(self._committed.get_own_state())
+
+    def get_link(self, peer: str) -> LinkView | None:
+        return _view_link(self._committed.links.get(peer))
+
+    def list_linked_peers(self) -> list[str]:
+        return list(self._committed.links)
+
+    def take_commits(self) -> list[Commit]:
+        """Return the changes since the last call. One outside the log is dated by the applied epoch."""
+        committed = self._committed
+        feed, (values, index) = committed.feed, self._taken
+        is_changed = values is not committed.header.values or index is not committed.index
+        if not (feed.entries or is_changed or feed.has_open_changes):
+            return []
+        committed.close_epoch(self.applied_epoch)
+        entries, feed.entries, self._taken = feed.entries, [], (committed.header.values, committed.index)
+        return [
+            Commit(epoch, _view_state(state), [(peer, _view_link(a), _view_link(b)) for peer, a, b in links])
+            for epoch, state, links in entries
+        ]
+
+    # The constraints that the saved document or the one in force declares
+
+    def _get_indexes(self) -> tuple[DeclarationIndex, DeclarationIndex]:
+        return self._committed.index, self._committed.get_index(self._context.revisions.saved)
+
+    def take_redeclared_peers(self) -> list[str]:
+        """Return the peers whose declarations have changed since the last call."""
+        previous, saved = self._compared, self._context.revisions.saved
+        if previous and previous[0] is self._committed.index and saved == self._compared_revision:
+            return []
+        self._compared, self._compared_revision = self._get_indexes(), saved
+        if previous is None:
+            return [peer for index in self._compared for peer in index.declarations]
+        return [
+            peer for a, b in zip(previous, self._compared, strict=True) for peer in b.find_changed_peers(a)
+        ]
+
+    def list_declared_peers(self, cell: str) -> list[str]:
+        return [peer for index in self._get_indexes() for peer in index.peers_by_cell.get(cell, ())]
+
+    def iterate_unbound(self, peer: str, link: LinkView | None) -> Iterator[tuple[str, Constraint]]:
+        """Yield the own constraints on `peer` whose terms do not bind on `link`, from both documents."""
+        bound = {each.name: each.constraint for each in link.constraints if each.is_own} if link else {}
+        for index in self._get_indexes():
+            declaration = index.declarations.get(peer)
+            for name, constraint in declaration.constraints if declaration else ():
+                if not have_same_terms(bound.get(name), constraint):
+                    yield name, constraint
+
+    # The only effects
+
+    def request_catch_up(self) -> None:
+        """The next step asks the leader for the latest epoch."""
+        self._session.request_catch_up()
+
+    def report_overdue(self, cell_count: int, since: int) -> None:
+        """Tell the leader `Sync.overdue`, if it has changed."""
+        if self._session.overdue != (cell_count, since):
+            self._session.overdue = (cell_count, since)
+            self._session.request_sync()
+
+    def record_disclosure(self, peer: str, cell: str, channel: int) -> dict[str, bytes]:
+        """Return the rows that must be durable before `peer` is shown `channel`. Call it between steps."""
+        self._context.disclosure.add_channel(peer, cell, channel)
+        return self._context.transaction.take_disclosure_writes()
