@@ -1,16 +1,18 @@
 """Chooses what a refuted revision has to hold, so that none of the proofs against it holds on the rest.
 
 Each proof's core costs the newest unit that it uses. A move off a withdrawn channel is held only if the core
-uses no unit. In the end, each held unit is needed: with it alone released, the variant has one of the cores.
+uses no unit. In the end, each held unit is needed: with it alone released, the variant has one of the cores,
+or loses a protection.
 """
 
 from collections.abc import Callable, Collection, Iterator, Sequence
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
+from chanmesh.core.agent.held.protections import Protection
 from chanmesh.core.agent.held.units import Unit
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Document, split_reference
-from chanmesh.model.entries import EntryKey, split_entry_key
+from chanmesh.model.entries import EntryKey, find_entry, split_entry_key
 from chanmesh.model.restrictions import BAND_PLAN_RULE_PREFIX
 
 _MOVE_NUMBER = -1
@@ -27,10 +29,12 @@ class HoldChooser:
         saved: Document,
         units: Sequence[Unit],
         outside_cells: Collection[str],
+        protections: Sequence[Protection],
         build_index: IndexBuilder,
     ) -> None:
         """`outside_cells` are those whose channels in force the band plan lacks."""
         self._in_force, self._saved, self._build_index = in_force, saved, build_index
+        self._protections = protections
         self._units = {key: unit for unit in units for key in unit.keys}
         self._moves = {cell: Unit(_MOVE_NUMBER, False, (cell,)) for cell in outside_cells}
         self._constraint_keys: dict[str, list[EntryKey]] = {}
@@ -87,8 +91,28 @@ class HoldChooser:
         keys = sorted(key for unit in closure if unit.number != _MOVE_NUMBER for key in unit.keys)
         return keys, sorted(unit.keys[0] for unit in closure if unit.number == _MOVE_NUMBER)
 
+    def _iterate_removing_keys(self, index: DeclarationIndex) -> Iterator[EntryKey]:
+        """Yield the entries in force by which the terms bind that the variant with `index` loses."""
+        for protection in self._protections:
+            peer = protection.peer
+            for bound in protection.list_lost(index):
+                yield f"constraints.{bound.name}" if bound.is_own else f"accepted.{peer}/{bound.name}"
+                if not bound.is_own:
+                    yield f"cells.{bound.own_cell}"
+                    yield from self._constraint_keys.get(peer, ())
+
+    def _protect_terms(self, units: Collection[Unit]) -> tuple[dict[Unit, None], DeclarationIndex]:
+        """Return `units` with those that would remove a protection without them, and that variant's index."""
+        closure = self._add_dependents(units)
+        while True:
+            index = self._build_index(*self._split_units(closure))
+            keys = (key for key in self._iterate_removing_keys(index) if find_entry(self._in_force, key))
+            if not (added := {self._units[key] for key in keys if key in self._units}.difference(closure)):
+                return closure, index
+            closure = self._add_dependents([*closure, max(added)])
+
     def _list_contained(self, cores: Sequence[UnsatCore], units: Collection[Unit]) -> list[int]:
-        index = self._build_index(*self._split_units(units))
+        _, index = self._protect_terms(units)
         return [position for position, core in enumerate(cores) if core.is_contained_in(index)]
 
     def choose_held(self, cores: Sequence[UnsatCore]) -> tuple[list[EntryKey], list[str]] | None:
@@ -111,4 +135,4 @@ class HoldChooser:
             is_only_cause = [each for each in candidates[held[unit]] if each in closure] == [unit]
             if not is_only_cause and not self._list_contained(cores, held.keys() - {unit}):
                 del held[unit]
-        return self._split_units(held)
+        return self._split_units(self._protect_terms(held)[0])

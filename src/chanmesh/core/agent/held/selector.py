@@ -18,6 +18,7 @@ from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.band_plan_moves import needs_shared_move
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.choice import HoldChooser
+from chanmesh.core.agent.held.protections import iterate_protections
 from chanmesh.core.agent.held.variants import (
     build_trial_index,
     build_variant,
@@ -110,7 +111,10 @@ class VariantSelector:
         outside = committed.restrictions.find_withdrawn(committed.header.values)
         # `CompletionSelector` adds the deferred members afterwards, since their entries may be in the proofs.
         revision = replace(revisions.saved, deferred=in_force.deferred, suspended=in_force.suspended)
-        chooser = HoldChooser(base, saved, units, outside, partial(self._build_index, revision))
+        protections = list(
+            iterate_protections(committed.index, committed.get_index(revisions.saved), committed.links)
+        )
+        chooser = HoldChooser(base, saved, units, outside, protections, partial(self._build_index, revision))
         if (choice := chooser.choose_held(cores)) is None:
             return None
         keys, kept_cells = choice

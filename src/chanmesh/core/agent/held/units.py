@@ -50,10 +50,17 @@ def _iterate_reduced_peers(keys: Iterable[EntryKey], in_force: Document, saved: 
 def _split_acceptances(
     number: int, keys: set[EntryKey], in_force: Document, saved: Document
 ) -> Iterator[Unit]:
-    """An acceptance stays with its save if it may replace other consent, which would otherwise end alone."""
+    """An acceptance stays with its save if that may end other consent, or gives its cell other channels.
+
+    Otherwise that consent would end alone, or the cell would take a channel that the acceptance forbids.
+    """
     reduced, remaining = set(_iterate_reduced_peers(keys, in_force, saved)), set(keys)
     for section, name in map(split_entry_key, sorted(keys)):
-        if section == "accepted" and split_reference(name)[0] not in reduced:
+        if section != "accepted" or split_reference(name)[0] in reduced:
+            continue
+        cell = saved.accepted[name].cells[0]
+        is_relisted = cell not in in_force.cells or in_force.cells[cell].domain != saved.cells[cell].domain
+        if not (is_relisted and f"cells.{cell}" in keys):
             acceptance = remaining.intersection((f"accepted.{name}", f"declined.{name}"))
             remaining -= acceptance
             yield Unit(number, True, tuple(sorted(acceptance)))
