@@ -276,3 +276,13 @@ def test_acceptance_that_replaces_standing_consent_is_held_with_its_save():
     assert (result.status, sorted(result.held)) == ("unsatisfiable", ["accepted.a/b", "cells.x"])
     assert not cooperative.read_latest("a").unbound
     cooperative.check_promises()
+
+
+def test_undone_save_is_no_longer_named_beside_another_held_one():
+    cooperative = create_pair()
+    second = {"cells": {"x": {"channels": [2]}}}
+    assert save_patches(cooperative, "a", CONTRADICTION, second, NEW_CELL).held == TYPO_ENTRIES | {
+        "cells.x": 1
+    }
+    assert save_patches(cooperative, "a", {"cells": {"x": {"channels": [1]}}}).held == TYPO_ENTRIES
+    cooperative.check_promises()

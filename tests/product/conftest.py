@@ -2,6 +2,7 @@ import os
 
 import pytest
 
+from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.model.parsing import parse_document
 from tests.support.api_backend import DOCUMENT, MemoryBackend, serve_backends
 from tests.support.live import LiveCooperative
@@ -33,3 +34,9 @@ def live(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with LiveCooperative(tmp_path) as live:
         yield live
+
+
+@pytest.fixture
+def without_variants(monkeypatch):
+    """Every save after a refuted one stays pending, as it does while the rest of the revision is blocked."""
+    monkeypatch.setattr(VariantSelector, "select_variant", lambda *_: None)

@@ -6,7 +6,7 @@ from tests.support.cooperative import CONTRADICTION, create_separation
 from tests.support.live import LiveCooperative
 
 
-def test_both_ends_list_the_terms_that_bind_behind_a_refuted_acceptance(tmp_path):
+def test_both_ends_list_the_terms_that_bind_behind_a_refuted_acceptance(tmp_path, without_variants):
     with LiveCooperative(tmp_path) as live:
         b = live.add_operator(
             "b", cells={"y": {"channels": [5]}}, accepted={"a/k": create_separation("y", "a/x", 4)}

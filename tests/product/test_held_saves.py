@@ -15,7 +15,7 @@ from tests.support.browser import (  # noqa: F401
     shared_browser,
     wait_for_text,
 )
-from tests.support.cooperative import create_separation
+from tests.support.cooperative import CONTRADICTION, create_separation
 from tests.support.live import poll_until
 
 WITHOUT_FOUR_TO_SIX = [{"first": 0, "last": 3}, {"first": 7, "last": 20}]
@@ -147,3 +147,41 @@ def test_acceptor_reverts_only_its_held_acceptance(live):
     juniper.run_command("revert --wait")
     assert juniper.get_result().assignment == {"j": 5, "other": 7}
     assert fir.read_json("status")["unbound"] == ["nj"] and not fir.get_result().excluded
+
+
+def test_withdrawal_and_acceptance_after_a_refuted_save_are_not_reported_as_pending(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    birch = live.add_operator("birch", cells={"y": {"channels": [2]}})
+    birch.save_patch({"constraints": {"k": create_separation("y", "alder/x")}}, exit_code=5)
+    alder.save_patch(CONTRADICTION, exit_code=3)
+    assert "not in force" not in alder.run_command("accept birch k")
+    assert birch.get_result().status == "solved"
+    assert "still holds" not in alder.run_command("decline birch k")
+    assert birch.get_result().unbound == ("k",)
+
+
+def test_withdrawal_that_shares_an_entry_with_the_held_save_still_holds(operators):
+    alder, birch = operators
+    alder.save_patch(
+        CONTRADICTION | {"cells": CONTRADICTION["cells"] | {"x": {"retune_cost": 2}}}, exit_code=3
+    )
+    assert "still holds" in alder.run_command("unshare x birch --force", exit_code=4)
+    assert birch.get_result().unbound == ()
+
+
+def test_new_cell_without_room_stays_off_the_air_and_its_incumbent_goes_on(live):
+    juniper = live.add_operator("juniper", cells={"J": {"channels": [5], "current": 5}})
+    fir = live.add_operator("fir", cells={"other": {"channels": [9], "current": 9}})
+    patch = {"cells": {"N": {"channels": [5]}}, "constraints": {"nj": create_separation("N", "juniper/J")}}
+    fir.save_patch(patch, exit_code=5)
+    juniper.run_command("accept fir nj --wait", exit_code=5)
+    assert "nj (there is no room for it" in fir.run_command("get", exit_code=5)
+    cell = fir.read_json("get instructions", exit_code=None)["cells"]["N"]
+    assert (cell["state"], cell["may_transmit"]) == ("needs_consent", False)
+    juniper.run_command("add cell other --channels 7 --wait", exit_code=5)
+    assert juniper.get_result().assignment == {"J": 5, "other": 7}
+
+    fir.run_command("add cell N --channels 5-6 --replace")
+    poll_until(lambda: [each.get_result().status for each in (fir, juniper)] == ["solved"] * 2)
+    poll_until(lambda: fir.read_json("get instructions", exit_code=None)["cells"]["N"]["may_transmit"])
+    assert fir.get_result().assignment["N"] == 6

@@ -110,7 +110,7 @@ def test_each_unbound_constraint_has_its_own_cause(browser, live):
     constraints = {name: create_separation("x", f"{name}/x") for name in (*peers, "mistyped")}
     alder.apply_document(exit_code=5, cells={"x": {"channels": [1]}}, constraints=constraints)
     peers["declined"].run_command("decline alder --wait")
-    peers["refuted"].run_command("accept alder --wait", 3)
+    peers["refuted"].run_command("accept alder --wait", 5)
     expected = {**{cause: [cause] for cause in UNBOUND_CAUSES}, "absent": ["absent", "mistyped"]}
     poll_until(lambda: alder.read_json("status")["unbound_causes"] == expected)
     open_page(browser, alder)

@@ -8,9 +8,11 @@ from chanmesh.cli.operator import changes
 from tests.support.cooperative import CONTRADICTION
 from tests.support.live import poll_until
 
+LOCKING_CONTRADICTION = CONTRADICTION | {"cells": CONTRADICTION["cells"] | {"x": {"locked": 1}}}
+
 
 @pytest.fixture
-def operators(live):
+def operators(live, without_variants):
     """alder/x = 1 has accepted birch's constraint k. alder's saved revision is refuted."""
     alder = live.add_operator("alder", cells={"x": {"channels": [1, 2, 3], "current": 1}})
     birch = live.add_operator("birch", cells={"y": {"channels": [2]}})
@@ -170,8 +172,7 @@ def test_revert_keeps_a_deferred_constraint_that_only_a_reverted_lock_contradict
     birch.stop_agent()
     alder.start_agent()
     alder.run_command("add constraint k x birch/y --distance 1 --wait", exit_code=5)
-    alder.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(CONTRADICTION))
-    alder.run_command("lock x", exit_code=None)
+    alder.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(LOCKING_CONTRADICTION))
     birch.start_agent()
     core = alder.host.runners["alder"].core
     poll_until(
@@ -193,8 +194,7 @@ def test_revert_drops_a_deferred_constraint_that_is_refuted_without_the_lock_too
     birch.stop_agent()
     alder.start_agent()
     alder.run_command("add constraint k x birch/y --distance 1 --wait", exit_code=5)
-    alder.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(CONTRADICTION))
-    alder.run_command("lock x", exit_code=None)
+    alder.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(LOCKING_CONTRADICTION))
     birch.start_agent()
     core = alder.host.runners["alder"].core
     poll_until(

@@ -35,7 +35,7 @@ def test_unknown_mirror_of_a_consented_constraint_needs_confirmation(live, monke
     ("kind", "command"),
     [("standing", "unshare x b --keep-constraints --force"), ("mirrored", "remove constraint j --force")],
 )
-def test_withdrawal_behind_a_refuted_revision_exits_with_4(live, kind, command):
+def test_withdrawal_behind_a_refuted_revision_exits_with_4(live, without_variants, kind, command):
     a, b = add_neighbours(live, kind)
     b.run_command("patch - --wait", stdin=DECLARATION)
     a.run_command("patch - --wait --force", 3, json.dumps(CONTRADICTION))
@@ -77,7 +77,7 @@ def test_repeat_of_a_write_names_what_it_dropped_also_after_a_restart(live):
     assert a.call_client(replace_document) == first
 
 
-def test_acceptance_behind_a_refuted_revision_is_reported(live):
+def test_acceptance_behind_a_refuted_revision_is_reported(live, without_variants):
     a, b = add_neighbours(live, "mirrored")
     b.run_command("patch - --wait", 5, json.dumps({"constraints": {"far": create_separation("y", "a/x", 2)}}))
     a.run_command("patch - --wait --force", 3, json.dumps(CONTRADICTION))

@@ -25,7 +25,7 @@ MARKED_REASON = "the store is new or restored, and has reached no coordinator ye
 UNBOUND_CAUSES = {
     "waiting": "the neighbour has not consented yet",
     "declined": "the neighbour has declined these terms",
-    "refuted": "it or the neighbour's consent is part of an unsatisfiable change",
+    "refuted": "there is no room for it, or it or its consent is part of another unsatisfiable change",
     "unverified": "the neighbour is offline or unverified, so its consent is unknown",
     "absent": "the operator is not a member (check the spelling), or is offline without channels",
 }

@@ -18,6 +18,8 @@ def _find_document(history: HistoryIndex, operator: str, epoch: int) -> JsonObje
     version = history.logs[operator].find_version(
         decided.revision, history.decisions.revision_times[decided.identifier]
     )
+    if decided.variant:
+        version = history.find_variant(operator, decided)
     if version is None:
         return None
     return remove_neighbours(version.document, decided.deferred) if decided.deferred else version.document

@@ -119,7 +119,9 @@ class VariantSelector:
             return None
         keys, kept_cells = choice
         has_released_unit = len(keys) < sum(len(unit.keys) for unit in units)
-        if not (has_released_unit or needs_shared_move(committed, kept_cells)):
+        # Results name the held entries of the variant in force, also those that a later save has undone.
+        has_undone_entry = (last := revisions.find_variant(in_force)) and last.held.keys() - keys
+        if not (has_released_unit or has_undone_entry or needs_shared_move(committed, kept_cells)):
             return None
         revision = store_variant(self._context, revision, self._build_variant(keys, kept_cells), True)
         named = committed.get_index(revision.completed).declarations
