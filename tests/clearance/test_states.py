@@ -114,6 +114,26 @@ def test_swap_waits_for_the_window_with_both_cells_on_the_air():
     assert cooperative.get_air() == {"a": 2, "b": 1}
 
 
+@pytest.mark.parametrize(
+    ("patch", "expected"),
+    [
+        ({"cells": {"x": {"window": CLOSED_WINDOW}}}, "scheduled"),
+        ({"constraints": {"k": create_separation("x", "b/x")}}, "waiting"),
+    ],
+)
+def test_instruction_to_a_person_is_valid_only_while_the_cell_is_clear(patch, expected):
+    documents = create_cell_document("a", [1]), create_cell_document("b", [2, 3], "a")
+    cooperative = RadioCooperative(*documents, a="absent", b="absent")
+    cooperative.move_cell("a", 2)
+    clearance = cooperative.get_clearance("a")
+    clearance.finish_run(clearance.issue_run("per_cell", ()).sequence, "delivered")
+    assert cooperative.get_cell("a").may_transmit
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(5)
+    cell = cooperative.get_cell("a")
+    assert (cell.state, cell.may_transmit, cell.claims) == (expected, False, (1, 2))
+
+
 def test_cell_that_is_off_starts_outside_its_window():
     cooperative = RadioCooperative(create_cell_document("a", [1], current=None, window=CLOSED_WINDOW))
     assert cooperative.get_air() == {"a": 1}

@@ -111,6 +111,12 @@ class Gate:
                 edges.add((each.operator, each.cell, cell))
         return frozenset(edges)
 
+    def _is_recalled(self, cell: str) -> bool:
+        """A person may act days later, when the window has closed or a new constraint binds."""
+        return self._cells.rows[cell].stage is Stage.DELIVERED and (
+            cell in self._openings or any(each.cause == "channel" for each in self._iterate_blockers(cell))
+        )
+
     def describe_cell(self, cell: str, has_stop: bool) -> CellStatus:
         """With `has_stop`, `cell` must go off although it has a target."""
         row, target = self._cells.rows.get(cell), self._cells.get_target(cell)
@@ -121,7 +127,7 @@ class Gate:
         claims = tuple(sorted(row.collect_claims()))
         is_told = row.stage in (Stage.RUNNING, Stage.DELIVERED)
         must_stop = target is None or has_stop or (is_told and row.last_channel is None)
-        if is_told and row.last_channel == target:
+        if is_told and row.last_channel == target and not self._is_recalled(cell):
             return CellStatus(
                 "retune_due", target, row.confirmed, not must_stop, must_stop, (), row.since, None, claims
             )
