@@ -5,11 +5,13 @@ import shutil
 import sqlite3
 import threading
 from contextlib import closing
+from unittest.mock import AsyncMock
 
 import pytest
 
 from chanmesh.agent.api.metrics import render_metrics
 from chanmesh.agent.mirror.file import MirrorFile
+from chanmesh.agent.writes import DocumentWriter
 from chanmesh.errors import InputError, UndecidedError
 from chanmesh.model.clearance import RetuningCounts
 from tests.support.cooperative import create_separation
@@ -241,3 +243,14 @@ def test_mirror_has_the_certificate_of_a_rotation(live, alder, tmp_path):
     assert (alder.directory / "identity.pem").read_bytes() == identity
     alder.start_agent()
     assert alder.read_json("get")["assignment"] == {"harbour": 1}
+
+
+def test_repeat_of_an_interrupted_write_waits_for_the_mirror(alder, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:  # A request ends with its connection, at any of its waits.
+        patch.setattr(DocumentWriter, "_sync_mirror", AsyncMock())
+        alder.run_command("add cell vault --channels 5")
+    assert "No change" in alder.run_command("add cell vault --channels 5 --replace")
+    lose_disk(alder, tmp_path)
+    alder.run_command("restore second-disk/mirror --recovery-key key")
+    alder.start_agent()
+    assert "vault" in alder.read_json("get cells")

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from chanmesh.agent import consent, protections
 from chanmesh.agent.api.backend import FrozenError
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.mirror.sync import Mirror
+from chanmesh.agent.mirror.sync import Mirror, MirrorError
 from chanmesh.agent.protections import get_committed_values
 from chanmesh.agent.radio_service import RadioService
 from chanmesh.agent.reads import add_durable_state, establish_read, list_durable_retunings, read_result
@@ -197,11 +197,22 @@ class AgentService:
         return self._runner.get_core().build_cell_disclosures()
 
     async def get_document(self) -> tuple[int, Document]:
-        """Return the latest revision and its document, once that revision is durable."""
+        """Return the latest revision and its document, once that revision is durable.
+
+        A write that was interrupted has not waited for the mirror. Its repeat finds nothing left to save.
+        """
         core = self._runner.get_core()
         revision, document = core.saved_revision, core.document
         if self._runner.has_unsynced_request:
             await self._runner.wait_until_durable()
+        mirror = self._mirror
+        if (
+            mirror is not None
+            and not mirror.error
+            and revision > (mirror.copy.revision if mirror.copy else 0)
+        ):
+            with contextlib.suppress(MirrorError):  # The status then has the error.
+                await mirror.sync()
         return revision, document
 
     async def get_document_in_force(self) -> tuple[int, Document]:

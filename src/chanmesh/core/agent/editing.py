@@ -118,6 +118,8 @@ class DocumentEditor:
             changes = list(guards.find_draft_changes(diff, document.cells, draft.unanswered, draft.is_exact))
             if "accepted" in edit.kept_sections and not draft.is_exact:
                 changes += guards.find_inherited_acceptances(diff)
+            # An old store can have acknowledged a withdrawal before it learned that it was old.
+            changes += self._find_repeats(self._diff_edit(document))
         changes += guards.find_dropped_decisions(saved, document)
         if edit.defers_offline and agent.is_frozen:
             changes.append(DEFERRAL_WARNING)
@@ -197,13 +199,17 @@ class DocumentEditor:
             is_strict = edit.is_replacement or not has_current_links  # A file can withdraw by omission.
             stale_peers = self._find_stale_peers({grant.peer for grant in diff.dropped}, has_current_links)
             changes += guards.find_unbindings(diff, document.cells if is_strict else (), stale_peers)
-        for cell, peer in self.withdrawals.find_repeats(diff):
-            message = f"shares {cell!r} with {peer} again, after that consent was withdrawn"
-            changes.append(ConsentChange("reshare", message))
+        changes += self._find_repeats(diff)
         if edit.is_replacement:
             linked = {grant for grant in diff.dropped if grant.peer in self._agent.links}
             changes += guards.find_removed_cells(diff._replace(dropped=linked), document.cells, "drop")
         return changes
+
+    def _find_repeats(self, diff: GrantDiff) -> list[ConsentChange]:
+        return [
+            ConsentChange("reshare", f"shares {cell!r} with {peer} again, after that consent was withdrawn")
+            for cell, peer in self.withdrawals.find_repeats(diff)
+        ]
 
     def _find_stale_peers(self, peers: set[str], has_current_links: bool) -> set[str]:
         """Return those of `peers` that may have a constraint in force which the links lack."""
