@@ -13,7 +13,7 @@ and the clients' replies. None is decided from an agent's store.
 | Exclusion | Checker | Applies when | Excuses |
 | --- | --- | --- | --- |
 | E1 | Both | A disk goes back past a save, and no read that began after its acknowledgement had ended. In the simulator, no epoch had covered it either. | That save may vanish, with its locks and withdrawals. |
-| E2 | Simulator | A store goes back silently, and the registry lacks a change of that member that the store lacks too. The member gave no channels between the two faults. The registry's copy has no revision in force that the store lacks. | The lost saves may vanish. The member's channels from before the fault are not protected, and its own moves are not compared with them. It may be frozen and listed at any later time. Its saves have no required earlier terms. |
+| E2 | Simulator | A store goes back silently, and the registry lacks a change of that member that the store lacks too. The member gave no channels between the two faults. The registry's copy has no revision in force that the store lacks. | The lost saves may vanish. The member's channels from before the fault are not protected, and its own moves are not compared with them. Until it is frozen, or all its links are verified after the last fault, it may be frozen and listed, and its saves have no required earlier terms. |
 | E2 | History | A store goes back silently and the registry is lost, and the member gave no channels between the two. | The lost saves may vanish. |
 | X3 | Simulator | The member is frozen without a certain record or without its key, and the neighbour's disk was lost since it last verified the link, or either was revoked. | Earlier terms on that neighbour may bind or not. |
 | X3 | Simulator | Saves that were never in force are lost with a disk. | Earlier terms that only some of those saves have may bind or not. |
@@ -42,8 +42,10 @@ and the clients' replies. None is decided from an agent's store.
 | A refutation rests on a lock or a band plan that was lifted since. Once all agents are up, it must hold on the present ones. | Both | P3: "does not stay refuted". |
 | An agent saves its document again under a higher number, to leave a withdrawn channel or to pass a number that another disk has used. | Both | The document must stay the same. |
 | An epoch suspends an unverified link of a revision in force. The oracle must find a contradiction. | Simulator | P12: the result says so. |
-| A silently old store that is frozen takes a document, and asks again once a leader has shown it its age. | Simulator | It saves in a partition, like any unmarked store (P4). |
+| A silently old store that is frozen takes a document, and asks again once a leader has shown it its age. That document may change consent without a prompt, if no epoch covers it. | Simulator | It saves in a partition, like any unmarked store (P4), and cannot know the later consent. |
 | An epoch of an old registry still has a refutation of its backup, and counts it in `refuted_count`. The owner has neither reported since nor answered `unsatisfiable`. | Simulator | It is no new decision. The checkers judged it in the epoch that made it. |
+| A frozen member applies its document again with `--defer-offline`. The oracle of blocked changes must first accept its state, on the history up to then. | Both | P6: frozen neighbours can wait for each other. |
+| An operator has no document, because a cell of its file has only withdrawn channels and the agent refused it. | Simulator | The band plan |
 | `operator/*` stands for a refuted neighbour's constraints while the two ends share no key. Once all are online, that neighbour must be frozen. | Both | It errs towards `incomplete`. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. It need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
 
@@ -65,6 +67,7 @@ and the clients' replies. None is decided from an agent's store.
 | A history lacks an operator's result for an epoch. | Its revision is bounded by its other results, and `chaos run` takes the one that the leader logged. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. It does not check that member's feed, or `unbound` towards it. |
 | A history has a frozen member. | It checks only that its disk was replaced, and not whether it could have resumed. It takes earlier terms from all writes, so X3 can give a false report. |
+| A cell is on a withdrawn channel in a history. | Its result need not list it in `outside_band_plan` before the final nightly run. |
 | A withdrawal is not in force in a history. | The history does not check its pin. |
 | A neighbour gave no result for the last epoch, or has no revision in force. | A history does not check the consent listings of its constraints. |
 | A what-if in a history is undecided, or is refuted without its new cell. | It is only counted. |

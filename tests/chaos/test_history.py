@@ -14,6 +14,7 @@ from chanmesh.testing.history.format import (
     Audit,
     Blocked,
     Decision,
+    Deferral,
     DocumentRead,
     Fault,
     Frozen,
@@ -289,6 +290,22 @@ def test_change_is_blocked_only_if_it_needs_a_lost_member_to_move(lost_history, 
     report = check_history(events)
     assert [text in each.message for each in report.violations] == [True] * bool(text)
     assert report.counts.get("confirmed_blocked_count", 0) == (not text)
+
+
+@pytest.mark.parametrize(("waiting_for", "is_reported"), [(("b",), False), ((), True)])
+def test_deferral_needs_a_change_that_was_rightly_blocked(lost_history, waiting_for, is_reported):
+    lost_history["deferral"] = Deferral(12, [Blocked(12, "a", 2, 2, waiting_for)])
+    lost_history["later"] = build_write("a", 13, "second", BOTH, 3)
+    messages = [each.message for each in check_history(lost_history.values()).violations]
+    assert any("is blocked by" in each for each in messages) == is_reported
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_cell_is_outside_the_band_plan_only_on_a_withdrawn_channel(history, is_withdrawn):
+    events = [history["initial_a"], history["initial_b"], *[Withdrawal(0, 0.5, 3)] * is_withdrawn]
+    events.append(build_read("a", 1, 1, 1, {"x": 2, "y": 3}, status="incomplete", outside_band_plan=["y"]))
+    messages = [each.message for each in check_history(events).violations]
+    assert any("as outside the band plan" in each for each in messages) != is_withdrawn
 
 
 def test_contradictory_change_is_not_blocked_by_a_lost_member(lost_history):

@@ -8,9 +8,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from chanmesh.core.agent import Agent
 from chanmesh.core.agent.attempt import pins, vote_builder
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.change import ChangeScheduler
+from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.consent import guards
@@ -45,6 +47,21 @@ def take_every_record_for_certain(monkeypatch):
         return original(self, replace(update, is_certain=True))
 
     wrap_method(tracker.StoreTracker, "check_update", check_update)(monkeypatch)
+
+
+def freeze_intact_store(monkeypatch):
+    is_due = True
+
+    def step(original, agent, now, *arguments):
+        nonlocal is_due
+        if is_due and agent.operator == "b" and now > 70:
+            is_due = False
+            agent._committed.tracker.suspect_store(lacks_revision=True)
+            agent._recovery.suspect_store()
+            agent._context.has_event = True
+        return original(agent, now, *arguments)
+
+    wrap_method(Agent, "step", step)(monkeypatch)
 
 
 def move_on_unverified_links(monkeypatch):
@@ -160,6 +177,21 @@ SEEDED_BUGS = {
         "a.claim:b@0.024 b.stop a.stop registry.lose b.start",
         "P12: .* does not protect the channels that a was told",
     ),
+    "R4 an empty store never reports": (
+        wrap_method(
+            StoreRecovery,
+            "build_report",
+            lambda build, self: None if self._tracker.is_suspect else build(self),
+        ),
+        "c.lose",
+        "P6: c does not answer",
+    ),
+    "R4 an intact store freezes long after an undetectable rollback": (
+        freeze_intact_store,
+        "registry.backup:1 b.backup:1 b.typo b.stop b.rollback:1 registry.rollback:1 b.start b.confirm b.move"
+        " a.move c.move b.move a.move",
+        "freeze: b was frozen .* intact",
+    ),
     "R5 no cell is pinned": (
         move_on_unverified_links,
         "b.stop a.move a.stop registry.lose b.start b.claim:a",
@@ -215,6 +247,11 @@ def test_terms_outlast_two_losses_while_the_neighbour_is_offline():
     ids=["outdated refutation", "outdated exclusion", "confirmation on an old store"],
 )
 def test_state_of_a_backup_is_no_new_decision(text):
+    assert run_script(parse_script(text)).violations == []
+
+
+def test_withdrawal_on_a_silently_old_store_is_not_undone_without_a_prompt():
+    text = "b.backup:1 b.move b.rollback:1@0 b.withdraw:a b.confirm:previous"
     assert run_script(parse_script(text)).violations == []
 
 

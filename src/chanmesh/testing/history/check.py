@@ -15,11 +15,12 @@ from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
 from chanmesh.testing.history import reads
-from chanmesh.testing.history.completeness import check_liveness
+from chanmesh.testing.history.completeness import check_deferral, check_liveness
 from chanmesh.testing.history.epochs import Report, check_solution
 from chanmesh.testing.history.format import (
     Audit,
     Blocked,
+    Deferral,
     Event,
     Listing,
     QuietNightly,
@@ -46,10 +47,14 @@ class HistoryReport(Struct):
     """From the last repair until every agent had reported an epoch that covers all its changes."""
 
 
+def _create_refutation_checker(history: HistoryIndex, solver_timeout_s: float) -> RefutationChecker:
+    writers = [operator for operator, log in history.logs.items() if len(log.versions) > 1]
+    return RefutationChecker(history.logs, writers, solver_timeout_s)
+
+
 def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIMEOUT_S) -> HistoryReport:
     history = HistoryIndex(list(events))
-    writers = [operator for operator, log in history.logs.items() if len(log.versions) > 1]
-    refutations = RefutationChecker(history.logs, writers, solver_timeout_s)
+    refutations = _create_refutation_checker(history, solver_timeout_s)
     violations = [
         *reads.check_durability(history),
         *reads.check_real_time_order(history),
@@ -66,9 +71,19 @@ def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIM
         *reads.check_what_ifs(history),
         *check_listings(history),
         *check_liveness(history, refutations),
+        *check_deferrals(history, solver_timeout_s),
         *check_quiet_nightly(history),
     ]
     return HistoryReport(violations, dict(sorted(history.counts.items())), history.convergence_s)
+
+
+def check_deferrals(history: HistoryIndex, solver_timeout_s: float) -> Iterator[Violation]:
+    for index, event in enumerate(history.events):
+        if isinstance(event, Deferral):
+            history.counts["deferral_count"] += 1
+            earlier = HistoryIndex(history.events[:index])
+            list(earlier.collect_reports())  # The whole history has reported these violations.
+            yield from check_deferral(earlier, _create_refutation_checker(earlier, solver_timeout_s), event)
 
 
 def check_epochs(history: HistoryIndex, refutations: RefutationChecker) -> Iterator[Violation]:

@@ -17,7 +17,7 @@ from chanmesh.checkers.neighbours import (
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.testing.history.documents import Version
 from chanmesh.testing.history.epochs import Report
-from chanmesh.testing.history.format import Blocked, Healed, StoredVote, Violation
+from chanmesh.testing.history.format import Blocked, Deferral, Healed, StoredVote, Violation
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.protection import get_channels, list_lost_votes
 from chanmesh.testing.history.refutations import RefutationChecker
@@ -55,6 +55,14 @@ def check_liveness(history: HistoryIndex, refutations: RefutationChecker) -> Ite
         )
     else:
         history.convergence_s = max(converged_at.values(), default=healed.at) - healed.at
+
+
+def check_deferral(
+    history: HistoryIndex, refutations: RefutationChecker, event: Deferral
+) -> Iterator[Violation]:
+    """`history` ends at `event`. The replacement was rightly blocked, so the deferral hides no deadlock."""
+    blocked = {each.operator: each for each in event.blocked}
+    yield from _check_blocked_change(history, refutations, event.blocked[0], blocked)
 
 
 class _Pins(NamedTuple):

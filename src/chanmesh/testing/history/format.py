@@ -150,6 +150,14 @@ class Blocked(Struct, tag="blocked", gc=False):
     waiting_for: tuple[str, ...]
 
 
+class Deferral(Struct, tag="deferral", gc=False):
+    """A frozen member is about to apply its document with `--defer-offline`."""
+
+    at: float
+    blocked: list[Blocked]
+    """Its own status, and then those of the blocked members that it waits for."""
+
+
 class Frozen(Struct, tag="frozen", gc=False):
     """The agent's status was `frozen`: it asked its operator for a document."""
 
@@ -177,6 +185,7 @@ Event = (
     | Withdrawal
     | Healed
     | Blocked
+    | Deferral
     | Frozen
     | QuietNightly
 )

@@ -6,6 +6,7 @@ from itertools import pairwise
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.testing.history.candidates import list_possible_documents
 from chanmesh.testing.history.documents import Version
+from chanmesh.testing.history.epochs import Report
 from chanmesh.testing.history.format import Violation
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.protection import get_channels
@@ -56,6 +57,8 @@ def _get_locks(version: Version) -> dict[str, int]:
 def check_restrictions(history: HistoryIndex) -> Iterator[Violation]:
     for operator, reports in list(history.by_operator.items()):
         told = [report for _, report in sorted(reports.items()) if report.in_force]
+        for report in reports.values():
+            yield from _check_outside_cells(history, operator, report)
         for earlier, later in pairwise(told):
             old, new, epoch = get_channels(earlier), get_channels(later), later.result["epoch"]
             moved_after = history.get_earliest_decision(earlier.result["epoch"] + 1)
@@ -70,6 +73,19 @@ def check_restrictions(history: HistoryIndex) -> Iterator[Violation]:
                     history, operator, cell, old[cell], (moved_after, later.completed_at)
                 ):
                     yield Violation("P12", f"{prefix}, although it was locked on {old[cell]}")
+
+
+def _check_outside_cells(history: HistoryIndex, operator: str, report: Report) -> Iterator[Violation]:
+    """Only a cell on a withdrawn channel is listed, and from the final nightly run on each such cell is."""
+    withdrawn = {each.channel for each in history.withdrawals if each.invoked_at <= report.completed_at}
+    expected = {cell for cell, channel in get_channels(report).items() if channel in withdrawn}
+    listed, epoch = set(report.result.get("outside_band_plan", ())), report.result["epoch"]
+    if listed - expected or (listed != expected and epoch > history.final_epoch):
+        yield Violation(
+            "P1",
+            f"{operator}: epoch {epoch} lists {sorted(listed)} as outside the band plan; "
+            f"expected {sorted(expected)}",
+        )
 
 
 def _is_locked(

@@ -1,7 +1,6 @@
 """The operators: they save documents, read results, and confirm a document when their agent is frozen."""
 
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
 from chanmesh.checkers.problem import JsonObject, merge_patch, remove_history
@@ -187,8 +186,11 @@ class Clients:
                 send(request)
             except InputError:
                 self._cluster.counters["corrected_save_count"] += 1
-                with suppress(InputError):
-                    send(request._replace(file=convert_document(parse_document(self._correct_file(file)))))
+                corrected = convert_document(parse_document(self._correct_file(file)))
+                try:
+                    send(request._replace(file=corrected))
+                except InputError:
+                    self._recorder.history.refused_files[operator] = (self._cluster.scheduler.now, corrected)
                 return
             except (ConflictError, UndecidedError):
                 self._cluster.counters["refused_save_count"] += 1

@@ -8,6 +8,7 @@ No fault of the simulator is in E3 or X5. X4 excuses nothing, because a cold sta
 """
 
 from collections.abc import Sequence
+from itertools import chain
 from math import inf
 
 from chanmesh.testing.simulator.history import DiskFault, History, RegistryFault, Save
@@ -97,6 +98,38 @@ def has_undetectable_fault(history: History, operator: str, since: float, until:
     return any(is_undetectable(history, operator, each, until) for each in faults)
 
 
+def may_reveal_old_store(history: History, operator: str, time: float) -> bool:
+    """E2: return whether some disk may still show `operator`, at `time`, that its store went back.
+
+    That ends once it has been frozen and has channels again, or once every member has verified its link to
+    it after the last fault.
+    """
+    faults = history.list_disk_faults(operator, 0.0, time)
+    times = [each.time for each in faults if is_undetectable(history, operator, each, time)]
+    if not times:
+        return False
+    frozen_times = [each for each in history.freezes.get(operator, ()) if times[-1] <= each < time]
+    last_fault_at = max(
+        each
+        for each in chain(
+            history.cold_starts,
+            (fault.time for faults in history.disk_faults.values() for fault in faults),
+            *history.revocations.values(),
+        )
+        if each <= time
+    )
+    if frozen_times and _was_read(history, operator, max(frozen_times[0], last_fault_at), time):
+        return False
+    reads = (history.find_last_read(name, time, has_channels=True) for name in history.saves)
+    return any(
+        each is None
+        or each.started_at < last_fault_at
+        or operator in each.result.unverified
+        or (each.result.operator == operator and each.result.unverified)
+        for each in reads
+    )
+
+
 def may_vanish(history: History, operator: str, save: Save, until: float) -> bool:
     """Return whether a fault by `until` may have erased `save` unnoticed.
 
@@ -147,7 +180,8 @@ def has_certain_record(history: History, operator: str, time: float) -> bool:
         or any(lost_at >= since for lost_at in lost_key_times)
         or history.has_cold_start(since, time)
         or history.was_revoked(operator, since, time)
-        or has_undetectable_fault(history, operator, 0.0, time)
+        or may_reveal_old_store(history, operator, since)
+        or has_undetectable_fault(history, operator, since, time)
     )
 
 

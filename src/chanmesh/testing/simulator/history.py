@@ -227,6 +227,8 @@ class History:
     refusals: list[Refusal] = field(default_factory=list)
     """Without those of epochs that more than `history_length` changes have displaced."""
     restarts: list[Restart] = field(default_factory=list)
+    refused_files: dict[str, tuple[float, JsonObject]] = field(default_factory=dict)
+    """The last file of each operator that its agent refused as invalid even after a correction, and when."""
     freezes: dict[str, list[float]] = field(default_factory=dict)
     """The times at which each agent began to ask its operator for a document."""
     settled: list[Snapshot] = field(default_factory=list)

@@ -114,10 +114,10 @@ class SeedRun:
                 self._probe_what_if(snapshot, may_time_out=is_lossy)
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
-        if not (self.history.disk_faults or self.history.cold_starts or self.history.revocations):
+        if not (self.history.disk_faults or self.history.registry_faults):
             counters = collect_counters(self.cluster, self.history)
-            recovery_counts = (counters["agent.rejoin_count"], counters["leader.new_history_count"])
-            self.history.unexplained_recovery_count = sum(recovery_counts)
+            rejoin_count = 0 if counters["fault.revoke_and_enrol_count"] else counters["agent.rejoin_count"]
+            self.history.unexplained_recovery_count = rejoin_count + counters["leader.new_history_count"]
 
     def _is_network_lossy(self) -> bool:
         return bool(self.network.loss_probability or self.network.late_probability)

@@ -27,15 +27,27 @@ def _is_frozen(history: History, operator: str, result: Result | None) -> bool:
     return bool(times) and not (result and result.channels) and (read is None or read.ended_at <= times[-1])
 
 
+def _has_no_valid_file(history: History, operator: str) -> bool:
+    """Return whether the present store has refused a file in which a cell has only withdrawn channels."""
+    time, file = history.refused_files.get(operator, (inf, {"cells": {}}))
+    return not history.was_disk_lost(operator, time, inf) and any(
+        withdrawn.issuperset(cell["channels"])
+        for cell in file["cells"].values()
+        for _, withdrawn in history.band_plans
+    )
+
+
 def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Result]) -> Snapshot:
     history, leader = recorder.history, cluster.leader
     running = {name: driver for name, driver in cluster.agents.items() if driver.is_running}
     audit = leader.leader.get_status(leader.read_clock()).audit
-    # The band plan can refuse every file of an operator, which then has no document.
-    results = {name: each for name, each in results.items() if each.saved_revision or each.revision}
-    running = {
-        name: each for name, each in running.items() if each.agent.saved_revision or each.agent.is_frozen
+    refused = {
+        name
+        for name, each in running.items()
+        if not (each.agent.saved_revision or each.agent.is_frozen) and _has_no_valid_file(history, name)
     }
+    results = {name: each for name, each in results.items() if name not in refused}
+    running = {name: each for name, each in running.items() if name not in refused}
     saved = {name: recorder.get_saved_revision(driver) for name, driver in running.items()}
     statuses = {name: driver.agent.get_status() for name, driver in running.items()}
     frozen = frozenset(name for name in running if _is_frozen(history, name, results.get(name)))

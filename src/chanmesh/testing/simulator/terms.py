@@ -10,7 +10,11 @@ from collections.abc import Callable, Iterator, Sequence
 
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import SUPERSEDED, JsonObject, get_neighbour, get_terms, undo_removals
-from chanmesh.testing.simulator.fault_model import has_certain_record, has_undetectable_fault
+from chanmesh.testing.simulator.fault_model import (
+    has_certain_record,
+    has_undetectable_fault,
+    may_reveal_old_store,
+)
 from chanmesh.testing.simulator.history import Epoch, History, Save, SavedRevision
 
 
@@ -141,7 +145,8 @@ class TermsOracle:
             epoch is None
             or history.was_disk_lost(peer, epoch.time, time)
             or any(history.was_revoked(name, epoch.time, time) for name in (operator, peer))
-            or any(has_undetectable_fault(history, name, 0.0, time) for name in (operator, peer))
+            or any(may_reveal_old_store(history, name, epoch.time) for name in (operator, peer))
+            or any(has_undetectable_fault(history, name, epoch.time, time) for name in (operator, peer))
         ):
             return None
         self._dependencies[operator, peer] = len(history.saves[operator])

@@ -35,7 +35,7 @@ MAX_FOLLOWER_COUNT = 20
 BLOCKED_WAIT_FRACTION = 0.75
 """After this share of the recovery timeout, a change that is still blocked is left to the checker."""
 DEFERRAL_DELAY_S = 8.0
-"""After the last repair, a replacement gets this long for its neighbours' votes."""
+"""After the last repair, a replacement stays blocked this long before its operator defers neighbours."""
 LISTING_COUNT = 300
 NEIGHBOUR_READ_COUNT = 8
 """How many neighbours are asked for the epoch that covered a change, so that its links can be checked."""
@@ -58,6 +58,8 @@ class _Writer:
     needs_replacement: bool = False
     defers_offline: bool = False
     """Its replacement has waited for another frozen member, so the operator applies it without that vote."""
+    blocked_at: float = math.inf
+    """Since when its replacement has been blocked, after the last repair."""
     is_suspended: bool = False
     """While its disk is replaced, so that no second task starts."""
     task: asyncio.Task[None] | None = None
@@ -270,7 +272,7 @@ class ClientLoad:
             if result and is_decided and result.revision >= revision and result.epoch > query.get("after", 0):
                 return result
             if result and result.channels is None:
-                await self._defer_frozen_neighbours(operator)
+                await self._defer_frozen_neighbours(operator, result.epoch)
             if (
                 result
                 and result.epoch > query.get("after", 0)
@@ -280,15 +282,17 @@ class ClientLoad:
                 return result
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _defer_frozen_neighbours(self, operator: str) -> None:
+    async def _defer_frozen_neighbours(self, operator: str, epoch: int) -> None:
         """Frozen members can wait for each other's votes. Their operators end that with `--defer-offline`."""
         writer = self._writers.get(operator)
-        if writer is None or self._recorder.get_time() < self._healed_at + DEFERRAL_DELAY_S:
+        if writer is None or self._recorder.get_time() < self._healed_at:
             return
-        status = await self._recorder.read_status(operator)
+        blocked = await self._recorder.read_blocked(operator, epoch)
+        writer.blocked_at = math.inf if blocked is None else min(writer.blocked_at, blocked.at)
         is_idle = not writer.defers_offline and (writer.task is None or writer.task.done())
-        if is_idle and status is not None and status.state == "blocked":
+        if is_idle and blocked is not None and blocked.at >= writer.blocked_at + DEFERRAL_DELAY_S:
             writer.needs_replacement = writer.defers_offline = True
+            await self._recorder.record_deferral(blocked)
             writer.task = self._start_task(self._write_backlog(operator, writer))
             await asyncio.wait([writer.task])
 

@@ -21,6 +21,7 @@ from chanmesh.testing.history.format import (
     Audit,
     Blocked,
     Decision,
+    Deferral,
     DocumentRead,
     Event,
     Fault,
@@ -134,13 +135,25 @@ class Recorder:
 
     async def read_blockers(self, operator: str, epoch: int) -> bool:
         """Record whom the saved revision waits for, and return True, if it is blocked."""
+        if blocked := await self.read_blocked(operator, epoch):
+            self._append_event(blocked)
+        return blocked is not None
+
+    async def read_blocked(self, operator: str, epoch: int) -> Blocked | None:
         status = await self.read_status(operator)
         if status is None or status.state != "blocked":
-            return False
-        self._append_event(
-            Blocked(self.get_time(), operator, epoch, status.saved_revision, status.waiting_for)
-        )
-        return True
+            return None
+        return Blocked(self.get_time(), operator, epoch, status.saved_revision, status.waiting_for)
+
+    async def record_deferral(self, first: Blocked) -> None:
+        """Record `first`, and every blocked member that it waits for, directly or through others."""
+        blocked, names = [first], [first.operator, *first.waiting_for]
+        for index, name in enumerate(names):
+            is_new = name in self.clients and name not in (first.operator, *names[:index])
+            if is_new and (each := await self.read_blocked(name, first.epoch)):
+                blocked.append(each)
+                names += each.waiting_for
+        self._append_event(Deferral(self.get_time(), blocked))
 
     async def write_document(
         self, operator: str, method: Literal["PUT", "PATCH"], body: JsonObject, defers_offline: bool = False

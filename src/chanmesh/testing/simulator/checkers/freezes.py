@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from chanmesh.testing.simulator.fault_model import (
     find_disk_time,
     has_certain_record,
-    has_undetectable_fault,
     may_erase,
+    may_reveal_old_store,
 )
 from chanmesh.testing.simulator.history import DiskFault, History
 
@@ -15,8 +15,8 @@ def check_freezes(history: History) -> Iterator[str]:
     for operator, times in history.freezes.items():
         for time in times:
             faults = _list_open_faults(history, operator, time)
-            if has_undetectable_fault(history, operator, 0.0, time):
-                continue  # A neighbour's copy can reveal such a store at any later time.
+            if may_reveal_old_store(history, operator, time):
+                continue  # A neighbour's copy can reveal such a store until its links are verified.
             if not faults:
                 yield f"{operator} was frozen at {time} s, although its store was intact"
             elif not any(_may_need_document(history, operator, fault, time) for fault in faults):

@@ -9,7 +9,7 @@ from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
-from chanmesh.testing.simulator.fault_model import has_undetectable_fault
+from chanmesh.testing.simulator.fault_model import has_undetectable_fault, may_reveal_old_store
 from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 
 _MAX_VIEW_COUNT = 64
@@ -156,7 +156,8 @@ def _may_list(history: History, epoch: Epoch, operator: str, peer: str) -> bool:
         or history.was_disk_lost(peer, since, max(commit_times, default=0.0))
         or any(
             history.was_revoked(name, since, epoch.time)
-            or has_undetectable_fault(history, name, 0.0, epoch.time)
+            or may_reveal_old_store(history, name, since)
+            or has_undetectable_fault(history, name, since, epoch.time)
             for name in (operator, peer)
         )
     )
