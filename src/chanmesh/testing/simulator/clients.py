@@ -1,7 +1,6 @@
 """The operators: they save documents, read results, and confirm a document when their agent is frozen."""
 
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
 from chanmesh.checkers.problem import JsonObject, merge_patch, remove_history
@@ -91,6 +90,10 @@ class Clients:
             file = data or self.files[operator][-1]
             try:
                 self.confirm_document(file, defers_offline)
+            except ConflictError:  # The next call repeats a file that needs an offline neighbour's answer.
+                if "accepted" in file:
+                    raise
+                self._cluster.counters["refused_save_count"] += 1
             except InputError:  # Only a frozen member's file may list withdrawn channels.
                 self._add_file(self._correct_file(file))
                 self._submit_until_acknowledged(self.files[operator][-1], [], is_replacement=True)
@@ -187,8 +190,11 @@ class Clients:
                 send(request)
             except InputError:
                 self._cluster.counters["corrected_save_count"] += 1
-                with suppress(InputError):
-                    send(request._replace(file=convert_document(parse_document(self._correct_file(file)))))
+                corrected = convert_document(parse_document(self._correct_file(file)))
+                try:
+                    send(request._replace(file=corrected))
+                except InputError:
+                    self._recorder.history.refused_files[operator] = (self._cluster.scheduler.now, corrected)
                 return
             except (ConflictError, UndecidedError):
                 self._cluster.counters["refused_save_count"] += 1
