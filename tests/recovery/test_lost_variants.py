@@ -3,6 +3,7 @@
 import pytest
 
 from chanmesh.checkers.problem import merge_patch
+from chanmesh.core.agent.held import variants
 from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 from tests.support.losses import REGISTRY_FAULTS, damage_registry, damage_store, start_agents
 
@@ -85,4 +86,37 @@ def test_store_from_before_its_variant_finds_it_again(cooperative, fault, earlie
     assert (result.in_force, result.held) == (expected.in_force, expected.held)
     assert cooperative.agents["a"].get_counters()["restored_variant_count"] == 1
     assert save_patch(cooperative, "b", {"cells": {"x": {"channels": [3]}}}).assignment == {"x": 3}
+    cooperative.check_promises()
+
+
+def restore_copy_with_three_pending_saves():
+    """The first save commits after the copy, so the held entries have the versions of revision 2."""
+    cooperative = Cooperative(create_document("a", [1], "b"), create_document("b", [2], "a", "a"))
+    updates = cooperative.hold_messages(LEADER, "a")
+    for patch in ({"cells": {"z": {"channels": [9]}}}, CONTRADICTION, LATER):
+        cooperative.patch_document("a", patch)
+        cooperative.run_for(0.5)
+    backup = cooperative.take_backup("a")
+    updates.release()
+    cooperative.run_for(30)
+    expected = cooperative.read_latest("a")
+    assert set(expected.held.values()) == {2}
+    cooperative.restore_backup("a", backup)
+    start_agents(cooperative, "a")
+    return cooperative, expected
+
+
+def test_store_finds_a_variant_that_followed_one_of_its_pending_revisions():
+    cooperative, expected = restore_copy_with_three_pending_saves()
+    result = cooperative.read_latest("a")
+    assert (result.in_force, result.held) == (expected.in_force, expected.held)
+    cooperative.check_promises()
+
+
+def test_withdrawal_stays_pending_at_a_store_that_lacks_the_variant_in_force(monkeypatch):
+    monkeypatch.setattr(variants, "MAX_TRIED_SUBSET_COUNT", 0)
+    cooperative, _ = restore_copy_with_three_pending_saves()
+    assert save_patch(cooperative, "a", {"cells": {"x": {"shared_with": []}}}).in_force is None
+    assert cooperative.read_latest("b").status == "solved"
+    assert cooperative.agents["a"].agent.editor.list_pending_withdrawals()
     cooperative.check_promises()

@@ -50,9 +50,9 @@ class Edit(NamedTuple):
     """The edit gets `RevisionMismatchError` unless this revision is in force."""
     idempotency: Idempotency | None = None
     defers_offline: bool = False
-    document_in_force: Document | None = None
-    """Likewise, because more of one revision can come into force while its saves are held."""
     """A frozen member's replacement leaves out the offline neighbours whose votes it would need."""
+    document_in_force: Document | None = None
+    """Like `revision_in_force`, because more of one revision can come into force while its saves are held."""
 
     def build_document(self, saved: Document) -> Document:
         document = self.apply(saved)
@@ -75,6 +75,7 @@ class DocumentEditor:
     def __init__(self, agent: "Agent", context: AgentContext) -> None:
         self._agent = agent
         self._restrictions = context.committed.restrictions
+        self._tracker = context.committed.tracker
         self.withdrawals = WithdrawalLog(context.transaction)
         self._effects = Table(context.transaction, EFFECTS_PREFIX, int, tuple[ConsentChange, ...])
         """By revision: the effects of a write with an idempotency key, for the reply to its repeat."""
@@ -138,6 +139,9 @@ class DocumentEditor:
             return []
         if (draft := agent.build_draft()) is not None:
             diffs = [diff_draft(draft.ends, draft.peer_ends, saved)]
+        elif (recorded := self._tracker.recorded) is not None:  # The store may lack the variant in force.
+            peer_ends = {peer: link.peer.declaration for peer, link in agent.links.items()}
+            diffs = [diff_draft(recorded.declarations, peer_ends, saved)]
         else:
             documents = (agent.document_in_force, *agent.list_voted_documents())
             diffs = [

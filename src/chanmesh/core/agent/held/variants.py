@@ -25,7 +25,7 @@ from chanmesh.wire.control import Revision
 MAX_UNUSED_COUNT = 8
 """The variants that stay stored although nothing uses them, so that a retry reuses their numbers."""
 MAX_TRIED_SUBSET_COUNT = 1 << 14
-"""A wrong subset matches the checksum with a probability below 2 ** -26."""
+"""For each stored revision. A wrong one of them matches the checksum with a probability of 2 ** -26."""
 _CHECKSUM_BIT_COUNT = 40
 _TRIAL = Revision(variant=1)
 """The key under which `Restrictions` caches a variant that is not stored."""
@@ -98,29 +98,39 @@ def _compute_number(context: AgentContext, counter: int, entry_hash: int) -> int
 def restore_variant(context: AgentContext, revision: Revision, recorded_channels: Mapping[str, int]) -> None:
     """Store the variant that `revision` names, if this store lacks it and it holds few pending saves.
 
-    Call it while the store still has its earlier revision in force.
+    Call it while the store still has its earlier revision in force. The held entries have the versions of
+    that revision, or of a later one that was pending when the store was copied.
     """
-    revisions, source = context.revisions, context.committed.header.in_force.completed
-    base, earlier = revisions.find_document(source), revisions.find_variant(source)
-    is_missing = revision.variant and revision.variant not in revisions.variants
-    if not is_missing or revision.whole != revisions.saved or base is None or not source.number:
+    revisions, first = context.revisions, context.committed.header.in_force.number
+    if not revision.variant or revisions.find_variant(revision) or revision.whole != revisions.saved:
         return
+    stored = {each.number: each for each in revisions.list_stored() if each.number >= first}
+    rows = revisions.variants.items()
+    variants = [replace(stored[row.number], variant=key) for key, row in rows if row.number in stored]
+    for source in [*variants, *(each for each in stored.values() if each != revisions.saved)]:
+        if (keys := _find_held_keys(context, revision.variant, source)) is not None:
+            kept_cells = context.committed.restrictions.find_withdrawn(recorded_channels)
+            variant = build_variant(context, revision.whole, keys, source, kept_cells)
+            revisions.variants.put(revision.variant, variant)
+            context.counters["restored_variant_count"] += 1
+            return
+
+
+def _find_held_keys(context: AgentContext, number: int, source: Revision) -> list[EntryKey] | None:
+    """Return the pending entries whose versions in `source` give the checksum of the variant `number`."""
+    base, earlier = context.revisions.find_document(source), context.revisions.find_variant(source)
+    assert base is not None
     numbers = earlier.held if earlier else {}
     hashes = {
         unit: _hash_entries((key, numbers.get(key, source.number)) for key in unit.keys)
         for unit in context.pending_saves.list_units(base)
     }
-    counter = revision.variant >> _CHECKSUM_BIT_COUNT
     subsets = chain.from_iterable(combinations(hashes, size) for size in range(len(hashes) + 1))
     for units in islice(subsets, MAX_TRIED_SUBSET_COUNT):
-        if _compute_number(context, counter, sum(map(hashes.__getitem__, units))) == revision.variant:
-            keys = [key for unit in units for key in unit.keys]
-            kept_cells = context.committed.restrictions.find_withdrawn(recorded_channels)
-            revisions.variants.put(
-                revision.variant, build_variant(context, revision.whole, keys, source, kept_cells)
-            )
-            context.counters["restored_variant_count"] += 1
-            return
+        entry_hash = sum(map(hashes.__getitem__, units))
+        if _compute_number(context, number >> _CHECKSUM_BIT_COUNT, entry_hash) == number:
+            return [key for unit in units for key in unit.keys]
+    return None
 
 
 def store_variant(
