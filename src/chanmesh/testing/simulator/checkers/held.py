@@ -6,7 +6,7 @@ from itertools import chain
 
 from chanmesh.checkers.held import are_acceptances, has_all_cells, list_changed_entries, rebuild_document
 from chanmesh.checkers.neighbours import remove_neighbours
-from chanmesh.checkers.problem import JsonObject
+from chanmesh.checkers.problem import JsonObject, build_problem
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.history import Epoch, History, Snapshot
 from chanmesh.testing.simulator.oracle import is_component_satisfiable, restrict_document
@@ -44,6 +44,23 @@ def _list_independent_saves(snapshot: Snapshot, operator: str) -> Iterator[set[s
             yield keys
 
 
+def _removes_protection(
+    in_force: Mapping[str, JsonObject], old: JsonObject, new: JsonObject, saved: JsonObject
+) -> bool:
+    """Return whether `new` unbinds a constraint of `old` on two cells that `saved` still constrains."""
+
+    def collect_bound(document: JsonObject) -> set[tuple[frozenset[tuple[str, str]], str, str]]:
+        problem = build_problem({**in_force, document["operator"]: document}.values())
+        return {
+            (frozenset(map(problem.cells.__getitem__, each.cells)), each.operator, each.entry)
+            for each in problem.relations
+            if each.entry.startswith("constraints.")
+        }
+
+    lost = collect_bound(old) - collect_bound(new) if has_all_cells(new) else set()
+    return not {cells for cells, _, _ in lost}.isdisjoint(cells for cells, _, _ in collect_bound(saved))
+
+
 def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, JsonObject]) -> Iterator[str]:
     """Each independent save and each move into the band plan is in force, unless it has no solution there.
 
@@ -72,7 +89,8 @@ def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, J
     for keys in _list_independent_saves(snapshot, operator):
         document = rebuild_document(revision.strictest, dict.fromkeys(keys, 0), lambda _: saved)
         document = remove_neighbours(document, revision.deferred) if revision.deferred else document
-        if keys & entries and is_satisfiable(document, channels):
+        is_pending = keys & entries and not _removes_protection(in_force, revision.strictest, document, saved)
+        if is_pending and is_satisfiable(document, channels):
             yield f"{operator} holds {sorted(keys)}, which fit the revisions in force"
     for cell in result.outside_band_plan:
         if is_satisfiable(
