@@ -185,3 +185,10 @@ def test_new_cell_without_room_stays_off_the_air_and_its_incumbent_goes_on(live)
     poll_until(lambda: [each.get_result().status for each in (fir, juniper)] == ["solved"] * 2)
     poll_until(lambda: fir.read_json("get instructions", exit_code=None)["cells"]["N"]["may_transmit"])
     assert fir.get_result().assignment["N"] == 6
+
+
+def test_save_beside_a_held_contradiction_needs_no_confirmation(operators):
+    alder, _ = operators
+    alder.save_patch(CONTRADICTION, exit_code=3)
+    assert "Saved revision 3" in alder.run_command("add cell z --channels 7")
+    poll_until(lambda: alder.get_result().channels == {"x": 1, "z": 7})

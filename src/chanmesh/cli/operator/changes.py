@@ -283,8 +283,10 @@ async def _save_change(
             print_line(describe_recovery(change.new), is_error=True)
     may_contradict = any(any(change.patch.get(section, {}).values()) for section in ("cells", "rules"))
     reason = describe_contradiction(change.new) if may_contradict and not options.is_forced else None
-    if reason and _is_only_locking(change) and describe_contradiction(change.old):
-        reason = None  # A lock is most needed while the saved revision is refuted.
+    # An earlier contradiction is held by itself. A lock is most needed while the saved revision is refuted.
+    if reason and (earlier := describe_contradiction(change.old)):
+        is_independent = earlier == reason and not change.is_replacement
+        reason = None if is_independent or _is_only_locking(change) else reason
     if reason and not _ask_to_save(f"The document contradicts itself: {reason}."):
         raise ContradictionError(f"the document contradicts itself: {reason}; pass --force to save it anyway")
     shown: set[ConsentChange] = set()
