@@ -90,7 +90,8 @@ def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, J
         document = rebuild_document(revision.strictest, dict.fromkeys(keys, 0), lambda _: saved)
         document = remove_neighbours(document, revision.deferred) if revision.deferred else document
         is_pending = keys & entries and not _removes_protection(in_force, revision.strictest, document, saved)
-        if is_pending and is_satisfiable(document, channels):
+        kept = {cell: each for cell, each in channels.items() if f"cells.{cell}" not in keys}
+        if is_pending and is_satisfiable(document, kept):
             yield f"{operator} holds {sorted(keys)}, which fit the revisions in force"
     for cell in result.outside_band_plan:
         if is_satisfiable(
