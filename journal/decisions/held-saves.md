@@ -29,6 +29,13 @@ A variant's number ends in a keyed checksum of its held entries. Two copies of a
   searches its pending saves for the set that matches the checksum.
 - A variant that is blocked or cancelled needs the same states as a change, or a wait for its verdict never ends.
 
+## What a second reader found
+
+- **A proof's core can have several independent contradictions.** Holding a minimal set for the known cores then tried every subset: 15 attempts for 4 impossible
+  acceptances, and no end within 200 s for 10. The held set now only grows until the rest commits, and units are then released one at a time. That takes two attempts for each.
+- An acceptance that was saved with a new list for its cell was held alone, so the cell took the channel that the acceptance forbids.
+- A later save could remove terms whose replacement was held, and no guard reported it.
+
 ## Not built
 
 Variants take no part in joint attempts, a first revision has none, and the rest is not split further when it is blocked.

@@ -69,3 +69,18 @@ def test_variant_unbinds_no_own_constraint_that_binds_in_force_and_in_the_saved_
     save_patches(cooperative, "a", renamed, {"constraints": {"b": None}})
     assert cooperative.agents["a"].agent.document_in_force.constraints
     cooperative.check_promises()
+
+
+def test_attempts_grow_linearly_with_the_number_of_impossible_acceptances():
+    """The first proof has all eight contradictions."""
+    distances = {f"n{index}": 500 if index < 8 else 1 for index in range(12)}
+    declarers = [
+        create_document(name, [100]) | {"constraints": {"k": create_separation("x", f"h/{name}", distance)}}
+        for name, distance in distances.items()
+    ]
+    hub = {"operator": "h", "cells": {name: {"channels": [1, 2]} for name in distances}}
+    cooperative = Cooperative(hub, *declarers)
+    accepted = {f"{name}/k": create_separation(name, f"{name}/x", each) for name, each in distances.items()}
+    assert len(save_patches(cooperative, "h", {"accepted": accepted}).held) == 8
+    assert cooperative.sum_counters()["variant_attempt_count"] <= 16
+    cooperative.check_promises()

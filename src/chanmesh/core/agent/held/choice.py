@@ -1,8 +1,9 @@
 """Chooses what a refuted revision has to hold, so that none of the proofs against it holds on the rest.
 
 Each proof's core costs the newest unit that it uses. A move off a withdrawn channel is held only if the core
-uses no unit. In the end, each held unit is needed: with it alone released, the variant has one of the cores,
-or loses a protection.
+uses no unit. Once the rest is in force, the held units that no core needs are released one at a time.
+
+A core need not be minimal, so releasing several at once could take one attempt for each of their subsets.
 """
 
 from collections.abc import Callable, Collection, Iterator, Sequence
@@ -79,7 +80,7 @@ class HoldChooser:
         return sorted(units.union(self._moves[cell] for cell in limited if cell in self._moves), reverse=True)
 
     def _add_dependents(self, units: Collection[Unit]) -> dict[Unit, None]:
-        closure, queue = dict.fromkeys(units), list(units)
+        closure, queue = dict.fromkeys(sorted(units)), sorted(units)
         for unit in queue:
             added = dict.fromkeys(each for each in self._dependents.get(unit, ()) if each not in closure)
             closure |= added
@@ -115,24 +116,27 @@ class HoldChooser:
         _, index = self._protect_terms(units)
         return [position for position, core in enumerate(cores) if core.is_contained_in(index)]
 
-    def choose_held(self, cores: Sequence[UnsatCore]) -> tuple[list[EntryKey], list[str]] | None:
-        """Return the held entries and the cells whose moves are held, or None if no choice ends a proof."""
+    def choose_held(
+        self, cores: Sequence[UnsatCore], is_progress: Callable[[list[EntryKey], list[str]], bool]
+    ) -> tuple[list[EntryKey], list[str]] | None:
+        """Return the held entries and the cells whose moves are held, or None if nothing more can be tried.
+
+        `is_progress` tells whether such a choice differs from what is in force.
+        """
         candidates = [self._list_candidates(core) for core in cores]
-        held: dict[Unit, int] = {}
-        """Each chosen unit, with the index of the core for which it was chosen."""
+        held = {units[0] for units in candidates if units}
         while contained := self._list_contained(cores, held):
-            previous, added = self._add_dependents(held), set[Unit]()
+            previous = self._add_dependents(held)
             for position in contained:
-                remaining = [unit for unit in candidates[position] if unit not in previous]
-                remaining = remaining or sorted(set(self._units.values()).difference(previous), reverse=True)
+                remaining = set(candidates[position]).difference(previous)
+                remaining = remaining or set(self._units.values()).difference(previous)
                 if not remaining:
                     return None
-                if added.isdisjoint(remaining):
-                    added.add(remaining[0])
-                    held[remaining[0]] = position
-        closure = self._add_dependents(held)
-        for unit in sorted(held):
-            is_only_cause = [each for each in candidates[held[unit]] if each in closure] == [unit]
-            if not is_only_cause and not self._list_contained(cores, held.keys() - {unit}):
-                del held[unit]
-        return self._split_units(self._protect_terms(held)[0])
+                held.add(max(remaining))
+        only_causes = {units[0] for units in candidates if len(units) == 1}
+        for unit in [None, *sorted(held - only_causes)]:
+            if unit is None or not self._list_contained(cores, held - {unit}):
+                held -= {unit}
+                if is_progress(*(choice := self._split_units(self._protect_terms(held)[0]))):
+                    return choice
+        return None

@@ -115,15 +115,16 @@ class VariantSelector:
             iterate_protections(committed.index, committed.get_index(revisions.saved), committed.links)
         )
         chooser = HoldChooser(base, saved, units, outside, protections, partial(self._build_index, revision))
-        if (choice := chooser.choose_held(cores)) is None:
+        last, key_count = revisions.find_variant(in_force), sum(len(unit.keys) for unit in units)
+
+        def is_progress(keys: list[EntryKey], kept_cells: list[str]) -> bool:
+            # Results name the held entries of the variant in force, also those that a later save has undone.
+            has_undone_entry = last is not None and bool(last.held.keys() - keys)
+            return len(keys) < key_count or has_undone_entry or needs_shared_move(committed, kept_cells)
+
+        if (choice := chooser.choose_held(cores, is_progress)) is None:
             return None
-        keys, kept_cells = choice
-        has_released_unit = len(keys) < sum(len(unit.keys) for unit in units)
-        # Results name the held entries of the variant in force, also those that a later save has undone.
-        has_undone_entry = (last := revisions.find_variant(in_force)) and last.held.keys() - keys
-        if not (has_released_unit or has_undone_entry or needs_shared_move(committed, kept_cells)):
-            return None
-        revision = store_variant(self._context, revision, self._build_variant(keys, kept_cells), True)
+        revision = store_variant(self._context, revision, self._build_variant(*choice), True)
         named = committed.get_index(revision.completed).declarations
         return revision.include_peers(peer for peer in revision.deferred if peer not in named)
 
