@@ -58,5 +58,5 @@ loading a page only when its owner asks for it, are the next steps if failovers 
 ## What it costs
 
 - The recovery lead of 10^12 is gone, because a later rollback undid it and epochs went back. If a clock was ahead and the replicas' files are lost too, epochs are now too low until the first witness connects.
-- A copied directory no longer drops open invitations by itself. A token that was used in a lost history is refused once a replica or a member shows the loss, or its holder connects.
+- A copied directory drops the open invitations, and is evidence for nothing else. After a snapshot of the disk or of etcd, a token that was used in a lost history is refused only once a replica or a member shows the loss, or its holder connects.
 - The first start of a copied or re-owned directory is cold, whatever its age.

@@ -48,6 +48,30 @@ async def test_token_for_a_name_that_only_offline_disks_knew_ends_when_its_membe
             await join_cooperative(token, tmp_path / "other")
 
 
+@pytest.mark.parametrize("is_incremental", [False, True])
+@run_async
+async def test_copied_directory_refuses_a_used_token(tmp_path, is_incremental):
+    async with Cooperative(tmp_path) as cooperative:
+        token = await create_token(cooperative, "alder")
+        await cooperative.copy_disk()
+        await join_cooperative(token, tmp_path / "alder")
+        if is_incremental:
+            await cooperative.stop_replica()
+            for path in (tmp_path / "disk-copy").glob("*.sqlite"):
+                shutil.copy2(path, cooperative.directories[0].path)
+            await cooperative.start_replica()
+        else:
+            await cooperative.restore_disk()
+        with pytest.raises(ChanmeshError, match="used or withdrawn"):
+            await join_cooperative(token, tmp_path / "other")
+        await connect_from_disk(cooperative, "alder")
+
+        token = await create_token(cooperative, "birch")
+        await cooperative.stop_replica()
+        await cooperative.start_replica()
+        await join_cooperative(token, tmp_path / "birch")
+
+
 @pytest.mark.parametrize("witness", ["replica", "member"])
 @run_async
 async def test_old_registry_refuses_a_used_token_once_a_witness_is_online(tmp_path, witness):
@@ -60,6 +84,7 @@ async def test_old_registry_refuses_a_used_token_once_a_witness_is_online(tmp_pa
             shutil.copy(tmp_path / "disk-copy" / "registry.sqlite", cooperative.directories[0].path)
             await cooperative.start_replica()
         else:
+            (tmp_path / "disk-copy" / "started").unlink()  # A snapshot of the disk is not seen as a copy.
             await cooperative.restore_disk()
             await connect_from_disk(cooperative, "alder")
         with pytest.raises(ChanmeshError, match="ask the cooperative for a new"):

@@ -294,6 +294,7 @@ async def test_old_disk_relearns_a_revocation_from_a_member(tmp_path, is_token_r
         await join_cooperative(token, tmp_path / "cedar")
         await cooperative.client.revoke_member("cedar")
         await (await cooperative.connect_host(cooperative.provision("alder"))).client.close()
+        (tmp_path / "disk-copy" / "started").unlink()  # A snapshot of the disk is not seen as a copy.
         await cooperative.restore_disk()
         if is_token_reused:
             await join_cooperative(token, tmp_path / "cedar")

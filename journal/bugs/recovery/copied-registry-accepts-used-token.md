@@ -6,4 +6,4 @@
 
 **Fix.** The same.
 
-**Test.** `tests/coordinator/test_lost_membership.py::test_copied_directory_refuses_a_used_token`.
+**Test.** `tests/coordinator/test_enrolment.py::test_copied_directory_refuses_a_used_token`.

@@ -8,4 +8,4 @@
 
 **Cost.** Moving a coordinator's directory drops its open invitations.
 
-**Test.** `tests/coordinator/test_lost_membership.py::test_copied_directory_refuses_a_used_token`.
+**Test.** `tests/coordinator/test_enrolment.py::test_copied_directory_refuses_a_used_token`.

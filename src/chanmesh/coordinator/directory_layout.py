@@ -62,6 +62,11 @@ class CooperativeDirectory:
         return self.path / "never-started"
 
     @property
+    def started_path(self) -> Path:
+        """Holds the change time of the directory on which a replica last used a registry."""
+        return self.path / "started"
+
+    @property
     def etcd_marker_path(self) -> Path:
         """Exists once the directory was used with etcd."""
         return self.path / "uses-etcd"
@@ -112,6 +117,20 @@ class CooperativeDirectory:
         if self.first_start_path.exists():
             write_private_file(self.change_time_path, b"")
             self.first_start_path.unlink()
+        if not self._has_started_here():
+            write_private_file(self.started_path, b"%d" % self.create_change_time())
+
+    def _has_started_here(self) -> bool:
+        path = self.started_path
+        return path.exists() and path.read_bytes() == b"%d" % self.create_change_time()
+
+    def has_copied_registry(self) -> bool:
+        """Return whether the files were copied since a replica used them. A disk's snapshot is missed."""
+        if self.etcd_marker_path.exists() or not (self.started_path.exists() and self.state_path.exists()):
+            return False
+        # An incremental copy skips the unchanged files, and gives the others their old modification times.
+        status = self.state_path.stat()
+        return status.st_mtime_ns != status.st_ctime_ns or not self._has_started_here()
 
     def load_authority(self) -> Authority:
         return Authority.load(self.path)

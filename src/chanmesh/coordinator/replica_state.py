@@ -90,6 +90,8 @@ class ReplicaState:
         )
         """Each member's last saved revision."""
         self.replicas = self._add_table("replicas", ReplicaList, lambda row: row.changed_at)
+        self.has_copied_registry = directory.has_copied_registry()
+        """True until a term has committed. The registry may then lack the use of a token."""
         self._load_rows()
         self._is_new = LATEST not in self._epochs and directory.is_new()
 
@@ -111,6 +113,7 @@ class ReplicaState:
         if LATEST not in self._epochs:
             self.request_save()
         self._epochs.merge_rows({LATEST: epoch})
+        self.has_copied_registry = False
 
     @property
     def band_plan(self) -> VersionedBandPlan:
