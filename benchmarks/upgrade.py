@@ -67,7 +67,8 @@ class Cooperative(contextlib.ExitStack):
         self.directory = directory
         self.replicas = [f"replica{index}" for index in range(replica_count)]
         self.addresses = {name: f"127.0.0.1:{reserve_loopback_port(self)}" for name in self.replicas}
-        self.commands = dict.fromkeys([*self.replicas, *DOCUMENTS], (old_command,))
+        self.old_command = (old_command,)
+        self.commands = dict.fromkeys([*self.replicas, *DOCUMENTS], self.old_command)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.etcd_options: list[str] = []
         if replica_count > 1:
@@ -213,6 +214,15 @@ def upgrade_cooperative(cooperative: Cooperative, expectations: Expectations) ->
     )
 
 
+def check_old_client(cooperative: Cooperative, expectations: Expectations) -> None:
+    """The earlier release's commands stand for the programs that use its HTTP API and its Python client."""
+    cooperative.commands["alder"] = cooperative.old_command
+    expectations.check_operator("alder")
+    for arguments in (["status"], ["get", "neighbour-constraints"], ["unlock", "x", "--dry-run"], ["diff"]):
+        cooperative.run_command("alder", *arguments)
+    cooperative.commands["alder"] = NEW_COMMAND
+
+
 def restore_operator(cooperative: Cooperative, name: str, backup_name: str) -> None:
     cooperative.stop_processes([name])
     shutil.rmtree(cooperative.directory / name)
@@ -232,7 +242,7 @@ def restore_old_backups(cooperative: Cooperative, expectations: Expectations) ->
     restore_operator(cooperative, "alder", "alder-outdated.backup")
     wait_until_equal("alder's state", lambda: cooperative.read_json("alder", "status")["state"], "frozen")
     document = json.dumps(expectations.private_states["alder"]["document"])
-    cooperative.run_command("alder", "apply", "-", "--wait", stdin=document)
+    cooperative.run_command("alder", "apply", "-", stdin=document)
     expectations.verdicts["alder"]["revision"] += 1
     for name in DOCUMENTS:
         expectations.check_verdict(name)
@@ -253,6 +263,8 @@ def main(old_command: str, replica_count: int, output_directory: Path | None) ->
         click.echo(f"Before the upgrade: {json.dumps(expectations.verdicts)}")
         upgrade_cooperative(cooperative, expectations)
         click.echo("The upgrade changed no result, document, retuning or past epoch.")
+        check_old_client(cooperative, expectations)
+        click.echo("The earlier release's commands read the upgraded agent.")
         restore_old_backups(cooperative, expectations)
         click.echo("The earlier release's backups were restored, and no cell was retuned.")
 

@@ -147,5 +147,6 @@ def restore_command(source: Path, data_directory: Path, key_text: str | None, fo
             click.echo(f"{source} has no checksum, so check `chanmesh get document` for damage.", err=True)
     click.echo(
         f"Restored {operator} into {data_directory}. Start `chanmesh agent` to catch up. "
-        "If `chanmesh status` then says frozen, apply the whole document."
+        "If `chanmesh status` then says frozen, apply the whole document. "
+        "Finally, state each radio's channel with `chanmesh confirm`."
     )
