@@ -55,9 +55,15 @@ client can read a frozen member's fixed channels, or a move that its member neve
 
 [Fault testing](../../docs/fault-testing.md#results) has the results.
 
+## The review of these checkers
+
+A reader who had not written them seeded further bugs, and found six gaps. The worst hid a lost store that never reports: a filter for operators whose
+every file the band plan refuses took its condition from the agent, and so dropped that member from each snapshot. One undetectable rollback also excused
+its member for the rest of the run. Five gaps are closed, two of them with their seeded bugs in `test_sweep.py`. The sixth is now in the list of exemptions.
+
 ## Wrong guesses
 
-- **That uniform events would do.** The first generator drew saves, outages and faults independently. It caught 11 of 15 seeded bugs within 150 scripts, but not a
+- **That uniform events would do.** The first generator drew saves, outages and faults independently. It caught 12 of 16 seeded bugs within 150 scripts, but not a
   leader that never starts cold. Every online member reads after each step, so a witness of the lost epochs was nearly always there. The generator now swaps the
   online and the offline members at a fault, interrupts commits, and pairs a withdrawal with a contradiction.
 - **That the registry's rows are the truth of an epoch.** After a rollback, an intact agent answers for the cold epoch from its real neighbours' states, which that

@@ -16,7 +16,7 @@ Of the 744, 152 cannot be judged in this way, because they patch removed code or
 
 | Finding | Outcome |
 | --- | --- |
-| A silently old store acknowledges a withdrawal before its first update, and is then frozen. An old file, or one without `accepted`, regains the consent without a prompt. | Open. `simulate --script 'b.backup:1 b.move b.rollback:1@0 b.withdraw:a b.confirm:previous'` shows it. |
+| A silently old store acknowledges a withdrawal before its first update, and is then frozen. An old file, or one without `accepted`, regains the consent without a prompt. | Fixed: such a draft is only advice. `simulator/test_sweep.py` has the script. |
 | Numbers 41, 49, 50 and 61 had no test of their new outcome. | Added to `recovery/test_interleavings.py`. |
 | Seven deleted tests asserted promises that no other test did: a paused process, a neighbour that stays `solved`, a restart after a replacement, a returning registry, a lock on an old store, no endless repair, and the delay of a failover. | Restored there. All pass. |
 | Two deleted tests kept accepted terms through an upgrade. | Restored in `recovery/test_upgraded_terms.py`. Both pass. |
@@ -67,6 +67,7 @@ The numbers are those of the classification that preceded the design. Names omit
 | 2, 6, 9, 15, 43, 60, 92, 95, 98 | separate | The same name | Passes |
 | 93 | separate | model: `decimal_comma_below_the_vhf_band_is_refused_without_a_band_plan` | Passes |
 | 112 | separate | simulator: `terms_outlast_two_losses_while_the_neighbour_is_offline` | Passes |
-| 45, 47 | separate | The same name | **Still expected failures.** Both are delays. |
+| 45 | separate | recovery: `contradiction_through_a_frozen_cell_is_refuted_and_stays_so_after_the_replacement` | Passes |
+| 47 | separate | The same name | **Still an expected failure.** It is a delay. |
 | 13 | unrelated | The same name | Passes |
 | 14, 22-24, 48, 62, 101-111 | unrelated | The same name | Still expected failures |
