@@ -90,10 +90,12 @@ class Clients:
             file = data or self.files[operator][-1]
             try:
                 self.confirm_document(file, defers_offline)
-            except ConflictError:  # The next call repeats a file that needs an offline neighbour's answer.
+            except ConflictError:  # Only a neighbour that has not answered knows the acceptances.
                 if "accepted" in file:
                     raise
                 self._cluster.counters["refused_save_count"] += 1
+                if data is None:  # The newest file is complete, so its operator states the empty section.
+                    self.supply_lost_document(operator, {"accepted": {}} | file, defers_offline)
             except InputError:  # Only a frozen member's file may list withdrawn channels.
                 self._add_file(self._correct_file(file))
                 self._submit_until_acknowledged(self.files[operator][-1], [], is_replacement=True)

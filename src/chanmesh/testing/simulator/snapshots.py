@@ -28,12 +28,13 @@ def _is_frozen(history: History, operator: str, result: Result | None) -> bool:
 
 
 def _has_no_valid_file(history: History, operator: str) -> bool:
-    """Return whether the present store has refused a file in which a cell has only withdrawn channels."""
+    """Return whether the present store has refused a file that lists a withdrawn channel."""
     time, file = history.refused_files.get(operator, (inf, {"cells": {}}))
+    lists = [cell["channels"] for cell in file["cells"].values()]
+    for section in ("rules", "constraints"):
+        lists += [row for entry in file.get(section, {}).values() for row in entry.get("tuples", ())]
     return not history.was_disk_lost(operator, time, inf) and any(
-        withdrawn.issuperset(cell["channels"])
-        for cell in file["cells"].values()
-        for _, withdrawn in history.band_plans
+        not withdrawn.isdisjoint(channels) for channels in lists for _, withdrawn in history.band_plans
     )
 
 
