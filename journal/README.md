@@ -69,6 +69,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A read-only problem, and what the search could lose](decisions/search-simplification.md) | adopted |
 | [Concurrent search spaces](decisions/search-spaces.md) | adopted |
 | [The search's backbone: priorities and value choice](decisions/search.md) | adopted |
+| [Separate regions, and a boundary that cannot block one](decisions/separate-regions.md) | built |
 | [Recovery by shared records](decisions/shared-records.md) | decided and built |
 | [Protecting channels after a silent rollback](decisions/silent-rollbacks.md) | adopted |
 | [Deterministic simulation](decisions/simulation.md) | adopted |
