@@ -166,8 +166,8 @@ class DocumentEditor:
             others = f" and {len(peers) - 1} more" if len(peers) > 1 else ""
             raise ConflictError(
                 "the document has no `accepted`, and your acceptances are not known without an answer from "
-                f"{peers[0]}{others}; nothing was saved. Repeat the write once they are online, state that "
-                "section, or pass --defer-offline to drop those acceptances"
+                f"{peers[0]}{others}; nothing was saved. If they are offline, repeat the write once they "
+                "are back. Otherwise state that section, or pass --defer-offline to drop those acceptances"
             )
 
     def _check_preconditions(self, edit: Edit) -> None:
