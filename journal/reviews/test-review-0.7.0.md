@@ -21,6 +21,7 @@ Of the 744, 152 cannot be judged in this way, because they patch removed code or
 | Seven deleted tests asserted promises that no other test did: a paused process, a neighbour that stays `solved`, a restart after a replacement, a returning registry, a lock on an old store, no endless repair, and the delay of a failover. | Restored there. All pass. |
 | Two deleted tests kept accepted terms through an upgrade. | Restored in `recovery/test_upgraded_terms.py`. Both pass. |
 | No test had a local what-if name an unverified link. | Restored in `product/test_frozen_agent.py`. It passes. |
+| A used token enrolled a second key after the coordinator's directory was copied back. The test of that had been weakened. | Found by the port of the reproduction scripts, and fixed. The strict test is back. |
 
 ## Where 0.7.0 promises less than 0.6.0's tests did
 
@@ -29,7 +30,6 @@ Of the 744, 152 cannot be judged in this way, because they patch removed code or
 | A store goes back silently with the registry, past the removal of a whole link. | The neighbour's date of the removal revealed it in some cases. | E2: the cell is shared again. `test_exclusions.py` asserts that. |
 | Both ends lose their disks, and the registry goes back to before an acceptance. | The accepted terms of a constraint that was edited since kept binding. | X3: the constraint is unbound, and its result says so. |
 | The coordinator's clock was wrong, and its disk is lost. | Epoch numbers grew. | E3 and X5: they grow from the first witness on. |
-| The coordinator's directory is copied back. | A used token was refused at once. | It is refused once a witness is online. |
 | A backup meets a restored registry, or a member has no key. | It often recovered without its operator. | It is frozen until its operator confirms a document. |
 | An agent misses two cold starts. | It answered for the epochs between them. | They are 404. |
 
