@@ -195,5 +195,7 @@ def test_refuted_replacement_does_not_deny_the_channels_in_force(acceptor):
     cells = {"x": {"channels": [1]}}
     assert "not shared with it" not in alder.apply_document("--dry-run", 4, cells=cells)
     assert "has yet to regain them" in alder.apply_document(exit_code=3, cells=cells)
-    assert "earlier channels stay in force" in alder.run_command("status")
+    status = alder.run_command("status")
+    assert "earlier channels stay in force" in status
+    assert next(line for line in status.splitlines() if line.startswith("x ")).split()[1] == "-"
     assert birch.get_result().status == "solved"

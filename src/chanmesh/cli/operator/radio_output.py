@@ -80,6 +80,11 @@ def format_position(channel: int | None, plan: BandPlan | None) -> str:
     return "off" if channel is None else str(output.format_channel(channel, plan))
 
 
+def _describe_target(cell: CellStatus, plan: BandPlan | None) -> str | None:
+    """A cell of a frozen agent has no target, and must not be read as one that has to go off."""
+    return None if cell.state == "unknown" and cell.target is None else format_position(cell.target, plan)
+
+
 def _describe_on_air(cell: CellStatus, plan: BandPlan | None) -> str:
     if cell.state == "unknown":
         return "unknown"
@@ -114,7 +119,7 @@ def print_cell_states(cells: Mapping[str, CellStatus], plan: BandPlan | None) ->
         (
             (
                 name,
-                format_position(cell.target, plan),
+                _describe_target(cell, plan),
                 *build_state_fields(cell, plan),
                 format_local_time(cell.since),
             )
