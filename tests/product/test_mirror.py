@@ -254,3 +254,15 @@ def test_repeat_of_an_interrupted_write_waits_for_the_mirror(alder, tmp_path, mo
     alder.run_command("restore second-disk/mirror --recovery-key key")
     alder.start_agent()
     assert "vault" in alder.read_json("get cells")
+
+
+def test_damaged_mirror_of_a_lost_store_does_not_refuse_the_replacement(alder):
+    alder.delete_store()
+    with closing(sqlite3.connect(get_mirror_path(alder))) as connection, connection:
+        connection.execute(
+            "UPDATE sealed_rows SET value = zeroblob(length(value)) "
+            "WHERE length(value) = (SELECT max(length(value)) FROM sealed_rows)"
+        )
+    alder.start_frozen_agent()
+    alder.apply_document(cells=CELLS)
+    assert len(list(alder.mirror_directory.iterdir())) == 2

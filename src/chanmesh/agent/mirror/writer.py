@@ -103,6 +103,7 @@ class MirrorWriter:
         )
         if manifest is not None and not _is_contained(manifest, identifiers):
             if is_ahead(file, manifest, identifiers):
+                file.read_content()  # No restart could restore a damaged file, so that one is set aside.
                 raise StorageError(
                     f"it holds revision {manifest.revision}, which the store lacks; restart the agent, "
                     "which then restores that revision"
