@@ -16,11 +16,12 @@ Of the 744, 152 cannot be judged in this way, because they patch removed code or
 
 | Finding | Outcome |
 | --- | --- |
-| A silently old store acknowledges a withdrawal before its first update, and is then frozen. An old file, or one without `accepted`, regains the consent without a prompt. | Open. `simulate --script 'b.backup:1 b.move b.rollback:1@0 b.withdraw:a b.confirm:previous'` shows it. |
+| A silently old store acknowledges a withdrawal before its first update, and is then frozen. An old file, or one without `accepted`, regains the consent without a prompt. | Fixed: such a draft is only advice. `simulator/test_sweep.py` has the script. |
 | Numbers 41, 49, 50 and 61 had no test of their new outcome. | Added to `recovery/test_interleavings.py`. |
 | Seven deleted tests asserted promises that no other test did: a paused process, a neighbour that stays `solved`, a restart after a replacement, a returning registry, a lock on an old store, no endless repair, and the delay of a failover. | Restored there. All pass. |
 | Two deleted tests kept accepted terms through an upgrade. | Restored in `recovery/test_upgraded_terms.py`. Both pass. |
 | No test had a local what-if name an unverified link. | Restored in `product/test_frozen_agent.py`. It passes. |
+| A used token enrolled a second key after the coordinator's directory was copied back. The test of that had been weakened. | Found by the port of the reproduction scripts, and fixed. The strict test is back. |
 
 ## Where 0.7.0 promises less than 0.6.0's tests did
 
@@ -29,7 +30,6 @@ Of the 744, 152 cannot be judged in this way, because they patch removed code or
 | A store goes back silently with the registry, past the removal of a whole link. | The neighbour's date of the removal revealed it in some cases. | E2: the cell is shared again. `test_exclusions.py` asserts that. |
 | Both ends lose their disks, and the registry goes back to before an acceptance. | The accepted terms of a constraint that was edited since kept binding. | X3: the constraint is unbound, and its result says so. |
 | The coordinator's clock was wrong, and its disk is lost. | Epoch numbers grew. | E3 and X5: they grow from the first witness on. |
-| The coordinator's directory is copied back. | A used token was refused at once. | It is refused once a witness is online. |
 | A backup meets a restored registry, or a member has no key. | It often recovered without its operator. | It is frozen until its operator confirms a document. |
 | An agent misses two cold starts. | It answered for the epochs between them. | They are 404. |
 
@@ -67,6 +67,7 @@ The numbers are those of the classification that preceded the design. Names omit
 | 2, 6, 9, 15, 43, 60, 92, 95, 98 | separate | The same name | Passes |
 | 93 | separate | model: `decimal_comma_below_the_vhf_band_is_refused_without_a_band_plan` | Passes |
 | 112 | separate | simulator: `terms_outlast_two_losses_while_the_neighbour_is_offline` | Passes |
-| 45, 47 | separate | The same name | **Still expected failures.** Both are delays. |
+| 45 | separate | recovery: `contradiction_through_a_frozen_cell_is_refuted_and_stays_so_after_the_replacement` | Passes |
+| 47 | separate | The same name | **Still an expected failure.** It is a delay. |
 | 13 | unrelated | The same name | Passes |
 | 14, 22-24, 48, 62, 101-111 | unrelated | The same name | Still expected failures |
