@@ -84,3 +84,21 @@ def test_attempts_grow_linearly_with_the_number_of_impossible_acceptances():
     assert len(save_patches(cooperative, "h", {"accepted": accepted}).held) == 8
     assert cooperative.sum_counters()["variant_attempt_count"] <= 16
     cooperative.check_promises()
+
+
+def test_save_with_the_replacement_of_terms_that_a_held_save_removes_comes_into_force():
+    cooperative = create_pair()
+    refuted = {"constraints": {"b": {"distance": 9}}}
+    later = {"cells": {"x": {"retune_cost": 2}}, "constraints": {"k2": create_separation("x", "b/x")}}
+    assert save_patches(cooperative, "a", refuted, later).held == {"constraints.b": 1}
+    cooperative.check_promises()
+
+
+def test_no_variant_both_accepts_and_declines_a_constraint():
+    terms = {"a/b": create_separation("x", "a/x")}
+    accepting = create_document("b", [2]) | {"accepted": terms}
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), accepting)
+    save_patches(cooperative, "b", CONTRADICTION | {"accepted": None}, {"declined": terms}, NEW_CELL)
+    document = cooperative.agents["b"].agent.document_in_force
+    assert ("y" in document.cells, list(document.accepted), document.declined) == (True, ["a/b"], {})
+    cooperative.check_promises()

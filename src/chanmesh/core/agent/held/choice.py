@@ -133,10 +133,14 @@ class HoldChooser:
                 if not remaining:
                     return None
                 held.add(max(remaining))
+        held = set(self._protect_terms(held)[0])
+        if is_progress(*(choice := self._split_units(held))):
+            return choice
         only_causes = {units[0] for units in candidates if len(units) == 1}
-        for unit in [None, *sorted(held - only_causes)]:
-            if unit is None or not self._list_contained(cores, held - {unit}):
-                held -= {unit}
-                if is_progress(*(choice := self._split_units(self._protect_terms(held)[0]))):
-                    return choice
+        for unit in sorted(held - only_causes):
+            cycle = {each for each in self._add_dependents([unit]) if unit in self._add_dependents([each])}
+            reduced, index = self._protect_terms(held - cycle)
+            is_refuted = any(core.is_contained_in(index) for core in cores)
+            if not is_refuted and is_progress(*(choice := self._split_units(reduced))):
+                return choice
         return None

@@ -24,14 +24,22 @@ class Unit(NamedTuple):
     keys: tuple[EntryKey, ...]
 
 
+def _get_decision_key(key: EntryKey) -> EntryKey:
+    section, name = split_entry_key(key)
+    return f"accepted.{name}" if section == "declined" else key
+
+
 def _merge_saves(saves: Iterable[tuple[int, Collection[EntryKey]]]) -> dict[int, set[EntryKey]]:
-    """Return the keys of the saves that share an entry, under the last number. `saves` is in order."""
+    """Return the keys of the saves that share an entry, under the last number. `saves` is in order.
+
+    The acceptance and the refusal of one constraint count as one entry, since no document may have both.
+    """
     merged: dict[int, set[EntryKey]] = {}
     numbers: dict[EntryKey, int] = {}
     for number, keys in saves:
-        earlier = {numbers[key] for key in keys if key in numbers}
+        earlier = {numbers[each] for each in map(_get_decision_key, keys) if each in numbers}
         merged[number] = set(keys).union(*map(merged.pop, earlier))
-        numbers |= dict.fromkeys(merged[number], number)
+        numbers |= dict.fromkeys(map(_get_decision_key, merged[number]), number)
     return merged
 
 
