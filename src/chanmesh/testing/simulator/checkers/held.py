@@ -94,6 +94,8 @@ def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, J
         if is_pending and is_satisfiable(document, kept):
             yield f"{operator} holds {sorted(keys)}, which fit the revisions in force"
     for cell in result.outside_band_plan:
+        if saved["cells"].get(cell, {}).get("locked") == channels[cell]:
+            continue  # A saved lock on the channel in force holds at once.
         if is_satisfiable(
             revision.strictest, {name: each for name, each in channels.items() if name != cell}
         ):
