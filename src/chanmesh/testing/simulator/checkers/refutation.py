@@ -54,7 +54,7 @@ def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn:
     state = next((each for each in states if each.revision.save_index == revision.save_index), None)
     later = [
         each.revision.document
-        for each in history.saves[operator][revision.save_index + 1 :]
+        for each in history.saves[operator][revision.save_index + (not revision.held) :]
         if each.time <= epoch.time
     ]
     return restrict_document(revision.strictest, withdrawn, state.channels if state else None, later)
