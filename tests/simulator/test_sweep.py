@@ -242,9 +242,10 @@ def test_terms_outlast_two_losses_while_the_neighbour_is_offline():
     [
         "b.typo b.lock a.claim:b registry.backup:1 b.move registry.rollback:1",
         "b.declare:c c.typo registry.backup:1 c.lose-key c.confirm:first c.withdraw:b registry.rollback:1",
+        "c.typo registry.backup:1 c.typo registry.lose registry.rollback:1",
         "b.lose b.backup:1 b.share:a b.rollback:1@0 b.confirm:previous",
     ],
-    ids=["outdated refutation", "outdated exclusion", "confirmation on an old store"],
+    ids=["outdated refutation", "outdated exclusion", "later refutation", "confirmation on an old store"],
 )
 def test_state_of_a_backup_is_no_new_decision(text):
     assert run_script(parse_script(text)).violations == []

@@ -330,18 +330,25 @@ class History:
                 break
         return states
 
-    def list_outdated_refutations(self, epoch: Epoch) -> list[str]:
-        """Return the owners of the refutations that `epoch` only copies from an old registry."""
-        if not epoch.history_id:
-            return []
+    def is_refutation_copied(self, epoch: Epoch, operator: str) -> bool:
+        """Return whether `epoch` only has the refutation of `operator` from an old registry."""
+        if not epoch.history_id or operator not in epoch.refuted:
+            return False
         restored = self.find_last_epoch(self.registry_faults[epoch.history_id - 1].backup_time)
+        since = [
+            each for each in self.epochs if each.history_id == epoch.history_id and each.time <= epoch.time
+        ]
+        return restored is not None and all(
+            each.refuted.get(operator) == epoch.refuted[operator] for each in (restored, *since)
+        )
+
+    def list_outdated_refutations(self, epoch: Epoch) -> list[str]:
+        """Return the owners of the copied refutations in `epoch` that no answer repeats."""
         return [
             name
             for name, revision in epoch.refuted.items()
-            if restored
-            and restored.refuted.get(name) == revision
-            and all(each.status != "unsatisfiable" for each in self.results.get((name, epoch.number), ()))
-            and all(state.epoch.history_id < epoch.history_id for state in self.iterate_states(name, epoch))
+            if self.is_refutation_copied(epoch, name)
+            and all(each.revision != revision.number for each in self.results.get((name, epoch.number), ()))
         ]
 
     def is_final(self, operator: str, state: OperatorState, last: Epoch) -> bool:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from chanmesh.checkers.problem import build_problem
+from chanmesh.model.result import Result
 from chanmesh.testing.simulator.checkers.refutation import has_contradiction_in_force
 from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 
@@ -82,6 +83,17 @@ def _check_successor(
         yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
 
 
+def _repeats_last_verdict(history: History, answer: Result) -> bool:
+    numbers = [
+        number for name, number in history.results if name == answer.operator and number < answer.epoch
+    ]
+    return any(
+        each.revision == answer.revision
+        or (each.in_force and each.in_force.revision == answer.revision and answer.assignment is not None)
+        for each in history.results.get((answer.operator, max(numbers, default=0)), ())
+    )
+
+
 def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch) -> bool:
     """Return whether `later` only defers unverified links of a revision that contradicted those in force."""
     old, new = earlier.in_force[operator], later.in_force.get(operator)
@@ -110,6 +122,8 @@ def _check_answers(history: History) -> Iterator[str]:
             yield f"epoch {number} changed from {answer} to {answers[1]}"
         elif epoch is None or operator not in (covered := epoch.in_force | epoch.refuted):
             yield f"no decided epoch covers {answer}"
+        elif history.is_refutation_copied(epoch, operator) and _repeats_last_verdict(history, answer):
+            continue  # The member has not reported yet, and answers from its own store.
         elif answer.revision != covered[operator].number:
             yield f"{answer} is of an epoch that covers revision {covered[operator].number}"
         elif (answer.status == "unsatisfiable", answer.refuted_count) != (

@@ -44,6 +44,10 @@ class _View(NamedTuple):
     whole: Problem
 
 
+def _remove_duplicates(revisions: list[SavedRevision | None]) -> list[SavedRevision | None]:
+    return [each for index, each in enumerate(revisions) if each not in revisions[:index]]
+
+
 def _list_views(history: History, epoch: Epoch) -> list[_View]:
     """Return each problem that the answers for `epoch` may be about.
 
@@ -63,7 +67,9 @@ def _list_views(history: History, epoch: Epoch) -> list[_View]:
         for name, states in outdated.items()
     }
     options: list[list[SavedRevision | None]] = [
-        [*(state.revision for state in states), *[epoch.in_force.get(name)] * is_record_possible[name]]
+        _remove_duplicates(
+            [*(state.revision for state in states), *[epoch.in_force.get(name)] * is_record_possible[name]]
+        )
         for name, states in outdated.items()
     ]
     stale = history.list_outdated_refutations(epoch)
