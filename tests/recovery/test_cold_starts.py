@@ -385,3 +385,17 @@ def test_listing_changes_no_result_that_a_lost_disk_gave_under_an_earlier_leader
     cooperative.start_agent("n")
     assert cooperative.read_latest("n").unverified == ("m",)
     assert find_result(cooperative, "n", result.epoch) in (result, None)
+
+
+def test_result_of_a_cold_start_is_the_same_after_a_crash_and_a_revocation():
+    """The answer that completed it is no longer in the log, so the store must not lose that result."""
+    cooperative = create_pair()
+    cooperative.replace_leader(has_continuity=False)
+    cooperative.run_for(5)
+    epoch = cooperative.agents["a"].agent.session.certainty_epoch
+    expected = find_result(cooperative, "a", epoch)
+    cooperative.stop_agent("a")
+    cooperative.cluster.revoke_member("a")
+    cooperative.cluster.enrol_member("a")
+    cooperative.start_agent("a")
+    assert find_result(cooperative, "a", epoch) == expected is not None

@@ -13,6 +13,7 @@ from chanmesh.core.transaction import Table, Transaction
 
 class PendingResults:
     def __init__(self, transaction: Transaction, history: History) -> None:
+        self._transaction = transaction
         self._history = history
         self._entries = Table(transaction, "pending-result/", int, Entry)
 
@@ -32,3 +33,4 @@ class PendingResults:
         for entry in self._entries.values():
             self._history.append(replace(entry, unverified=tuple(sorted(listed.union(entry.unverified)))))
         self.discard_entries()
+        self._transaction.require_sync()  # After a crash, another epoch could release them with other `peers`.
