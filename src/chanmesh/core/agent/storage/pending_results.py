@@ -33,4 +33,4 @@ class PendingResults:
         for entry in self._entries.values():
             self._history.append(replace(entry, unverified=tuple(sorted(listed.union(entry.unverified)))))
         self.discard_entries()
-        self._transaction.require_sync()  # After a crash, another epoch could release them with other `peers`.
+        self._transaction.require_sync()  # After a crash, another epoch could release them differently.
