@@ -41,8 +41,9 @@ def alder(operators):
 
 
 def test_later_save_comes_into_force_and_revert_keeps_it(live, alder):
+    assert "includes your held changes" in alder.run_command("add cell z --channels 7 --dry-run", exit_code=3)
     output = alder.run_command("add cell z --channels 7 --wait", exit_code=3)
-    assert "Held, so not in force as saved: cell x." in output
+    assert "Held, so not in force as saved: cell x. Every other change is in force." in output
     assert "Use the channels of revision 3 without its held changes" in output
     result = alder.read_json("get", exit_code=3)
     assert (result["status"], result["held"]) == ("unsatisfiable", {"cells.x": 1})

@@ -40,7 +40,7 @@ from chanmesh.model.glossary import FROZEN_REASON
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.replies import WriteReply
 from chanmesh.model.result import AgentStatus, Result, Retuning
-from chanmesh.model.what_if import WhatIfResult
+from chanmesh.model.what_if import HELD_REASON, WhatIfResult
 from chanmesh.net.removal_marker import delete_removal_markers, has_removal_marker
 
 REVOKED_READ_TIMEOUT_S = 0.1
@@ -296,6 +296,8 @@ class AgentService:
         while (result := await self._answer_what_if(edit, is_local, deadline, is_disclosing)) is None:
             if loop.time() >= deadline:
                 return WhatIfResult("undecided", reason="another change was saved during the search")
+        if result.status == "unsatisfiable" and self._runner.get_core().history.last_entry.held:
+            return replace(result, reason=HELD_REASON)
         return result
 
     async def _answer_what_if(

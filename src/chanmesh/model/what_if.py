@@ -22,6 +22,12 @@ BUDGET_FRACTION = 0.25
 MIN_ANSWER_COUNT = 8
 
 
+HELD_REASON = (
+    "the answer includes your held changes. If this change is independent of them, saving it puts it into "
+    "force without them, and may retune cells. That was not checked"
+)
+
+
 class NeighbourRequest(Struct, frozen=True):
     """What a document asks of one neighbour, beyond the revision in force."""
 
@@ -44,7 +50,7 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     unbound: tuple[str, ...] = ()
     """The own constraints that the answer leaves out, because consent to them is missing or unknown."""
     reason: str = ""
-    """With `undecided`: the cause, as a sentence without a full stop."""
+    """With `undecided`: the cause, as a sentence without a full stop. With `unsatisfiable`: `HELD_REASON`."""
     is_local: bool = False
     """The agent answered alone and sent nothing."""
     consent_changes: tuple[ConsentChange, ...] = ()

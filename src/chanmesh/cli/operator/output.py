@@ -102,7 +102,8 @@ def _describe_verdict(result: Result) -> str:
         return f"Pending: no epoch covers revision {result.saved_revision} yet."
     summary = f"Epoch {result.epoch}, revision {result.revision}: {result.status}."
     if result.status == "unsatisfiable":
-        undo = ", or `chanmesh revert` to withdraw the change" if result.in_force else ""
+        changes = "held changes" if result.held else "change"
+        undo = f", or `chanmesh revert` to withdraw the {changes}" if result.in_force else ""
         return f"{summary} Run `chanmesh explain` to see why{undo}."
     if result.held and result.refuted_count:
         return f"{summary} There is no room for what you accepted; `chanmesh explain` shows why."
@@ -130,6 +131,8 @@ def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
     sentences = [_describe_verdict(result)]
     if result.held:
         sentences.append(f"Held, so not in force as saved: {describe_held(result.held)}.")
+        if result.status != "pending" and result.revision == (result.in_force or result).revision:
+            sentences.append("Every other change is in force.")
     if result.unbound:
         groups = describe_unbound(causes) if causes else [format_names(result.unbound)]
         sentences.append(f"Unbound, so not enforced: {'; '.join(groups)}.")

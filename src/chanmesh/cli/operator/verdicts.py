@@ -121,6 +121,8 @@ def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPl
             output.print_line(f"Asking the neighbours shows {shown}. --dry-run --disclose asks them.")
     elif answer.status == "unsatisfiable":
         click.echo(f"Unsatisfiable{': the document contradicts itself' if answer.is_local else ''}.")
+        if answer.reason:
+            output.print_line(f"Note: {answer.reason}.")
     else:
         output.print_line(f"{_describe_solution(answer)} {_describe_moves(answer)}")
         assignment = answer.assignment or {}

@@ -117,7 +117,7 @@ function createVerdict({ change, answer }) {
         moves,
       "warning",
     ],
-    unsatisfiable: ["is unsatisfiable.", "failure"],
+    unsatisfiable: [`is unsatisfiable.${answer.reason ? ` Note: ${answer.reason}.` : ""}`, "failure"],
     undecided: [`is undecided: ${answer.reason}.`, "warning"],
   }[answer.status];
   return createNote(`${change.description} ${text}`, className);
