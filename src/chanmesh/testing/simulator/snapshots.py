@@ -22,9 +22,17 @@ class LivelockError(Exception):
 
 def _is_frozen(history: History, operator: str, result: Result | None) -> bool:
     """Return whether `operator` has asked for a document, and has given no channels since."""
-    times = history.freezes.get(operator, [])
-    read = history.find_last_read(operator, inf, has_channels=True)
-    return bool(times) and not (result and result.channels) and (read is None or read.ended_at <= times[-1])
+    return not (result and result.channels) and _was_frozen(history, operator, inf)
+
+
+def _was_frozen(history: History, operator: str, time: float) -> bool:
+    """A backup that was taken after the confirmation is frozen too, although it does not ask again."""
+    read = history.find_last_read(operator, time, has_channels=True)
+    since = read.ended_at if read else 0.0
+    return any(since <= each <= time for each in history.freezes.get(operator, ())) or any(
+        fault.backup_time < min(time, fault.time) and _was_frozen(history, operator, fault.backup_time)
+        for fault in history.list_disk_faults(operator, since, time)[-1:]
+    )
 
 
 def _has_no_valid_file(history: History, operator: str) -> bool:
