@@ -166,3 +166,23 @@ def test_retunings_of_earlier_releases_are_listed():
     ]
     assert moves == [(2, 1, 2, "unknown"), (4, 2, 3, "constraint")]
     assert history.bounds.get_bounds(None, 4).removal_epoch == 3
+
+
+def test_backup_without_a_list_of_earlier_terms_takes_them_from_the_record():
+    cooperative = create_accepted_constraint()
+    declare_distance(cooperative, 2)
+    commit_patch(cooperative, "b", {"accepted": {"a/k": {"distance": 2}}})
+    cooperative.run_for(15)
+    backup = cooperative.take_backup("a")
+    commit_patch(cooperative, "b", {"accepted": {"a/k": {"distance": 3}}})
+    stop_agents(cooperative)
+    for operator in "ab":
+        upgrade_store(cooperative, operator, has_list=False)
+    start_agents(cooperative, "ab")
+    cooperative.replace_leader(has_continuity=False)  # The record takes the converted store's new stamp.
+    cooperative.run_for(10)
+    cooperative.restore_backup("a", backup)
+    upgrade_store(cooperative, "a", has_list=False)
+    start_agents(cooperative, "a")
+    assert not cooperative.is_frozen("a")
+    assert_earlier_distance(cooperative, 3)

@@ -45,11 +45,16 @@ class LostTerms:
         return any(changes)
 
     def adopt_recorded_terms(self) -> None:
-        """Call it when a frozen member saves a revision, or adopts a record."""
-        frozen, recorded = self._committed.tracker.frozen, self._committed.tracker.recorded
-        if frozen is not None and frozen.replacement and recorded is not None:
+        """Call it when a store adopts a record, and when a frozen member saves a revision.
+
+        A resuming store can lack terms too, if its conversion derived them from an older link.
+        """
+        committed = self._committed
+        frozen, recorded = committed.tracker.frozen, committed.tracker.recorded
+        if recorded is not None and (frozen is None or frozen.replacement):
+            first_number = frozen.replacement if frozen else committed.header.in_force.number
             ends = recorded.declarations.items()
-            self._adopt_entries({peer: list_end_entries(end) for peer, end in ends}, frozen.replacement)
+            self._adopt_entries({peer: list_end_entries(end) for peer, end in ends}, first_number)
 
     def adopt_drafted_terms(self, peers: Iterable[str]) -> None:
         """A vote can fit the recorded ends of `peers`, which send no handshake."""
