@@ -87,13 +87,14 @@ async def test_store_between_the_backup_and_the_replaced_registry_lacks_a_revisi
             assert alder.get_status().lost_revisions == (number, number)
 
 
+@pytest.mark.parametrize("loss", ["registry", "disk"])
 @run_async
-async def test_restore_keeps_a_revision_that_was_reported_after_the_backup(tmp_path):
+async def test_restore_keeps_a_revision_that_was_reported_after_the_backup(tmp_path, loss):
     async with RestorableCooperative(tmp_path) as cooperative:
         alder, birch = await cooperative.start_pair()
         number, epoch = alder.get_status().saved_revision, birch.get_status().epoch
         await cooperative.stop_agent("alder")
-        await cooperative.restart_after_loss("registry")
+        await cooperative.restart_after_loss(loss)
         await wait_until(lambda: birch.get_status().epoch > epoch + 1)
         await cooperative.save_backup()
         await wait_for_solution([await cooperative.restart_agent("alder"), birch])

@@ -36,13 +36,15 @@ class ChangeTable:
         return DatedRevision(record.in_force.whole, record.state_epoch)
 
     def add_lost_revisions(self, copies: Mapping[str, DatedRevision]) -> None:
-        """Take the revisions in `copies` that a leader heard of after this registry's last epoch."""
+        """Take the revisions in `copies` that are later than those of this registry.
+
+        A copy can predate the registry's last epoch, because a reported revision keeps its original date.
+        """
         for operator, copy in copies.items():
-            if copy.epoch > self._registry.header.epoch:
-                known = self.get_last_saved(operator)
-                is_later = (copy.epoch, copy.revision.number) > (known.epoch, known.revision.number)
-                if is_later and copy.revision != known.revision:
-                    self._dropped.put(operator, copy)
+            known = self.get_last_saved(operator)
+            is_later = (copy.epoch, copy.revision.number) > (known.epoch, known.revision.number)
+            if is_later and copy.revision != known.revision:
+                self._dropped.put(operator, copy)
 
     def drop_change(self, operator: str) -> None:
         """Keep only the name of the last saved revision. Call it while `operator` still has its record."""
