@@ -7,7 +7,9 @@ from msgspec.structs import replace
 from chanmesh.core.agent.link.state import Link, LinkEnd
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.io import format_number
+from chanmesh.core.leader.shared_records import HEAD_PREFIX, PAGE_PREFIX
 from chanmesh.core.transaction import MemoryRows, Transaction
+from chanmesh.errors import ConflictError
 from chanmesh.migration.consent import add_implied_consent, merge_consent
 from chanmesh.migration.converting_agent import ConvertingAgent
 from chanmesh.migration.history import convert_history
@@ -18,7 +20,7 @@ from chanmesh.testing.simulator import agent_driver
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.declaration import Declaration
 from tests.support.cooperative import CONTRADICTION, create_document
-from tests.support.losses import commit_patch, start_agents
+from tests.support.losses import FLEXIBLE_DOCUMENT, GRANTS, commit_patch, create_request, start_agents
 from tests.support.terms import assert_earlier_distance, create_accepted_constraint, declare_distance
 
 
@@ -186,3 +188,26 @@ def test_backup_without_a_list_of_earlier_terms_takes_them_from_the_record():
     start_agents(cooperative, "a")
     assert not cooperative.is_frozen("a")
     assert_earlier_distance(cooperative, 3)
+
+
+@pytest.mark.parametrize("is_stranger_online", [False, True])
+def test_lost_member_protects_an_offline_neighbour_that_the_registry_cannot_name(is_stranger_online):
+    """A registry of 0.3.0 has no neighbours' names, and a and b have had no session since its upgrade."""
+    cooperative = create_request(create_document("c", [7]))
+    commit_patch(cooperative, "a", GRANTS["accepted"])
+    for operator in "abc":
+        cooperative.stop_agent(operator)
+    cooperative.cluster.leader.crash()
+    rows = cooperative.cluster.registry
+    for key in [key for key in rows if key.startswith(("neighbours/", HEAD_PREFIX, PAGE_PREFIX))]:
+        del rows[key]
+    cooperative.cluster.elect_leader(True)
+    cooperative.lose_disk("a", has_key=False)
+    start_agents(cooperative, "ca" if is_stranger_online else "a")
+    with pytest.raises(ConflictError, match=r"without an answer from b( and 1 more)?;"):
+        cooperative.confirm_document("a", FLEXIBLE_DOCUMENT)
+    start_agents(cooperative, "bc")
+    cooperative.confirm_document("a", FLEXIBLE_DOCUMENT)
+    assert cooperative.wait_for_commit("a", 30)
+    assert cooperative.read_statuses() == {"solved"}
+    assert cooperative.read_latest("a").assignment == {"x": 2}

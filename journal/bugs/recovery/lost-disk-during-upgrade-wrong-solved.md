@@ -20,3 +20,6 @@ of one run or failover are 9.7 MB, of which the largest is 140 kB. They took 0.7
 The coordinator sees whether a link has returned to an earlier state. A link is compared only once both ends and the leader are upgraded.
 
 **Test.** `tests/core/test_link_comparison.py`.
+
+**With shared records.** The first rule was lost in the redesign. The lost member's record became uncertain, but nothing named its offline neighbour, so a confirmed file without `accepted` moved onto that neighbour's channel.
+The rule is back, and such a file now waits for the answers: `tests/recovery/test_conversion.py::test_lost_member_protects_an_offline_neighbour_that_the_registry_cannot_name`.

@@ -129,6 +129,8 @@ class RegistryRecovery:
         """Return the names that may hold a link to `operator`."""
         registry = self._registry
         names = {*(registry.find_neighbours(operator) or ()), *registry.list_members_naming(operator)}
+        if not registry.has_neighbours(operator):
+            names.update(filterfalse(registry.has_neighbours, registry.records))
         return sorted(names.union(self.links.list_holders(operator)).difference((operator,)))
 
     def on_committed(self, votes: Mapping[str, Vote], uncertain: Iterable[str]) -> None:
