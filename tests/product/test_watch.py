@@ -12,10 +12,12 @@ from pathlib import Path
 import pytest
 
 from chanmesh.agent.store import StorageError, Store
+from chanmesh.cli.operator.watch_state import list_unenforced
 from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.control_protocol import band_plan_file
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
+from chanmesh.model.result import Result
 from tests.support.control_plane import create_token
 from tests.support.coordinator import rotate_authority
 from tests.support.event_log import COMMAND, list_moves, read_events, run_once, run_watch, wait_for_event
@@ -636,3 +638,8 @@ def test_cell_that_takes_the_channel_of_a_failed_own_cell_is_not_retried_alone(l
     alder.save_patch({"cells": {"p": {"locked": 2}, "r": {"locked": 8}}})
     run_once(alder, is_failing=True)
     assert [sorted(event["changes"]) for event in read_events()[1:]] == [["p", "q", "r"], ["p", "q"], ["r"]]
+
+
+def test_constraint_that_is_both_unbound_and_excluded_is_unenforced_once():
+    result = Result("alder", 1, 1, "incomplete", {}, unbound=("k",), excluded=("k", "birch/j"))
+    assert list_unenforced(result) == ("k", "birch/j")

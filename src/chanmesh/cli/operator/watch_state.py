@@ -59,7 +59,8 @@ def compute_frequencies(assignment: dict[str, int], plan: BandPlan | None) -> di
 
 
 def list_unenforced(result: Result) -> tuple[str, ...]:
-    return (*result.unbound, *result.excluded, *(f"{peer}/*" for peer in result.unverified))
+    names = (*result.unbound, *result.excluded, *(f"{peer}/*" for peer in result.unverified))
+    return tuple(dict.fromkeys(names))
 
 
 def load_state(path: Path, operator: str) -> WatchState | None:
