@@ -265,7 +265,10 @@ async def test_stored_refutation_is_explained_and_audited(tmp_path, release, nam
         assert await cooperative.read_explanations() == expected
         audit = await cooperative.client.audit_refutation()
         assert audit.state == "verified" and audit.depth > 1
-        assert await cooperative.read_explanations() == expected
+        audited = await cooperative.read_explanations()  # A late report can add epochs.
+        assert {
+            name: msgspec.structs.replace(each, epoch=epoch) for name, each in audited.items()
+        } == expected
         await cooperative.check_new_epochs()
 
 
