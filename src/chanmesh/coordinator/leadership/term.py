@@ -89,7 +89,9 @@ class Leadership:
         membership.changes.unapplied_removals.clear()
         if state.has_copied_registry:
             membership.delete_inherited_invitations()
-            logger.warning("the directory is a copy, so its open invitations are dropped")
+            logger.warning(
+                "the directory is a copy, so the registry may be behind; dropping open invitations"
+            )
         self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
         highest_epoch = max(read_stored_epoch(core_rows), state.epoch)
         self._minimum_epoch = self._epoch_floor.advance_past(highest_epoch, time.time())
