@@ -399,3 +399,15 @@ def test_result_of_a_cold_start_is_the_same_after_a_crash_and_a_revocation():
     cooperative.cluster.enrol_member("a")
     cooperative.start_agent("a")
     assert find_result(cooperative, "a", epoch) == expected is not None
+
+
+def test_confirmation_ends_the_listing_of_a_name_that_never_joined():
+    cooperative = Cooperative(create_document("a", [1], ["future"]))
+    cooperative.stop_agent("a")
+    cooperative.replace_leader(has_continuity=False)
+    cooperative.start_agent("a")
+    cooperative.run_for(15)
+    assert cooperative.read_latest("a").unverified == ("future",)
+    cooperative.confirm_registry()
+    cooperative.run_for(5)
+    assert cooperative.read_latest("a").status == "solved"

@@ -20,7 +20,15 @@ from chanmesh.testing.simulator import agent_driver
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.declaration import Declaration
 from tests.support.cooperative import CONTRADICTION, create_document
-from tests.support.losses import FLEXIBLE_DOCUMENT, GRANTS, commit_patch, create_request, start_agents
+from tests.support.losses import (
+    FLEXIBLE_DOCUMENT,
+    GRANTS,
+    commit_patch,
+    confirm_frozen_members,
+    create_request,
+    find_result,
+    start_agents,
+)
 from tests.support.terms import assert_earlier_distance, create_accepted_constraint, declare_distance
 
 
@@ -211,3 +219,21 @@ def test_lost_member_protects_an_offline_neighbour_that_the_registry_cannot_name
     assert cooperative.wait_for_commit("a", 30)
     assert cooperative.read_statuses() == {"solved"}
     assert cooperative.read_latest("a").assignment == {"x": 2}
+
+
+@pytest.mark.parametrize("has_implied_consent", [False, True], ids=["format 3", "format 1"])
+def test_backup_gives_its_channels_for_no_epoch_whose_vote_it_lacks(has_implied_consent):
+    cooperative = create_request()
+    commit_patch(cooperative, "a", GRANTS["accepted"])
+    backup = cooperative.take_backup("a")
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [2]}}})
+    moved = cooperative.read_latest("a")
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [1]}}})
+    assert (moved.assignment, cooperative.read_latest("a").assignment) == ({"x": 1}, {"x": 2})
+    cooperative.run_for(15)  # The registry drops the acknowledged log.
+    cooperative.restore_backup("a", backup)
+    upgrade_store(cooperative, "a", has_implied_consent=has_implied_consent)
+    start_agents(cooperative, "a")
+    confirm_frozen_members(cooperative, "a")
+    assert cooperative.read_statuses() == {"solved"}
+    assert find_result(cooperative, "a", moved.epoch) is None
