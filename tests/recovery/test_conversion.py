@@ -7,7 +7,9 @@ from msgspec.structs import replace
 from chanmesh.core.agent.link.state import Link, LinkEnd
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.io import format_number
+from chanmesh.core.leader.shared_records import HEAD_PREFIX, PAGE_PREFIX
 from chanmesh.core.transaction import MemoryRows, Transaction
+from chanmesh.errors import ConflictError
 from chanmesh.migration.consent import add_implied_consent, merge_consent
 from chanmesh.migration.converting_agent import ConvertingAgent
 from chanmesh.migration.history import convert_history
@@ -18,7 +20,15 @@ from chanmesh.testing.simulator import agent_driver
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.declaration import Declaration
 from tests.support.cooperative import CONTRADICTION, create_document
-from tests.support.losses import commit_patch, start_agents
+from tests.support.losses import (
+    FLEXIBLE_DOCUMENT,
+    GRANTS,
+    commit_patch,
+    confirm_frozen_members,
+    create_request,
+    find_result,
+    start_agents,
+)
 from tests.support.terms import assert_earlier_distance, create_accepted_constraint, declare_distance
 
 
@@ -166,3 +176,64 @@ def test_retunings_of_earlier_releases_are_listed():
     ]
     assert moves == [(2, 1, 2, "unknown"), (4, 2, 3, "constraint")]
     assert history.bounds.get_bounds(None, 4).removal_epoch == 3
+
+
+def test_backup_without_a_list_of_earlier_terms_takes_them_from_the_record():
+    cooperative = create_accepted_constraint()
+    declare_distance(cooperative, 2)
+    commit_patch(cooperative, "b", {"accepted": {"a/k": {"distance": 2}}})
+    cooperative.run_for(15)
+    backup = cooperative.take_backup("a")
+    commit_patch(cooperative, "b", {"accepted": {"a/k": {"distance": 3}}})
+    stop_agents(cooperative)
+    for operator in "ab":
+        upgrade_store(cooperative, operator, has_list=False)
+    start_agents(cooperative, "ab")
+    cooperative.replace_leader(has_continuity=False)  # The record takes the converted store's new stamp.
+    cooperative.run_for(10)
+    cooperative.restore_backup("a", backup)
+    upgrade_store(cooperative, "a", has_list=False)
+    start_agents(cooperative, "a")
+    assert not cooperative.is_frozen("a")
+    assert_earlier_distance(cooperative, 3)
+
+
+@pytest.mark.parametrize("is_stranger_online", [False, True])
+def test_lost_member_protects_an_offline_neighbour_that_the_registry_cannot_name(is_stranger_online):
+    """A registry of 0.3.0 has no neighbours' names, and a and b have had no session since its upgrade."""
+    cooperative = create_request(create_document("c", [7]))
+    commit_patch(cooperative, "a", GRANTS["accepted"])
+    for operator in "abc":
+        cooperative.stop_agent(operator)
+    cooperative.cluster.leader.crash()
+    rows = cooperative.cluster.registry
+    for key in [key for key in rows if key.startswith(("neighbours/", HEAD_PREFIX, PAGE_PREFIX))]:
+        del rows[key]
+    cooperative.cluster.elect_leader(True)
+    cooperative.lose_disk("a", has_key=False)
+    start_agents(cooperative, "ca" if is_stranger_online else "a")
+    with pytest.raises(ConflictError, match=r"without an answer from b( and 1 more)?;"):
+        cooperative.confirm_document("a", FLEXIBLE_DOCUMENT)
+    start_agents(cooperative, "bc")
+    cooperative.confirm_document("a", FLEXIBLE_DOCUMENT)
+    assert cooperative.wait_for_commit("a", 30)
+    assert cooperative.read_statuses() == {"solved"}
+    assert cooperative.read_latest("a").assignment == {"x": 2}
+
+
+@pytest.mark.parametrize("has_implied_consent", [False, True], ids=["format 3", "format 1"])
+def test_backup_gives_its_channels_for_no_epoch_whose_vote_it_lacks(has_implied_consent):
+    cooperative = create_request()
+    commit_patch(cooperative, "a", GRANTS["accepted"])
+    backup = cooperative.take_backup("a")
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [2]}}})
+    moved = cooperative.read_latest("a")
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [1]}}})
+    assert (moved.assignment, cooperative.read_latest("a").assignment) == ({"x": 1}, {"x": 2})
+    cooperative.run_for(15)  # The registry drops the acknowledged log.
+    cooperative.restore_backup("a", backup)
+    upgrade_store(cooperative, "a", has_implied_consent=has_implied_consent)
+    start_agents(cooperative, "a")
+    confirm_frozen_members(cooperative, "a")
+    assert cooperative.read_statuses() == {"solved"}
+    assert find_result(cooperative, "a", moved.epoch) is None
