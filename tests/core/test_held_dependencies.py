@@ -102,3 +102,14 @@ def test_no_variant_both_accepts_and_declines_a_constraint():
     document = cooperative.agents["b"].agent.document_in_force
     assert ("y" in document.cells, list(document.accepted), document.declined) == (True, ["a/b"], {})
     cooperative.check_promises()
+
+
+def test_refuted_deferred_link_holds_no_edit_of_its_cell():
+    cooperative = Cooperative(create_document("b", [1], "a"))
+    cooperative.stop_agent("b")
+    cooperative.add_member(create_document("a", [1], differs_from="b"))
+    assert cooperative.wait_for_commit("a", 10)
+    cooperative.start_agent("b")
+    assert cooperative.run_until(lambda: cooperative.list_refuted() == "a", 10)
+    assert save_patches(cooperative, "a", {"cells": {"x": {"locked": 1}}}).held == {}
+    cooperative.check_promises()

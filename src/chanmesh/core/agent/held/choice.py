@@ -124,7 +124,9 @@ class HoldChooser:
         `is_progress` tells whether such a choice differs from what is in force.
         """
         candidates = [self._list_candidates(core) for core in cores]
-        held = {units[0] for units in candidates if units}
+        # The variant defers the same members as the revision in force, so some cores hold on none.
+        causes = [candidates[position] for position in self._list_contained(cores, ())]
+        held = {units[0] for units in causes if units}
         while contained := self._list_contained(cores, held):
             previous = self._add_dependents(held)
             for position in contained:
@@ -136,7 +138,7 @@ class HoldChooser:
         held = set(self._protect_terms(held)[0])
         if is_progress(*(choice := self._split_units(held))):
             return choice
-        only_causes = {units[0] for units in candidates if len(units) == 1}
+        only_causes = {units[0] for units in causes if len(units) == 1}
         for unit in sorted(held - only_causes):
             cycle = {each for each in self._add_dependents([unit]) if unit in self._add_dependents([each])}
             reduced, index = self._protect_terms(held - cycle)
