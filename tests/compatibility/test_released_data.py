@@ -167,6 +167,7 @@ class StoredCooperative(Cooperative):
             # Only a has refuted revisions. Its revision in force gives x the domain [4].
             assert [line["refuted_count"] for line in lines] == [1] * len(lines)
             assert lines[0]["status"] == "unsatisfiable"
+            assert "cells.x" in lines[0].pop("held", ["cells.x"])  # A stored result has none.
             lines[0] |= {**lines[0].pop("in_force"), "status": "solved"}
             documents = merge_patch(documents, {"a": {"cells": {"x": {"channels": [4]}}}})
         verification = verify_results(
