@@ -168,3 +168,18 @@ def test_draft_is_not_exact_if_the_old_store_saved_a_revision_before_it_was_foun
     updates.release()
     cooperative.run_for(10)
     assert not cooperative.agents["f"].agent.build_draft().is_exact
+
+
+def test_epoch_that_verifies_a_copied_end_has_the_same_result_after_a_crash():
+    cooperative = Cooperative(create_document("f", [1], "a"), create_document("a", [5], "f"))
+    cooperative.stop_agent("a")
+    freeze(cooperative, "f")
+    cooperative.confirm_document("f", create_document("f", [1]))
+    assert cooperative.wait_for_commit("f", 10)
+    freeze(cooperative, "f")
+    cooperative.start_agent("a")
+    expected = cooperative.agents["a"].agent.get_result()
+    assert expected.status == "solved"
+    cooperative.stop_agent("a")
+    cooperative.start_agent("a")
+    assert cooperative.agents["a"].agent.get_result(expected.epoch) == expected

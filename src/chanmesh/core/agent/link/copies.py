@@ -87,6 +87,8 @@ class LinkCopier:
             return
         if end != link.peer and satisfies_link(committed.find_own_end(peer) or UNKNOWN_END, end):
             committed.set_link(peer, replace(link, peer=end))
+            # The log verifies the link by the reported digest, which a replay after a crash needs too.
+            self._context.transaction.require_sync(delays_report=True)
         if committed.link_digests.get(peer):
             self._request_sync()
 
