@@ -146,19 +146,31 @@ def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
     return held
 
 
+def _find_unconfirmed_cells(log: AirLog) -> set[Cell]:
+    """Return the cells with no confirmation after their last order. They still claim their old channels."""
+    cells: set[Cell] = set()
+    for event in log.events:
+        if isinstance(event, Order):
+            cells.update((event.operator, name) for name in event.channels)
+        elif isinstance(event, Confirmation):
+            cells.discard(event.cell)
+    return cells
+
+
 def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> list[Cell]:
-    """Return the `late` cells that cannot move, and those that may wait for one of them."""
+    """Return the `late` or unconfirmed cells that cannot move, and those that may wait for one of them."""
+    unsettled = late | _find_unconfirmed_cells(log)
     epoch, constraints = timeline.epochs[-1], timeline.relations[-1].constraints.values()
     excused = [
         (operator, name)
         for operator, name in late
-        if epoch.targets.get((operator, name)) in log.withdrawn_channels
-        or operator in log.frozen_operators
+        if operator in log.frozen_operators
         or any(is_shared(epoch.documents[operator], name, each) for each in log.frozen_operators)
     ]
+    excused += [cell for cell in unsettled if epoch.targets.get(cell) in log.withdrawn_channels]
     for cell in excused:
         related = {other for each in constraints if cell in each.cells for other in each.cells}
-        excused += [each for each in late.difference(excused) if each in related or each[0] == cell[0]]
+        excused += [each for each in unsettled.difference(excused) if each in related or each[0] == cell[0]]
     return excused
 
 
