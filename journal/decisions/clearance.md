@@ -82,6 +82,16 @@ The goal was 0.3 s from the epoch at the median, with instant radios under the r
 The 0.07 s between the first two rows is not explained. A swap misses 0.3 s: it takes four one-way delays for the probes, and one for each report.
 A cell whose only blocker is the initiator could answer at once, and save two. That was not built, because it would rest on a report that may be stale.
 
+## Probes at a hub
+
+At first, each cell had its own token and wave. A review let a hub swap with N leaves. In the mode `whole`, every cell of the group probed all edges of the group
+and forwarded the others' waves: 54,000 probes at N = 20, and no end within 60 s at N = 40. With one hub cell, the leaves went off one after another, and
+N = 300 did not end within 400 s. The random seeds have too few neighbours to show either.
+
+Now a group has one wave, and the logarithm of its edge count is above the token's random bits. N = 300 ends within 0.5 simulated seconds in both cases,
+and a single hub cell goes off once. A node with more than four edges does not forward a token below one that was just refused, and spaces its own waves.
+The answer no longer says whether there is a cycle, because the initiator sees the returning probes itself.
+
 ## Checks
 
 With this design, 2,000 radio seeds had 24,556 starts and 2,864 stops, 1,499 loss scripts had 15,059 starts, and 500 seeds with losses or other faults had 5,787.

@@ -191,8 +191,10 @@ def ask_once(send, exchange, now):
     exchange._requests = type(exchange._requests)(exchange._requests._backoff)
 
 
-def report_cycle_always(receive, breaker, sender, answer, now):
-    receive(breaker, sender, replace(answer, has_cycle=True), now)
+def assume_returned_probe(forward, breaker, wave, node, *arguments):
+    visit = forward(breaker, wave, node, *arguments)
+    visit.reached_cells.add(node.name)
+    return visit
 
 
 RULES = {
@@ -264,7 +266,7 @@ RULES = {
     ),
     "probe_must_return": (
         wait_behind_swap,
-        wrap_method(cycles.CycleBreaker, "receive_answer", report_cycle_always),
+        wrap_method(cycles.CycleBreaker, "_forward_wave", assume_returned_probe),
         "off without a cycle",
     ),
     "window_delays": (move_outside_window, replace_attribute(gate, "get_window", lambda *_: None), "window"),

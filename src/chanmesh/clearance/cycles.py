@@ -1,13 +1,14 @@
-"""Finds the cycles of cells that wait for each other's channels, and selects one cell of each to go off.
+"""Finds the cycles of cells that wait for each other's channels, and selects the cells that go off.
 
-A waiting cell starts a wave of probes along the cells that it waits for. Each of them agrees only if it is
-ready to retune, has no higher token, and all the cells that it waits for agree. The initiator goes off if all
-have agreed and one of them waits for it. So no cell goes off outside a cycle, or behind a cell that cannot
-move. Nothing here is stored: a wave that fails is started again.
+The cells that retune in one run form a node. A waiting node starts a wave of probes along the cells that it
+waits for. The node of each agrees only if it is ready to retune, has no higher token, and all the cells that
+it waits for agree. If all have agreed, the initiator's cells that the wave has reached go off. So no cell
+goes off outside a cycle, or behind a cell that cannot move. Nothing here is stored: a wave that fails is
+started again.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from chanmesh.backoff import Backoff
 from chanmesh.clearance.blockers import has_conflict
@@ -19,30 +20,68 @@ from chanmesh.clearance.rows import Stage
 from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.wire.clearance import ClearanceMessage, CycleAnswer, CycleProbe, CycleWave
 
-WAVE_BACKOFF = Backoff(0.5, 30.0)
+MAX_WAVE_DELAY_S = 30.0
+WAVE_BACKOFF = Backoff(0.5, MAX_WAVE_DELAY_S)
 RETRANSMISSION_INTERVAL_S = 1.0
 MAX_SEND_COUNT = 8
-"""How often the initiator sends an unanswered probe. A repeated probe makes the next cell repeat its own."""
+"""How often the initiator sends an unanswered probe. A repeated probe makes the next node repeat its own."""
 MAX_VISIT_COUNT = 4_096
 """The oldest visit is forgotten beyond this, and its wave fails."""
-_UNRELIABLE_TOKEN = 1 << 56
-"""Added for a group that a person retunes, or whose last run did not succeed. It goes off itself, so that no
-other cell is off while it waits for that group."""
+MAX_NARROW_EDGE_COUNT = 4
+"""A node with more edges is wide. It limits its waves, which would cost the square of its edge count."""
+_DELAY_PER_EDGE_S = 0.01
+"""A wide node delays its next wave by this after its edges have changed."""
+_RANDOM_BIT_COUNT = 56
+"""A token's next bits are the logarithm of its node's edge count, so that a hub goes off for its leaves."""
+_UNRELIABLE_TOKEN = 1 << 62
+"""Added for a node that a person retunes, or whose last run did not succeed. It goes off itself, so that no
+other cell is off while it waits for that node."""
 
 
 @dataclass(slots=True, eq=False)
 class _Visit:
     id: int
     wave: CycleWave
-    cell: str
-    parent: tuple[str, int] | None
-    """(peer, `CycleProbe.visit_id`). None at the initiator."""
-    edges: frozenset[Edge]
+    node: "_Node"
+    parent: tuple[str, int, str] | None
+    """(peer, `CycleProbe.visit_id`, `CycleProbe.cell`). None at the initiator."""
     pending: dict[tuple[str, str], str]
     """(peer, its cell) of each unanswered probe, to the own cell that waits for it."""
-    has_cycle: bool = False
+    started_at: float
+    reached_cells: set[str] = field(default_factory=set)
+    """The cells of `node` that a later probe of `wave` has named."""
     send_count: int = 0
     answer: CycleAnswer | None = None
+
+
+@dataclass(slots=True, eq=False)
+class _Node:
+    """The cells on old channels that have one group. A change of `edges` replaces it."""
+
+    name: str
+    """The first of its cells."""
+    edges: frozenset[Edge]
+    base_token: int
+    is_unreliable: bool = False
+    change_epoch: int = 0
+    """No later epoch has changed the own targets, or a link of `edges`."""
+    own_visit: _Visit | None = None
+    """That of its unanswered wave."""
+    last_visit: _Visit | None = None
+    """That of the last wave that it forwarded."""
+    refusal_count: int = 0
+    """The probes that it has refused for their token since its last wave."""
+
+    @property
+    def is_wide(self) -> bool:
+        return len(self.edges) > MAX_NARROW_EDGE_COUNT
+
+    def predicts_refusal(self, token: int, now: float) -> bool:
+        """A node that refuses a token refuses every lower one, so a wide node does not forward those."""
+        visit = self.last_visit
+        if not self.is_wide or visit is None or (visit.answer is not None and visit.answer.is_agreed):
+            return False
+        return token < visit.wave.token and now < visit.started_at + 2 * MAX_WAVE_DELAY_S
 
 
 @dataclass(eq=False)
@@ -58,86 +97,98 @@ class CycleBreaker:
         self.stops: dict[str, _Visit] = {}
         """The cells that must go off, each with the wave that has shown it."""
         self.timers = RetryQueue(WAVE_BACKOFF)
-        self._edges: dict[str, frozenset[Edge]] = {}
-        """For each cell that is on an old channel, and that only other operators' cells delay."""
-        self._tokens: dict[str, int] = {}
+        self._nodes: dict[str, _Node] = {}
+        """By name, those that only other operators' cells delay."""
+        self._nodes_by_cell: dict[str, _Node] = {}
         self._visits: dict[tuple[CycleWave, str], _Visit] = {}
         self._open_visits: dict[int, _Visit] = {}
-        self._own_waves: dict[str, _Visit] = {}
 
     @property
     def has_first_wave(self) -> bool:
-        """Whether a cell has only just begun to wait, and its wave is not answered."""
-        try_counts = ((cell, self.timers.get_try_count(cell)) for cell in self._edges)
-        return any(count == 0 or (count == 1 and cell in self._own_waves) for cell, count in try_counts)
+        """Whether a node has only just begun to wait, and its wave is not answered."""
+        try_counts = ((node, self.timers.get_try_count(name)) for name, node in self._nodes.items())
+        return any(count == 0 or (count == 1 and node.own_visit) for node, count in try_counts)
 
     def _draw_number(self) -> int:
-        return int.from_bytes(self._random_bytes(7))
+        return int.from_bytes(self._random_bytes(_RANDOM_BIT_COUNT // 8))
 
-    def _get_token(self, cell: str) -> int:
-        if cell not in self._tokens:
-            self._tokens[cell] = self._draw_number()
-        rows, is_manual = self._cells.rows, self._cells.header.mode == "manual"
-        is_unreliable = is_manual or any(rows[each].instructions for each in self._gate.get_group(cell))
-        return self._tokens[cell] + is_unreliable * _UNRELIABLE_TOKEN
+    def _get_token(self, node: _Node) -> int:
+        return node.base_token + node.is_unreliable * _UNRELIABLE_TOKEN
 
-    def _is_unchanged(self, epoch: int, edges: frozenset[Edge]) -> bool:
-        """Return whether the own targets and the links of `edges` are those of `epoch`."""
+    def _find_change_epoch(self, edges: frozenset[Edge]) -> int:
         epochs = (self._neighbours.get_change_epoch(peer) for peer, _, _ in edges)
-        return max(self._cells.state_epoch, *epochs, 0) <= epoch
+        return max(self._cells.state_epoch, *epochs, 0)
 
     def update_cells(self, is_ready: bool, now: float) -> None:
         """Call it after `Gate.update_cells`. Unless `is_ready`, no cell would follow an instruction."""
         gate, rows = self._gate, self._cells.rows
-        groups = {cell: gate.get_group(cell) for cell in gate.stale} if is_ready else {}
-        edges = {group: gate.find_edges(group) for group in set(groups.values())}
-        self.stops = {
-            cell: visit
-            for cell, visit in self.stops.items()
-            if cell in groups
-            and edges[groups[cell]] == visit.edges
-            and self._is_unchanged(visit.wave.epoch, visit.edges)
-        }
-        told = (cell for cell in groups if rows[cell].stage is Stage.DELIVERED)
+        members: dict[frozenset[str], list[str]] = {}
+        for cell in gate.stale if is_ready else ():
+            members.setdefault(gate.get_group(cell), []).append(cell)
+        edges = {group: gate.find_edges(group) for group in members}
+        stops, self.stops = self.stops, {}
+        for group, cells in members.items():
+            valid_visits = {
+                visit
+                for visit in {stops[cell] for cell in cells if cell in stops}
+                if edges[group] == visit.node.edges
+                and self._find_change_epoch(edges[group]) <= visit.wave.epoch
+            }
+            self.stops |= {cell: stops[cell] for cell in cells if stops.get(cell) in valid_visits}
+        told = (cell for cell in gate.stale if rows[cell].stage is Stage.DELIVERED)
         stopping = {cell for cell in told if rows[cell].last_channel is None}.union(self.stops)
-        previous = self._edges
-        self._edges = {
-            cell: edges[each] for cell, each in groups.items() if edges[each] and not stopping & each
-        }
-        for cell in previous.keys() - self._edges.keys():
-            self.timers.cancel_timer(cell)
-            self._tokens.pop(cell, None)
-            self._own_waves.pop(cell, None)
-        for cell, found in self._edges.items():
-            if found != previous.get(cell):
-                self.timers.start_timer(cell, now)
-                self._own_waves.pop(cell, None)
+        previous, self._nodes, self._nodes_by_cell = self._nodes, {}, {}
+        for group, cells in members.items():
+            if edges[group] and stopping.isdisjoint(group):
+                name = min(cells)
+                node = self._nodes[name] = self._update_node(name, edges[group], previous.get(name), now)
+                node.is_unreliable = self._cells.header.mode == "manual" or any(
+                    rows[each].instructions for each in group
+                )
+                node.change_epoch = self._find_change_epoch(node.edges)
+                self._nodes_by_cell |= dict.fromkeys(cells, node)
+        for name in previous.keys() - self._nodes.keys():
+            self.timers.cancel_timer(name)
+
+    def _update_node(self, name: str, edges: frozenset[Edge], previous: _Node | None, now: float) -> _Node:
+        if previous is None:
+            self.timers.start_timer(name, now)
+            return _Node(name, edges, (len(edges).bit_length() << _RANDOM_BIT_COUNT) + self._draw_number())
+        if previous.edges == edges:
+            return previous
+        node = _Node(name, edges, previous.base_token)
+        if node.is_wide:
+            self.timers.start_timer(name, now + min(len(edges) * _DELAY_PER_EDGE_S, MAX_WAVE_DELAY_S), 1)
+        else:
+            self.timers.start_timer(name, now)
+        return node
 
     def start_waves(self, now: float) -> None:
-        for cell in self.timers.take_due_names(now):
-            wave_count, visit = self.timers.get_try_count(cell), self._own_waves.get(cell)
-            if visit is None:
+        for name in self.timers.take_due_names(now):
+            wave_count, node = self.timers.get_try_count(name), self._nodes[name]
+            if (visit := node.own_visit) is None:
                 if wave_count > 1:
                     self._view.request_catch_up()  # A cell on the way may have changed in a later epoch.
-                wave = CycleWave(self._get_token(cell), self._draw_number(), self._view.applied_epoch)
-                self._own_waves[cell] = self._forward_wave(wave, cell, None)
-                self.timers.start_timer(cell, now + RETRANSMISSION_INTERVAL_S, wave_count)
+                wave = CycleWave(self._get_token(node), self._draw_number(), self._view.applied_epoch)
+                node.own_visit, node.refusal_count = self._forward_wave(wave, node, None, now), 0
+                self.timers.start_timer(name, now + RETRANSMISSION_INTERVAL_S, wave_count)
             elif visit.send_count < MAX_SEND_COUNT:
                 self._send_probes(visit)
-                self.timers.start_timer(cell, now + RETRANSMISSION_INTERVAL_S, wave_count - 1)
+                self.timers.start_timer(name, now + RETRANSMISSION_INTERVAL_S, wave_count - 1)
             else:
                 self._end_wave(visit, wave_count - 1, now)
 
     def _end_wave(self, visit: _Visit, wave_count: int, now: float) -> None:
-        del self._own_waves[visit.cell]
+        visit.node.own_visit = None
         self._open_visits.pop(visit.id, None)
-        self.timers.start_timer(visit.cell, now + WAVE_BACKOFF.get_delay_s(wave_count), wave_count)
+        self.timers.start_timer(visit.node.name, now + WAVE_BACKOFF.get_delay_s(wave_count), wave_count)
 
-    def _forward_wave(self, wave: CycleWave, cell: str, parent: tuple[str, int] | None) -> _Visit:
-        edges = self._edges[cell]
-        pending = {(peer, peer_cell): own_cell for peer, peer_cell, own_cell in sorted(edges)}
-        visit = _Visit(self._draw_number(), wave, cell, parent, edges, pending)
-        self._visits[wave, cell] = self._open_visits[visit.id] = visit
+    def _forward_wave(
+        self, wave: CycleWave, node: _Node, parent: tuple[str, int, str] | None, now: float
+    ) -> _Visit:
+        pending = {(peer, peer_cell): own_cell for peer, peer_cell, own_cell in sorted(node.edges)}
+        visit = _Visit(self._draw_number(), wave, node, parent, pending, now)
+        self._visits[wave, node.name] = self._open_visits[visit.id] = visit
         if len(self._visits) > MAX_VISIT_COUNT:
             self._open_visits.pop(self._visits.pop(next(iter(self._visits))).id, None)
         self._send_probes(visit)
@@ -158,38 +209,55 @@ class CycleBreaker:
 
     def receive_probe(self, sender: str, probe: CycleProbe, now: float) -> None:
         """The epoch of the probe's wave must be applied."""
-        wave, cell, parent = probe.wave, probe.cell, (sender, probe.visit_id)
-        visit, edges = self._visits.get((wave, cell)), self._edges.get(cell)
-        is_current = edges is not None and self._is_unchanged(wave.epoch, edges | {(sender, "", "")})
-        if not (is_current and self._is_blocking(sender, probe)):
-            self._send(sender, CycleAnswer(probe.visit_id, cell, False))
-        elif self._get_token(cell) > wave.token:
-            self._send(sender, CycleAnswer(probe.visit_id, cell, False))
-            if cell not in self._own_waves:  # The sender may have refused the last wave, and be ready now.
-                self.timers.start_timer(cell, now, self.timers.get_try_count(cell))
-        elif visit is None:
-            self._forward_wave(wave, cell, parent)
-        elif visit.parent != parent:  # The first probe's answer covers the cells behind this one.
-            self._send(sender, CycleAnswer(probe.visit_id, cell, True, visit.parent is None))
+        wave, parent = probe.wave, (sender, probe.visit_id, probe.cell)
+        node, refusal = self._nodes_by_cell.get(probe.cell), CycleAnswer(probe.visit_id, probe.cell, False)
+        if (
+            node is None
+            or max(node.change_epoch, self._neighbours.get_change_epoch(sender)) > wave.epoch
+            or not self._is_blocking(sender, probe)
+        ):
+            self._send(sender, refusal)
+        elif self._get_token(node) > wave.token:
+            self._send(sender, refusal)
+            self._advance_wave(node, now)
+        elif (visit := self._visits.get((wave, node.name))) is None:
+            if node.predicts_refusal(wave.token, now):
+                self._send(sender, refusal)
+            else:
+                node.last_visit = self._forward_wave(wave, node, parent, now)
+        elif visit.node is not node:
+            self._send(sender, refusal)
+        elif visit.parent != parent:  # The first probe's answer covers the cells behind this node.
+            visit.reached_cells.add(probe.cell)
+            self._send(sender, CycleAnswer(probe.visit_id, probe.cell, True))
         elif visit.answer is None:
             self._send_probes(visit)
         else:
             self._send(sender, visit.answer)
 
+    def _advance_wave(self, node: _Node, now: float) -> None:
+        """The initiator that `node` has refused may have refused the last wave of `node`, and be ready now.
+
+        Each refusal causes at most `MAX_NARROW_EDGE_COUNT` probes on average.
+        """
+        node.refusal_count += 1
+        if node.own_visit is None and node.refusal_count * MAX_NARROW_EDGE_COUNT >= len(node.edges):
+            self.timers.start_timer(node.name, now, self.timers.get_try_count(node.name))
+
     def receive_answer(self, sender: str, answer: CycleAnswer, now: float) -> None:
         visit = self._open_visits.get(answer.visit_id)
         if visit is None or visit.pending.pop((sender, answer.cell), None) is None:
             return
-        visit.has_cycle |= answer.has_cycle
         if answer.is_agreed and visit.pending:
             return
         del self._open_visits[visit.id]
-        is_agreed = answer.is_agreed and self._edges.get(visit.cell) == visit.edges
+        node = visit.node
+        is_current = self._nodes.get(node.name) is node
         if visit.parent is not None:
-            peer, visit_id = visit.parent
-            visit.answer = CycleAnswer(visit_id, visit.cell, is_agreed, is_agreed and visit.has_cycle)
+            peer, visit_id, cell = visit.parent
+            visit.answer = CycleAnswer(visit_id, cell, answer.is_agreed and is_current)
             self._send(peer, visit.answer)
-        elif self._own_waves.get(visit.cell) is visit:
-            self._end_wave(visit, self.timers.get_try_count(visit.cell), now)
-            if is_agreed and visit.has_cycle:
-                self.stops[visit.cell] = visit
+        elif is_current and node.own_visit is visit:
+            self._end_wave(visit, self.timers.get_try_count(node.name), now)
+            if answer.is_agreed:
+                self.stops |= dict.fromkeys(sorted(visit.reached_cells), visit)

@@ -38,7 +38,7 @@ class CycleWave(Struct, frozen=True, array_like=True, gc=False):
     """One search for a cycle of cells that wait for each other. It names neither a cell nor an operator."""
 
     token: Counter
-    """The initiator's priority. The cell of a cycle with the highest token goes off."""
+    """The initiator's priority. The cells of a cycle with the highest token go off."""
     number: Counter
     """Random."""
     epoch: Counter
@@ -59,8 +59,6 @@ class CycleAnswer(Struct, frozen=True, array_like=True, tag=36, gc=False):
     cell: CellName
     is_agreed: bool
     """`cell`, and every cell that it waits for, retunes as soon as its channel is free."""
-    has_cycle: bool = False
-    """One of those cells waits for the initiator."""
 
 
 ClearanceMessage = ClaimRequest | ClaimReport | ClaimAck | CycleProbe | CycleAnswer
