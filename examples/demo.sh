@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 temporary_directory=$(mktemp -d)
-export CHANMESH_CLUSTER_DIR=$temporary_directory/cluster
+export CHANMESH_CLUSTER_DIR=$temporary_directory/cluster XDG_STATE_HOME=$temporary_directory
 unset CHANMESH_URL CHANMESH_OPERATOR CHANMESH_TOKEN
 operators=(alder birch cedar dogwood elm)
 watch_pids=()
@@ -45,7 +45,7 @@ run_command chanmesh diff
 print_heading "Each operator starts a hook, which retunes and confirms each cell once it is cleared"
 for operator in "${operators[@]}"; do
     select_operator "$operator"
-    chanmesh watch --exec true --confirm --state "$temporary_directory/$operator.json" >/dev/null &
+    chanmesh watch --exec true --confirm >/dev/null &
     watch_pids+=($!)
 done
 select_operator alder

@@ -171,6 +171,23 @@ def test_cell_that_was_confirmed_off_is_cleared_again_whatever_its_current(live)
     wait_for_state(birch, "y", "retune_due", may_transmit=True)
 
 
+def test_renamed_cell_is_cleared_whatever_its_current(operators):
+    alder, birch = operators
+    birch.run_command("confirm y --channel 3")
+    alder.run_command("confirm x --channel 2")
+    alder.save_patch({"cells": {"x": {"locked": None, "shared_with": ["birch"]}}, "constraints": {"k": None}})
+    birch.apply_document(
+        "--wait --force",
+        cells={"z": {"channels": [2], "current": 2}},
+        constraints={"k": create_separation("z", "alder/x")},
+    )
+    wait_for_state(birch, "z", "waiting", on_air=None, may_transmit=False)
+    alder.run_command("confirm x --channel 1")
+    wait_for_state(birch, "z", "retune_due", may_transmit=True)
+    birch.save_patch({"cells": {"other": {"channels": [2], "current": 2}}})
+    assert read_cell(birch, "other").state == "on_air"
+
+
 def test_client_polls_as_a_watcher_and_reports_each_cell(live):
     alder = live.add_operator("alder", cells={"x": {"channels": [1]}, "y": {"channels": [2]}})
 

@@ -127,7 +127,7 @@ def test_command_gets_no_token_and_an_export_is_private(operators, monkeypatch):
     monkeypatch.setenv("CHANMESH_TOKEN", token)
     monkeypatch.setenv("CHANMESH_COOPERATIVE_TOKEN", token)
     alder.run_command(
-        "watch --count 1 --no-confirm --exec 'printenv CHANMESH_EPOCH && env | grep ^CHANMESH_ > env.txt'"
+        "watch --count 1 --confirm --exec 'printenv CHANMESH_EPOCH && env | grep ^CHANMESH_ > env.txt'"
     )
     assert token not in Path("env.txt").read_text()
     Path("existing.csv").touch(0o644)

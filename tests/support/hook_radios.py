@@ -51,7 +51,7 @@ def run_watch(operator, command, options="--confirm", state="watch.json"):
     arguments = ["watch", f"--data-dir={operator.directory}", f"--exec={command}", *shlex.split(options)]
     with Path("stderr.txt").open("a") as stderr:
         process = subprocess.Popen(
-            [sys.executable, "-m", "chanmesh", *arguments, f"--state={state}"],
+            [sys.executable, "-m", "chanmesh", *arguments, *([f"--state={state}"] if state else [])],
             stderr=stderr,
             start_new_session=True,
         )

@@ -10,15 +10,8 @@ from copy import copy
 from msgspec.structs import replace
 
 from chanmesh.clearance.groups import list_couplings
-from chanmesh.clearance.rows import (
-    CELL_PREFIX,
-    HEADER_KEY,
-    REMOVED_PREFIX,
-    CellRow,
-    Header,
-    Instruction,
-    Stage,
-)
+from chanmesh.clearance.removed_cells import RemovedCells
+from chanmesh.clearance.rows import CELL_PREFIX, HEADER_KEY, CellRow, Header, Instruction, Stage
 from chanmesh.core.agent.committed_view import StateView
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.clearance import ClearanceMode
@@ -41,8 +34,7 @@ class OwnCells:
         self.is_stored = self._stored_header is not None
         self.header = copy(self._stored_header) or Header()
         self.rows = Table(transaction, CELL_PREFIX, str, CellRow)
-        self._removed = Table(transaction, REMOVED_PREFIX, str, bool)
-        """The removed cells. An old document adds one again with a `current` that is no longer true."""
+        self._removed = RemovedCells(transaction)
         self.state = state or NO_STATE
         self.state_epoch = epoch
         """No later epoch has changed a target or a rule."""
@@ -134,7 +126,7 @@ class OwnCells:
             return self._create_row(cell, current)
         row = replace(row or CellRow(old_target, self._wall_clock()), is_forced=False, peers=(), couplings=())
         if old_target is None:  # It is added again before its removal was confirmed.
-            self._removed.remove(cell)
+            self._removed.take_match(cell, current)
             row = replace(row, manual_targets=_add_channels(row.manual_targets, current))
         elif old_target != row.confirmed and self.header.mode == "manual":
             row = replace(row, manual_targets=_add_channels(row.manual_targets, old_target))
@@ -142,13 +134,12 @@ class OwnCells:
             row = replace(row, unwitnessed_targets=_add_channels(row.unwitnessed_targets, old_target))
         if cell in self.state.targets:
             return row
-        self._removed.put(cell, True)
+        self._removed.add_cell(cell, old.document.cells[cell].current)
         couplings = tuple(each for each in list_couplings(old.document) if cell in each.cells)
         return replace(row, peers=tuple(old.peers_by_cell.get(cell, ())), couplings=couplings)
 
     def _create_row(self, cell: str, current: int | None) -> CellRow:
-        if cell in self._removed:  # It was confirmed as off, so `current` is only a claim.
-            self._removed.remove(cell)
+        if self._removed.take_match(cell, current):  # `current` may be old, so it is only a claim.
             return CellRow(None, self._wall_clock(), is_new=True, manual_targets=_add_channels((), current))
         # A hook tunes each cell that it is given, so it gets even `current` only in a cleared run.
         needs_run = self.header.mode != "manual" and current == self.get_target(cell)

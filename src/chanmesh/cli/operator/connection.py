@@ -50,6 +50,8 @@ class Endpoint:
     token: str
     find_url: Callable[[], str] | None = None
     """Reads `url` again, if it is from the data directory."""
+    directory: Path | None = None
+    """The operator's data directory, if it was read."""
 
 
 def find_endpoint(
@@ -69,7 +71,7 @@ def find_endpoint(
     owner = operator or directory.read_operator()
     find_url = None if url else functools.partial(_follow_api_url, directory)
     url = url or ("" if may_be_stopped else _read_api_url(directory))
-    return Endpoint(url, owner, token or directory.read_token(), find_url)
+    return Endpoint(url, owner, token or directory.read_token(), find_url, directory.path)
 
 
 def _read_api_url(directory: OperatorDirectory) -> str:
@@ -124,10 +126,12 @@ def pass_endpoint(command: Command) -> Command:
     return run_command
 
 
-def pass_client(command: Callable[..., Coroutine[Any, Any, ExitCode]]) -> Command:
+def run_with_client(
+    endpoint: Endpoint, command: Callable[..., Coroutine[Any, Any, ExitCode]], /, **arguments: Any
+) -> None:
     """Run `command` with an `AgentClient` as its first argument, and exit with the code that it returns."""
 
-    async def run_with_client(endpoint: Endpoint, arguments: dict[str, Any]) -> ExitCode:
+    async def run_command() -> ExitCode:
         async with AgentClient(
             endpoint.url, endpoint.operator, endpoint.token, find_url=endpoint.find_url
         ) as client:
@@ -136,10 +140,16 @@ def pass_client(command: Callable[..., Coroutine[Any, Any, ExitCode]]) -> Comman
             except AgentUnreachableError as error:
                 raise AgentUnreachableError(f"{error}; is `chanmesh agent` running?") from error
 
+    click.get_current_context().exit(asyncio.run(run_command()))
+
+
+def pass_client(command: Callable[..., Coroutine[Any, Any, ExitCode]]) -> Command:
+    """Add the connection options, and call `run_with_client`."""
+
     @pass_endpoint
     @functools.wraps(command)
     def run_command(endpoint: Endpoint, **arguments: Any) -> None:
-        click.get_current_context().exit(asyncio.run(run_with_client(endpoint, arguments)))
+        run_with_client(endpoint, command, **arguments)
 
     return run_command
 

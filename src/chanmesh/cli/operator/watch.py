@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import hashlib
+import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import Any
 
 import click
 from msgspec.structs import replace
 
 from chanmesh.cli.operator import output
-from chanmesh.cli.operator.connection import pass_client
+from chanmesh.cli.operator.connection import Endpoint, pass_endpoint, run_with_client
 from chanmesh.cli.operator.watch_connection import AgentConnection, create_watcher_id
 from chanmesh.cli.operator.watch_feed import Feed, Loss, Observation
 from chanmesh.cli.operator.watch_hook import STALE_CHECK_COUNT, HookDriver, HookOptions
@@ -23,7 +26,7 @@ from chanmesh.cli.operator.watch_state import (
 )
 from chanmesh.cli.parameters import FILE, NumberRange, add_json_option
 from chanmesh.client import AgentClient
-from chanmesh.errors import ExitCode
+from chanmesh.errors import ChanmeshError, ExitCode
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.instructions import InstructionRequest
 from chanmesh.model.result import Result, compare_assignments
@@ -137,11 +140,7 @@ async def _run_until_first_ends(*starters: Callable[[], Awaitable[ExitCode]]) ->
 
 
 def _check_hook_options(
-    command: str | None,
-    is_confirming: bool | None,
-    is_per_cell: bool,
-    stale_after_s: float | None,
-    state_path: Path | None,
+    command: str | None, is_confirming: bool | None, is_per_cell: bool, stale_after_s: float | None
 ) -> None:
     if command is not None and not command.strip():
         raise click.UsageError("--exec is empty, so its success would confirm channels that no radio has")
@@ -152,10 +151,20 @@ def _check_hook_options(
         )
     if command is None and (is_confirming is not None or is_per_cell or stale_after_s is not None):
         raise click.UsageError("--confirm, --no-confirm, --per-cell and --stale-after apply only to --exec")
-    if is_confirming and state_path is None:
-        raise click.UsageError(
-            "--confirm needs --state FILE, so that a restarted `watch` waits for the commands of the last one"
-        )
+
+
+def _create_default_state_path(endpoint: Endpoint) -> Path:
+    """Return a path in the data directory, or else one that the operator and its API token determine."""
+    if endpoint.directory is not None and os.access(endpoint.directory, os.W_OK):
+        return endpoint.directory / "watch-state.json"
+    directory = Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state").expanduser() / "chanmesh"
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        message = f"{directory}: cannot create the directory: {error.strerror}; pass --state FILE"
+        raise ChanmeshError(message) from None
+    digest = hashlib.sha256(endpoint.token.encode()).hexdigest()[:16]
+    return directory / f"watch-{endpoint.operator}-{digest}.json"
 
 
 @click.command("watch")
@@ -192,15 +201,25 @@ def _check_hook_options(
     metavar="SECONDS",
     help="Tell COMMAND when no coordinator has confirmed the channels for this long.",
 )
-@click.option(
-    "--state",
-    "state_path",
-    type=FILE,
-    help="Record each delivery here, and resume after it. --confirm needs it.",
-)
+@click.option("--state", "state_path", type=FILE, help="Record each delivery here, and resume after it.")
 @add_json_option
-@pass_client
-async def watch_command(
+@pass_endpoint
+def watch_command(endpoint: Endpoint, state_path: Path | None, **options: Any) -> None:
+    """Print the targets, then each change of them. Survives restarts of the agent.
+
+    With --exec, the command gets a channel only once no other cell can still be on a conflicting one. If it
+    fails, the old channel stays reserved, and the retuning is repeated.
+    """
+    _check_hook_options(
+        options["command"], options["is_confirming"], options["is_per_cell"], options["stale_after_s"]
+    )
+    is_resumed = state_path is not None
+    if options["is_confirming"] and state_path is None:  # Its lock outlasts a killed `watch`.
+        state_path = _create_default_state_path(endpoint)
+    run_with_client(endpoint, _watch_operator, state_path=state_path, is_resumed=is_resumed, **options)
+
+
+async def _watch_operator(
     client: AgentClient,
     after: int | None,
     result_count: int | None,
@@ -210,17 +229,17 @@ async def watch_command(
     is_per_cell: bool,
     stale_after_s: float | None,
     state_path: Path | None,
+    is_resumed: bool,
     is_json: bool,
 ) -> ExitCode:
-    """Print the targets, then each change of them. Survives restarts of the agent.
-
-    With --exec, the command gets a channel only once no other cell can still be on a conflicting one. If it
-    fails, the old channel stays reserved, and the retuning is repeated.
-    """
-    _check_hook_options(command, is_confirming, is_per_cell, stale_after_s, state_path)
+    """Unless `is_resumed`, the command first gets every cell, whatever `state_path` has recorded."""
     async with lock_state_file(state_path) if state_path else contextlib.nullcontext() as lock_descriptor:
         initial = WatchState(client.operator, after or 0, {})
         stored = load_state(state_path, client.operator) if state_path else None
+        if stored is not None and not is_resumed:
+            stored = replace(
+                initial, is_latest=False, sequence=stored.sequence, stopped_cells=stored.stopped_cells
+            )
         state_file = StateFile(stored or replace(initial, is_latest=command is None), state_path)
         if stored is None:
             state_file.save_state(state_file.state)
