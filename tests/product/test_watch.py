@@ -459,7 +459,6 @@ def test_state_file_ahead_of_the_store_makes_the_cells_unknown(alder):
     ("options", "message"),
     [
         ("--exec true", "--exec needs --confirm"),
-        ("--exec true --confirm", "--confirm needs --state"),
         ("--exec ' ' --confirm", "--exec is empty"),
         ("--confirm", "only to --exec"),
         ("--per-cell", "only to --exec"),

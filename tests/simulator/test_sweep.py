@@ -256,6 +256,11 @@ def test_withdrawal_on_a_silently_old_store_is_not_undone_without_a_prompt():
     assert run_script(parse_script(text)).violations == []
 
 
+def test_contradiction_is_refuted_behind_a_change_that_a_pin_blocks():
+    text = "c.typo b.declare:c c.withdraw:b b.lock a.claim:b b.claim:c a.typo"
+    assert run_script(parse_script(text)).violations == []
+
+
 @pytest.mark.parametrize("part", range(PART_COUNT))
 def test_sample_of_the_sweep_keeps_the_promises(part):
     summary = run_sweep(Random(part).sample(CASES, 75))
