@@ -469,7 +469,9 @@ class HistoryChecker:
             )
             return not (write["is_forced"] or is_private or write["path"] == "/consent")
         if status == 409:
-            return "no revision is in force" in error or (is_lost and "is frozen" in error)
+            return "no revision is in force" in error or (
+                is_lost and ("is frozen" in error or "in force is lost" in error)
+            )
         if status != 400 or write["path"] == "/revert":
             return False
         if "band plan" in error:

@@ -19,7 +19,7 @@ from chanmesh.search.local_solver.lemmas import LocalCounting
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem
 from chanmesh.wire.fields import Nogood
-from tests.search.test_counting import EAGER, assume_lists_are_sent
+from tests.support.counting import EAGER, assume_lists_are_sent
 from tests.support.overfull_instances import (
     COUNTABLE_BUILDERS,
     OVERFULL_BUILDERS,

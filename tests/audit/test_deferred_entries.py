@@ -9,7 +9,7 @@ from msgspec import to_builtins
 from chanmesh.checkers import derivation_step, step_entry, step_formula
 from chanmesh.checkers.derivation_step import Membership, StepChecker
 from chanmesh.checkers.problem import is_satisfied
-from tests.search.test_lazy_solver import CHANNELS, NAMES, draw_document
+from tests.support.random_documents import CHANNELS, NAMES, draw_document
 
 PEER_CELL = "peer/x"
 

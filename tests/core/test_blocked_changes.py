@@ -9,33 +9,13 @@ from chanmesh.search.interface import SearchOutput
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import AttemptKind
 from tests.support.cooperative import (
-    CONTRADICTION,
     Cooperative,
     create_document,
     create_separation,
     wrap_method,
 )
-from tests.support.losses import remove_link_stamps, start_agents
-
-FAULTS = ["offline", "lost disk", "lost disk and registry"]
-
-
-def fix_member(fault):
-    """f stays on channel 1. a/x = 2 and b/x = 3 differ from it, and from each other."""
-    cooperative = Cooperative(
-        create_document("f", [1], "ab"),
-        create_document("a", [2], differs_from="bf"),
-        create_document("b", [1, 3], "a", "f"),
-    )
-    (cooperative.stop_agent if fault == "offline" else cooperative.lose_disk)("f")
-    if fault == "lost disk and registry":
-        cooperative.lose_registry()
-    if fault != "offline":
-        start_agents(cooperative, "f")
-        cooperative.patch_document("f", CONTRADICTION)
-        cooperative.run_for(20)
-        assert cooperative.list_refuted() == "f"
-    return cooperative
+from tests.support.fixed_members import FAULTS, fix_member
+from tests.support.losses import remove_link_stamps
 
 
 def add_cells(cooperative, operator, names, neighbours):

@@ -6,7 +6,7 @@ import pytest
 
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.wire.peer import TraceRequest
-from tests.core.test_cold_solve import SlowColdSearch, crash_agent, run_cold_solve
+from tests.support.cold_solves import SlowColdSearch, crash_agent, run_cold_solve
 from tests.support.cooperative import Cooperative, create_separation
 
 INDICES = range(8)

@@ -14,9 +14,8 @@ from chanmesh.core.agent.attempt.search_pool import SearchPool
 from chanmesh.core.options import AgentOptions
 from chanmesh.model.parsing import parse_document
 from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
-from tests.core.test_search_contention import create_slow_star
-from tests.core.test_search_pool import create_hub_and_leaves
 from tests.support.cooperative import Cooperative, create_separation
+from tests.support.slow_searches import create_hub_and_leaves, create_slow_star
 
 
 def create_large_document():

@@ -15,36 +15,10 @@ from chanmesh.wire.peer import AttemptId, AttemptKind
 from tests.support.cooperative import (
     CONTRADICTION,
     Cooperative,
-    SlowSearch,
     create_document,
     create_separation,
 )
-
-
-class SlowHubSearch(SlowSearch):
-    """An attempt takes the hub h the longest of the `durations_s` of the leaves that have moved in it."""
-
-    def __init__(self, durations_s, operator, *arguments):
-        super().__init__(operator, *arguments)
-        self._durations_s = durations_s if operator == "h" else {}
-        self._views = {}
-
-    def set_view(self, peer, values):
-        self._views[peer] = values
-        self._engine.set_view(peer, values)
-
-    def begin_attempt(self, context, now):
-        super().begin_attempt(context, now)
-        self._started_at, self._has_peer_moved = now, context.has_peer_moved
-
-    def step(self, now):
-        moved = [
-            peer
-            for peer, view in self._views.items()
-            if view and self._has_peer_moved(peer, "x", view.get("x"))
-        ]
-        self._deadline = self._started_at + max((self._durations_s.get(peer, 0) for peer in moved), default=0)
-        return super().step(now)
+from tests.support.slow_searches import SlowHubSearch
 
 
 @pytest.fixture

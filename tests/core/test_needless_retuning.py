@@ -4,8 +4,8 @@ from random import Random
 
 import pytest
 
-from tests.core.test_declarer_moves_first import create_network, give_consent
 from tests.support.cooperative import Cooperative, create_document, create_separation
+from tests.support.declarers import create_network, give_consent
 
 MOVED = {"x": 9, "y": 9, "z": 9}
 

@@ -2,15 +2,8 @@
 
 import pytest
 
-from chanmesh.model.band_plan import Band, BandPlan
+from tests.support.band_plans import publish_band_plan
 from tests.support.cooperative import Cooperative, create_document, create_separation
-
-
-def publish_band_plan(cooperative, last_channel):
-    cooperative.cluster.publish_band_plan(BandPlan(25_000, (Band(1, last_channel),)))
-    withdrawn = frozenset(range(last_channel + 1, 11))
-    cooperative.history.band_plans.append((cooperative.cluster.scheduler.now, withdrawn))
-    cooperative.run_for(10)
 
 
 @pytest.mark.parametrize("has_failover", [False, True])

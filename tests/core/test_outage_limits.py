@@ -9,9 +9,7 @@ from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, AgentOptions
 from chanmesh.search.options import SearchOptions
 from chanmesh.wire.control import Sync
 from chanmesh.wire.peer import Frame
-from tests.core.test_cold_solve import create_ring
-from tests.core.test_completion import NEEDS_HUB, defer_members
-from tests.core.test_declarer_moves_first import create_network
+from tests.support.cold_solves import create_ring
 from tests.support.cooperative import (
     CONTRADICTION,
     Cooperative,
@@ -19,6 +17,8 @@ from tests.support.cooperative import (
     create_pair,
     create_separation,
 )
+from tests.support.declarers import create_network
+from tests.support.deferrals import NEEDS_HUB, defer_members
 
 
 def test_acceptance_commits_beside_an_offline_declarer_with_one_retuning():

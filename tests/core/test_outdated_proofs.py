@@ -5,7 +5,7 @@ from itertools import product
 import pytest
 
 from chanmesh.core.leader.band_plans import contains_channels
-from tests.core.test_offline_owner_band_plan import publish_band_plan
+from tests.support.band_plans import publish_band_plan
 from tests.support.cooperative import Cooperative, create_document, create_separation
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from chanmesh.wire.control import Vote
-from tests.core.test_blocked_changes import FAULTS, fix_member
 from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+from tests.support.fixed_members import FAULTS, fix_member
 
 
 def count_relaxed_solutions(cooperative, initiators):

@@ -1,30 +1,14 @@
 """Undecidable searches do not keep all of an agent's engines or CPU time."""
 
-from functools import partial
 from math import inf
 
 import pytest
 
-from chanmesh.core.agent.attempt import search_pool
-from chanmesh.core.options import AgentOptions
 from chanmesh.model.parsing import parse_document
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import AttemptKind
-from tests.core.test_merges import SlowHubSearch
-from tests.support.cooperative import Cooperative, create_document, create_separation
-
-
-def create_slow_star(monkeypatch, durations_s, *others, **options):
-    """A leaf that takes channel 2 needs its own cell of the hub h to move, which takes its `durations_s`."""
-    monkeypatch.setattr(search_pool, "SearchEngine", partial(SlowHubSearch, durations_s))
-    cells = {name: {"channels": [2, 3], "shared_with": [name], "current": 2} for name in durations_s}
-    leaves = [
-        create_document(name, [1], differs_from=[each["operator"] for each in others]) for name in cells
-    ]
-    for leaf in leaves:
-        leaf["constraints"]["h"] = create_separation("x", f"h/{leaf['operator']}")
-    hub = {"operator": "h", "cells": cells}
-    return Cooperative(hub, *leaves, *others, agent_options=AgentOptions(**options))
+from tests.support.cooperative import create_document, create_separation
+from tests.support.slow_searches import create_slow_star
 
 
 @pytest.mark.parametrize("max_search_count", [7, 6, 1])

@@ -2,19 +2,8 @@
 
 from chanmesh.core.options import AgentOptions
 from chanmesh.wire.peer import Frame
-from tests.support.cooperative import Cooperative, create_document, create_separation
-
-
-def create_hub_and_leaves(hub, other, leaves):
-    """A leaf on channel 2 moves a cell of `hub`, and that moves a cell of `other`."""
-    cells, constraints, documents = {}, {}, []
-    for index, leaf in enumerate(leaves):
-        cells[f"front{index}"] = {"channels": [2, 3], "current": 2, "shared_with": [leaf]}
-        cells[f"back{index}"] = {"channels": [3, 4], "current": 3, "shared_with": [other]}
-        constraints[f"k{index}"] = create_separation(f"front{index}", f"{other}/back{index}")
-        constraint = create_separation("x", f"{hub}/front{index}")
-        documents.append(create_document(leaf, [1]) | {"constraints": {"k": constraint}})
-    return [{"operator": hub, "cells": cells, "constraints": constraints}, *documents]
+from tests.support.cooperative import Cooperative
+from tests.support.slow_searches import create_hub_and_leaves
 
 
 def test_changes_commit_although_each_hub_has_given_all_engines_to_its_own_leaves():

@@ -5,8 +5,7 @@ from functools import partial
 import pytest
 
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
-from tests.core.test_merges import SlowHubSearch
-from tests.core.test_search_contention import create_slow_star
+from tests.support.slow_searches import SlowHubSearch, create_slow_star
 
 RECOVERY_TIMEOUT_S = 120
 MAX_STEP_INTERVAL_S = 0.15
@@ -41,7 +40,7 @@ REPEATS_SEARCHES = pytest.mark.xfail(
 
 @pytest.mark.parametrize("are_concurrent", [False, pytest.param(True, marks=REPEATS_SEARCHES)])
 def test_changes_that_need_100_cpu_seconds_commit_within_the_recovery_timeout(monkeypatch, are_concurrent):
-    monkeypatch.setattr("tests.core.test_search_contention.SlowHubSearch", partial(SharedCpuSearch, {}))
+    monkeypatch.setattr("tests.support.slow_searches.SlowHubSearch", partial(SharedCpuSearch, {}))
     options = partial(SimulatedLeaderOptions, min_merge_overlap=1)
     monkeypatch.setattr("tests.support.cooperative.SimulatedLeaderOptions", options)
     durations_s = {"a": 60} | dict.fromkeys("bcde", 10)

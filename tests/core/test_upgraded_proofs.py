@@ -4,7 +4,7 @@ import pytest
 from msgspec import msgpack
 
 from chanmesh.migration import registry
-from tests.core.test_offline_owner_band_plan import publish_band_plan
+from tests.support.band_plans import publish_band_plan
 from tests.support.cooperative import Cooperative, create_document
 
 

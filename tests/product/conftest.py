@@ -1,9 +1,12 @@
 import os
+import shutil
+import socket
 
 import pytest
 
 from chanmesh.model.parsing import parse_document
 from tests.support.api_backend import DOCUMENT, MemoryBackend, serve_backends
+from tests.support.journeys import ROOT, GuideShell
 from tests.support.live import LiveCooperative
 
 
@@ -33,3 +36,17 @@ def live(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with LiveCooperative(tmp_path) as live:
         yield live
+
+
+@pytest.fixture
+def shell(tmp_path, request):
+    directory = shutil.copytree(ROOT / "examples" / getattr(request, "param", "operator"), tmp_path / "trial")
+    # A bound socket that does not listen reserves the port while the coordinator is down.
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        shell = GuideShell(directory, reservation.getsockname()[1])
+        yield shell
+    for job in shell.jobs.values():
+        job.kill()
+        job.wait()

@@ -14,7 +14,7 @@ from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.consent import CellDisclosure, ConsentChange, IncomingConstraint
 from chanmesh.model.explanation import Explanation, NeighbourConstraint
 from chanmesh.model.parsing import apply_patch
-from chanmesh.model.result import ConsentRequest, Retuning
+from chanmesh.model.result import Retuning
 from chanmesh.model.rules import Offset, Separation
 from chanmesh.model.what_if import WhatIfResult
 from tests.support.api_backend import serve_backends
@@ -32,18 +32,10 @@ from tests.support.browser import (  # noqa: F401
     wait_for_text,
 )
 from tests.support.live import poll_until
+from tests.support.pages import click_point, create_request, open_page
 
 LONG_NAME = "harbour_water_tower_north_east_sector_uhf_0"
 CHINESE_NAME = "金海港集装箱码头三号泊位水塔东北方向第一扇区专网基站"
-
-
-def open_page(browser, url, token="token-of-alder"):
-    browser.get(f"{url}/#operator=alder&token={token}")
-    wait_for_text(browser, "#summary", "Result")
-
-
-def create_request(operator, name, cell="north"):
-    return ConsentRequest(operator, name, cell, Offset(("east", f"alder/{cell}"), 1))
 
 
 def test_page_needs_the_token(browser, url):
@@ -273,12 +265,6 @@ def test_hub_with_3000_neighbours_is_sorted_and_searchable(browser, url, backend
     type_text(browser, "#search", "OP2999")
     assert read_text(browser, "#neighbours tbody") == "op2999 online"
     assert read_text(browser, "#neighbour-constraints tbody").startswith("k op2999/east north")
-
-
-def click_point(browser, point, click_count):
-    for kind in ("mousePressed", "mouseReleased"):
-        event = {"type": kind, **point, "button": "left", "clickCount": click_count}
-        browser.execute_cdp_cmd("Input.dispatchMouseEvent", event)
 
 
 @pytest.mark.parametrize("click_count", [1, 2])

@@ -3,7 +3,6 @@
 # ruff: noqa: F811
 from selenium.webdriver.common.by import By
 
-from tests.product.test_page import click_point, create_request, open_page
 from tests.support.browser import (  # noqa: F401
     browser,
     find_button,
@@ -14,6 +13,7 @@ from tests.support.browser import (  # noqa: F401
     wait_for_text,
 )
 from tests.support.live import poll_until
+from tests.support.pages import click_point, create_request, open_page
 
 WRAP_FETCH = "const send = fetch; window.fetch = async (url, options) => { %s; return send(url, options) }"
 FAIL_WHILE_OFFLINE = WRAP_FETCH % "if (window.isOffline) throw new Error('offline')"

@@ -15,10 +15,10 @@ from chanmesh.agent.service import AgentService
 from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.document import Cell
-from tests.product.test_page import open_page
 from tests.support.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
 from tests.support.cooperative import create_separation
 from tests.support.live import WITHOUT_NINE, poll_until
+from tests.support.pages import open_page
 
 
 @pytest.fixture

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from chanmesh import limits
-from tests.product.test_journey import ROOT, shell  # noqa: F401
 from tests.support.live import poll_until
 from tests.support.validation import read_document, run_validate, write_workbook
 
@@ -150,7 +149,7 @@ def test_damaged_or_oversized_workbook_is_refused(monkeypatch):
 
 
 @pytest.mark.timeout(300)
-def test_workbook_to_exported_megahertz_on_real_processes(shell):  # noqa: F811
+def test_workbook_to_exported_megahertz_on_real_processes(shell):
     shutil.copy("band-plan.toml", shell.directory)
     shell.run_line("chanmesh cooperative init --address 127.0.0.1:7410")
     shell.run_line("chanmesh coordinator --listen 127.0.0.1:7410 2> coordinator.log &")

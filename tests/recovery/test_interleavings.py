@@ -5,8 +5,6 @@ import pytest
 from chanmesh.core.leader import sessions
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import Frame
-from tests.recovery.test_link_repair import create_contradiction
-from tests.recovery.test_lost_store import withdraw_even_channels
 from tests.support.cooperative import (
     CONTRADICTION,
     LEADER,
@@ -20,11 +18,13 @@ from tests.support.losses import (
     STORE_FAULTS,
     commit_patch,
     confirm_frozen_members,
+    create_contradiction,
     create_neighbours,
     create_request,
     damage_store,
     find_result,
     start_agents,
+    withdraw_even_channels,
 )
 
 

@@ -1,10 +1,8 @@
 """A link that only one end holds, or whose ends differ, is found and repaired."""
 
 import pytest
-from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt import vote_builder
-from chanmesh.core.agent.link.state import LinkState
 from chanmesh.core.leader.link_comparison import LinkComparison
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from chanmesh.wire.control import Vote
@@ -15,6 +13,7 @@ from tests.support.cooperative import (
     create_pair,
     create_separation,
 )
+from tests.support.losses import create_contradiction, remove_link_epochs, restore_contradicting_disk
 
 
 def replace_row(cooperative, operator, key, row):
@@ -154,42 +153,6 @@ def test_store_applies_its_committed_vote_that_the_log_has_dropped():
     votes.discard()
     cooperative.start_agent("b")
     assert cooperative.read_statuses() == {"solved"}
-
-
-def remove_link_epochs(cooperative):
-    """Leave the links without stamps, as a migration does, so that no copy reveals an old disk."""
-    for driver in [each for each in cooperative.agents.values() if each.is_running]:
-        for peer, link in list(driver.agent.links.items()):
-            driver.agent.links.put(peer, replace(link, peer_epoch=0, state=LinkState.UNVERIFIED))
-        driver.request_step()
-        cooperative.run_for(0.1)
-        driver.store.sync()
-
-
-def restore_contradicting_disk(stale, intact):
-    """The old disk of `stale` holds the only channel of `intact`. c has to avoid that channel too."""
-    channels = {stale: [1], intact: [2]}
-    cooperative = Cooperative(
-        create_document("a", channels["a"], "c", "b"),
-        create_document("b", channels["b"], "ac"),
-        create_document("c", [7], (), stale),
-    )
-    backup = cooperative.take_backup(stale)
-    for operator, channel in ((stale, 3), (intact, 1)):
-        cooperative.set_channels(operator, [channel])
-        assert cooperative.wait_for_commit(operator, 1)
-    cooperative.run_for(1)
-    cooperative.roll_back_store(stale, backup)
-    remove_link_epochs(cooperative)
-    cooperative.lose_registry()
-    return cooperative
-
-
-def create_contradiction(stale, intact):
-    cooperative = restore_contradicting_disk(stale, intact)
-    cooperative.start_agent(stale)
-    cooperative.run_for(30)
-    return cooperative
 
 
 @pytest.mark.parametrize(("stale", "intact"), ["ab", "ba"])

@@ -4,7 +4,6 @@ import pytest
 from msgspec.msgpack import decode, encode
 
 from chanmesh.core.agent.storage import rows as agent_rows
-from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.wire.control import Presence, Sync, Vote
 from chanmesh.wire.peer import NonceMessage
 from tests.support.cooperative import (
@@ -22,6 +21,7 @@ from tests.support.losses import (
     damage_registry,
     damage_store,
     start_agents,
+    withdraw_even_channels,
 )
 
 NEW_CONSTRAINT = {"constraints": {"new": create_separation("x", "b/x", 3)}}
@@ -281,12 +281,6 @@ def test_removed_constraint_of_a_lost_member_blocks_no_change(is_link_verified):
     cooperative.start_agent("a")
     cooperative.set_channels("b", [1])
     assert cooperative.wait_for_commit("b", 120)
-
-
-def withdraw_even_channels(cooperative):
-    cooperative.cluster.publish_band_plan(BandPlan(25_000, (Band(1, 9, 2),)))
-    cooperative.history.band_plans.append((cooperative.cluster.scheduler.now, frozenset({2, 4})))
-    cooperative.run_for(10)
 
 
 @pytest.mark.parametrize(

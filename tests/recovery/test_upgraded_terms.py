@@ -4,8 +4,8 @@ import pytest
 
 from chanmesh.migration.converting_agent import ConvertingAgent
 from chanmesh.testing.simulator import agent_driver
-from tests.recovery.test_conversion import stop_agents, upgrade_store
 from tests.support.losses import commit_patch, start_agents
+from tests.support.old_stores import stop_agents, upgrade_store
 from tests.support.terms import (
     CORRECTION,
     assert_earlier_distance,

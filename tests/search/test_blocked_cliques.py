@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
-from tests.search.test_counting import EAGER, assert_claims_hold, list_claims
+from tests.support.counting import EAGER, assert_claims_hold, list_claims
 from tests.support.overfull_instances import build_separation
 from tests.support.random_instances import DIFFERENT, build_documents, check_derivations, solve_centrally
 from tests.support.search_network import SearchNetwork

@@ -5,10 +5,10 @@ from itertools import combinations, pairwise
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Forbidden, Separation
 from chanmesh.search.options import SearchOptions
-from tests.search.test_usage_bounds import run_audit, run_search
 from tests.support.overfull_instances import build_separation
 from tests.support.random_instances import build_documents, check_derivations
 from tests.support.search_network import SearchNetwork
+from tests.support.usage_bounds import run_audit, run_search
 
 
 def test_overfull_clique_of_duplex_links_with_long_lists_is_refuted():

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.search.test_step_bounds import measure_log_bytes
+from tests.support.derivation_logs import measure_log_bytes
 from tests.support.random_instances import build_clique, check_derivations
 from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 

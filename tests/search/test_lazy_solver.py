@@ -1,7 +1,6 @@
 """The lazy solver and the paused repair decide what the whole encoding does, also with tiny budgets."""
 
 from dataclasses import replace
-from itertools import product
 from random import Random
 from unittest.mock import Mock
 
@@ -9,35 +8,12 @@ import pytest
 from msgspec import structs
 
 from chanmesh.model.document import Cell, Document
-from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, MaxDistinct, Offset, Separation
+from chanmesh.model.rules import Offset, Separation
 from chanmesh.search.local_solver import lazy_solver
 from chanmesh.search.options import SearchOptions, SolverOptions
+from tests.support.random_documents import NAMES, draw_document
 from tests.support.random_instances import assert_central_verdict, check_derivations
 from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
-
-NAMES = ("a", "b", "c", "d", "e")
-CHANNELS = range(12)
-
-
-def draw_rule(random, domains):
-    rule_type = random.choice([Separation, Offset, Forbidden, Allowed, MaxDistinct, Intermodulation])
-    cell_count = 2 if rule_type is Offset else random.randint(1 if rule_type is Forbidden else 2, 4)
-    cells = tuple(random.sample(NAMES, cell_count))
-    if rule_type in (Forbidden, Allowed):
-        fraction = 0.25 if rule_type is Forbidden else 0.6
-        rows = product(*(domains[cell] for cell in cells))
-        return rule_type(cells, tuple(row for row in rows if random.random() < fraction))
-    if rule_type is Intermodulation:
-        return Intermodulation(cells, random.randint(1, 2), random.randint(2, 3))
-    if rule_type is Offset:
-        return Offset(cells, random.randint(0, 3), random.choice(["either", "above", "below"]))
-    return rule_type(cells, random.randint(1, 3))
-
-
-def draw_document(random, operator="solo", max_rule_count=6):
-    domains = {name: tuple(random.sample(CHANNELS, random.randint(2, 5))) for name in NAMES}
-    rules = {f"r{index}": draw_rule(random, domains) for index in range(random.randint(1, max_rule_count))}
-    return Document(operator, {name: Cell(domain) for name, domain in domains.items()}, rules)
 
 
 def draw_neighbours(random):

@@ -15,8 +15,7 @@ from msgspec.structs import replace as replace_fields
 from chanmesh.model.rules import MaxDistinct
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.local_search.population import Population
-from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
-from chanmesh.wire.search import RegionItem
+from chanmesh.search.options import LaneOptions, RegionOptions
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Phase, Probe
 from tests.support.random_instances import (
@@ -28,51 +27,22 @@ from tests.support.random_instances import (
     build_near_clique,
     solve_centrally,
 )
+from tests.support.regions import (
+    CHANNEL_COUNT,
+    LANES,
+    SQUARE_COUNT,
+    build_queen_graph,
+    list_plans,
+    record_items,
+)
 from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 from tests.support.search_scenarios import assert_solution
 
-BOARD_SIZE, CHANNEL_COUNT = 6, 7
-SQUARE_COUNT = BOARD_SIZE**2
 TIMEOUT_S = 20.0
-
-
-LANES = SearchOptions(
-    has_counting=False,
-    scheduler=SchedulerOptions(global_stall_level=1, min_conflicts_tick_count=0),
-    spaces=SpaceOptions(count=0),
-)
 
 
 def create_options(**region_fields):
     return replace(LANES, regions=RegionOptions(**region_fields))
-
-
-def list_plans(records):
-    return [item.plan for *_, item in records if isinstance(item, Probe)]
-
-
-def build_queen_graph():
-    """Return (owners, domains, edges) of a colouring with few solutions. Each operator has two cells."""
-    edges = []
-    for first, second in combinations(range(SQUARE_COUNT), 2):
-        rows, columns = second // BOARD_SIZE - first // BOARD_SIZE, second % BOARD_SIZE - first % BOARD_SIZE
-        if rows == 0 or columns == 0 or rows == abs(columns):
-            edges.append((first, second, DIFFERENT))
-    return [f"op{index // 2}" for index in range(SQUARE_COUNT)], [range(CHANNEL_COUNT)] * SQUARE_COUNT, edges
-
-
-def record_items(network):
-    """Return a list that receives (time, sender, receiver, item) for each item of a region."""
-    records = []
-
-    def record_frame(sender, receiver, items):
-        records.extend(
-            (network.now, sender, receiver, each) for each in items if isinstance(each, RegionItem)
-        )
-        return items
-
-    network.on_frame = record_frame
-    return records
 
 
 def solve_by_region(documents, seed=0):

@@ -14,8 +14,8 @@ from chanmesh.search.regions.region import Region
 from chanmesh.testing.workloads.contradictions import add_contradiction
 from chanmesh.testing.workloads.generate import generate_workload
 from chanmesh.wire.search.regions import Echo, Phase, Plan
-from tests.search.test_regions import LANES, SQUARE_COUNT, build_queen_graph, list_plans, record_items
 from tests.support.random_instances import DIFFERENT, build_clique, build_documents
+from tests.support.regions import LANES, SQUARE_COUNT, build_queen_graph, list_plans, record_items
 from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 from tests.support.search_scenarios import assert_solution
 

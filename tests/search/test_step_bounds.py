@@ -9,19 +9,11 @@ from msgspec import structs
 
 from chanmesh.model.document import Cell
 from chanmesh.model.rules import Intermodulation
-from chanmesh.search.derivation import LOG_PREFIX
+from tests.support.derivation_logs import measure_log_bytes
 from tests.support.random_instances import DIFFERENT, build_clique, build_documents, check_derivations
 from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 
 OWNERS = [f"op{index}" for index in range(7)]
-
-
-def measure_log_bytes(network):
-    sizes = [
-        [len(row) for key, row in rows.items() if key.startswith(LOG_PREFIX)]
-        for rows in network.rows.values()
-    ]
-    return max(map(sum, sizes))
 
 
 @pytest.mark.parametrize("options", [BACKTRACKING_ONLY, EAGER_SPACES], ids=["backtracking", "spaces"])

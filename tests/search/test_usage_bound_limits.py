@@ -9,7 +9,7 @@ from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, MaxDistinc
 from chanmesh.search.local_solver.lemmas import LocalCounting
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem
-from tests.search.test_usage_bounds import build_site, run_audit, run_search
+from tests.support.usage_bounds import build_site, run_audit, run_search
 
 MAX_SLICE_COUNT = 60
 """A proxy for the ten minutes: a usage bound refutes documents of this size within 20 slices."""

@@ -2,7 +2,13 @@
 
 from msgspec.structs import replace
 
-from tests.support.cooperative import Cooperative, create_document, create_separation
+from chanmesh.core.agent.link.state import LinkState
+from chanmesh.model.band_plan import Band, BandPlan
+from tests.support.cooperative import (
+    Cooperative,
+    create_document,
+    create_separation,
+)
 
 FLEXIBLE_DOCUMENT = {"operator": "a", "cells": {"x": {"channels": [1, 2], "current": 1}}}
 GRANTS = {
@@ -112,3 +118,45 @@ def remove_link_stamps(cooperative):
         driver.request_step()
         cooperative.run_for(0.1)
         driver.store.sync()
+
+
+def remove_link_epochs(cooperative):
+    """Leave the links without stamps, as a migration does, so that no copy reveals an old disk."""
+    for driver in [each for each in cooperative.agents.values() if each.is_running]:
+        for peer, link in list(driver.agent.links.items()):
+            driver.agent.links.put(peer, replace(link, peer_epoch=0, state=LinkState.UNVERIFIED))
+        driver.request_step()
+        cooperative.run_for(0.1)
+        driver.store.sync()
+
+
+def restore_contradicting_disk(stale, intact):
+    """The old disk of `stale` holds the only channel of `intact`. c has to avoid that channel too."""
+    channels = {stale: [1], intact: [2]}
+    cooperative = Cooperative(
+        create_document("a", channels["a"], "c", "b"),
+        create_document("b", channels["b"], "ac"),
+        create_document("c", [7], (), stale),
+    )
+    backup = cooperative.take_backup(stale)
+    for operator, channel in ((stale, 3), (intact, 1)):
+        cooperative.set_channels(operator, [channel])
+        assert cooperative.wait_for_commit(operator, 1)
+    cooperative.run_for(1)
+    cooperative.roll_back_store(stale, backup)
+    remove_link_epochs(cooperative)
+    cooperative.lose_registry()
+    return cooperative
+
+
+def create_contradiction(stale, intact):
+    cooperative = restore_contradicting_disk(stale, intact)
+    cooperative.start_agent(stale)
+    cooperative.run_for(30)
+    return cooperative
+
+
+def withdraw_even_channels(cooperative):
+    cooperative.cluster.publish_band_plan(BandPlan(25_000, (Band(1, 9, 2),)))
+    cooperative.history.band_plans.append((cooperative.cluster.scheduler.now, frozenset({2, 4})))
+    cooperative.run_for(10)

@@ -1,0 +1,10 @@
+"""Publishes a band plan in a simulated cooperative."""
+
+from chanmesh.model.band_plan import Band, BandPlan
+
+
+def publish_band_plan(cooperative, last_channel):
+    cooperative.cluster.publish_band_plan(BandPlan(25_000, (Band(1, last_channel),)))
+    withdrawn = frozenset(range(last_channel + 1, 11))
+    cooperative.history.band_plans.append((cooperative.cluster.scheduler.now, withdrawn))
+    cooperative.run_for(10)

@@ -1,0 +1,20 @@
+"""Steps that the tests of the operator's page share."""
+
+from chanmesh.model.result import ConsentRequest
+from chanmesh.model.rules import Offset
+from tests.support.browser import wait_for_text
+
+
+def open_page(browser, url, token="token-of-alder"):
+    browser.get(f"{url}/#operator=alder&token={token}")
+    wait_for_text(browser, "#summary", "Result")
+
+
+def create_request(operator, name, cell="north"):
+    return ConsentRequest(operator, name, cell, Offset(("east", f"alder/{cell}"), 1))
+
+
+def click_point(browser, point, click_count):
+    for kind in ("mousePressed", "mouseReleased"):
+        event = {"type": kind, **point, "button": "left", "clickCount": click_count}
+        browser.execute_cdp_cmd("Input.dispatchMouseEvent", event)
