@@ -1,10 +1,13 @@
 import os
+import shutil
+import socket
 
 import pytest
 
 from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.model.parsing import parse_document
 from tests.support.api_backend import DOCUMENT, MemoryBackend, serve_backends
+from tests.support.journeys import ROOT, GuideShell
 from tests.support.live import LiveCooperative
 
 
@@ -40,3 +43,16 @@ def live(tmp_path, monkeypatch):
 def without_variants(monkeypatch):
     """Every save after a refuted one stays pending, as it does while the rest of the revision is blocked."""
     monkeypatch.setattr(VariantSelector, "select_variant", lambda *_: None)
+
+
+def shell(tmp_path, request):
+    directory = shutil.copytree(ROOT / "examples" / getattr(request, "param", "operator"), tmp_path / "trial")
+    # A bound socket that does not listen reserves the port while the coordinator is down.
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        shell = GuideShell(directory, reservation.getsockname()[1])
+        yield shell
+    for job in shell.jobs.values():
+        job.kill()
+        job.wait()
