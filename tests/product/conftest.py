@@ -45,6 +45,7 @@ def without_variants(monkeypatch):
     monkeypatch.setattr(VariantSelector, "select_variant", lambda *_: None)
 
 
+@pytest.fixture
 def shell(tmp_path, request):
     directory = shutil.copytree(ROOT / "examples" / getattr(request, "param", "operator"), tmp_path / "trial")
     # A bound socket that does not listen reserves the port while the coordinator is down.

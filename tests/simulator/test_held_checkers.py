@@ -5,7 +5,7 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from chanmesh.core.agent.held import results, selector
+from chanmesh.core.agent.held import results, selector, units
 from chanmesh.core.agent.held.results import HeldReporter
 from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.testing.simulator.seeds import run_seed
@@ -36,6 +36,13 @@ def hold_every_move(monkeypatch):
     monkeypatch.setattr(selector, "needs_shared_move", lambda *_: False)
 
 
+def split_each_save(monkeypatch):
+    def split_entries(number, keys, *_):
+        return (units.Unit(number, False, (key,)) for key in sorted(keys))
+
+    monkeypatch.setattr(units, "_split_acceptances", split_entries)
+
+
 @pytest.mark.parametrize(
     ("seed_bug", "expected_violation"),
     [
@@ -43,6 +50,7 @@ def hold_every_move(monkeypatch):
         (omit_one_held_entry, "does not give the versions in force"),
         (refute_the_acceptor, "holds only the acceptances"),
         (hide_the_held_acceptances, "reports excluded"),
+        (split_each_save, "but not the whole save"),
         (hold_every_move, "on a withdrawn channel, although it can move"),
     ],
 )

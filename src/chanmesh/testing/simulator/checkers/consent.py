@@ -44,13 +44,14 @@ def _check_withdrawals(history: History, previous: Epoch, epoch: Epoch, operator
     if not saves or saves[0].revision.save_index + bool(revision.held) <= revision.save_index:
         return
     states = history.list_current_states(operator, previous)
+    outside = set[int]().union(*(each for time, each in history.band_plans if time <= epoch.time))
     moved = {
         cell
         for cell, channel in epoch.committed[operator].items()
         if states
         and all(state.channels.get(cell, channel) != channel for state in states)
         and all(state.channels[cell] in get_domain(revision.document["cells"][cell]) for state in states)
-        and not any(state.channels[cell] in each for state in states for _, each in history.band_plans)
+        and not any(state.channels[cell] in outside for state in states)
         and all(cell in save.revision.document["cells"] for save in saves)
     }
     others = [each.document for name, each in epoch.in_force.items() if name != operator] if moved else []

@@ -78,6 +78,11 @@ def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, J
     ):
         yield f"{operator} is unsatisfiable, although it holds only the acceptances {sorted(entries)}"
 
+    for keys in () if revision.deferred else _list_independent_saves(snapshot, operator):
+        atomic = {key for key in keys if not key.startswith(("accepted.", "declined."))}
+        if atomic & entries and atomic - entries:
+            yield f"{operator} holds {sorted(atomic & entries)}, but not the whole save with {sorted(atomic)}"
+
     def is_satisfiable(document: JsonObject, kept: Mapping[str, int]) -> bool:
         cells = document["cells"]
         kept = {cell: each for cell, each in kept.items() if each in cells.get(cell, {}).get("channels", ())}
