@@ -88,7 +88,7 @@ def _repeats_last_verdict(history: History, answer: Result) -> bool:
         number for name, number in history.results if name == answer.operator and number < answer.epoch
     ]
     return any(
-        each.revision == answer.revision
+        (each.revision, each.assignment is None) == (answer.revision, answer.assignment is None)
         or (each.in_force and each.in_force.revision == answer.revision and answer.assignment is not None)
         for each in history.results.get((answer.operator, max(numbers, default=0)), ())
     )
@@ -123,7 +123,7 @@ def _check_answers(history: History) -> Iterator[str]:
         elif epoch is None or operator not in (covered := epoch.in_force | epoch.refuted):
             yield f"no decided epoch covers {answer}"
         elif history.is_refutation_copied(epoch, operator) and _repeats_last_verdict(history, answer):
-            continue  # The member has not reported yet, and answers from its own store.
+            continue  # No epoch has judged the member since, so it answers from its own store.
         elif answer.revision != covered[operator].number:
             yield f"{answer} is of an epoch that covers revision {covered[operator].number}"
         elif (answer.status == "unsatisfiable", answer.refuted_count) != (
