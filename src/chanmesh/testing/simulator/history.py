@@ -182,6 +182,8 @@ class Snapshot(NamedTuple):
     """The channels that the band plan lacks."""
     pending_saves: dict[str, list[set[str]]] = {}  # noqa: RUF012
     """The entries that each save has changed, from the last that was in force whole to the saved one."""
+    past_deferrers: frozenset[str] = frozenset()
+    """The operators whose revision in force has ever deferred a member."""
 
 
 class Probe(NamedTuple):

@@ -85,8 +85,11 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     audit_state = audit.state if audit else None
     pending_saves = {name: _list_pending_saves(history, name, each) for name, each in saved.items()}
     withdrawn = history.band_plans[-1][1]
+    deferrers = frozenset(
+        name for epoch in history.epochs for name, each in epoch.in_force.items() if each.deferred
+    )
     return Snapshot(
-        results, saved, audit_state, statuses, states, frozen, deferring, withdrawn, pending_saves
+        results, saved, audit_state, statuses, states, frozen, deferring, withdrawn, pending_saves, deferrers
     )
 
 

@@ -78,7 +78,8 @@ def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, J
     ):
         yield f"{operator} is unsatisfiable, although it holds only the acceptances {sorted(entries)}"
 
-    for keys in () if revision.deferred else _list_independent_saves(snapshot, operator):
+    # The removal of a deferred entry, which has never bound, comes into force without the rest of its save.
+    for keys in () if operator in snapshot.past_deferrers else _list_independent_saves(snapshot, operator):
         atomic = {key for key in keys if not key.startswith(("accepted.", "declined."))}
         if atomic & entries and atomic - entries:
             yield f"{operator} holds {sorted(atomic & entries)}, but not the whole save with {sorted(atomic)}"
