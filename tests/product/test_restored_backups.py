@@ -8,7 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from chanmesh.cli.operator.watch_feed import Feed
 from chanmesh.client import RETRY_INTERVAL_S
+from tests.support.cooperative import CONTRADICTION
 from tests.support.hosts import create_first_store
 from tests.support.live import poll_until
 
@@ -146,3 +148,21 @@ def test_restore_replaces_a_store_without_revisions_and_its_new_key(live):
     assert (alder.directory / "recovery-key").read_text() == key
     alder.start_agent()
     assert alder.read_json("get --wait")["assignment"] == {"x": 7}
+
+
+def test_watch_replays_no_epoch_in_which_a_restored_store_had_yet_to_resume(live, tmp_path):
+    alder, birch = live.add_flexible_pair()
+    alder.save_patch(CONTRADICTION, exit_code=3)
+    alder.run_command(f"backup {tmp_path}/alder.backup")
+    birch.run_command("add cell y --channels 1 --replace --wait")
+    seen_epoch = alder.get_result().epoch
+    alder.stop_agent()
+    alder.run_command(f"restore {tmp_path}/alder.backup --force")
+    alder.start_agent()
+    poll_until(lambda: alder.get_result().channels)
+
+    async def read_first_observation(client):
+        return await anext(Feed(client, seen_epoch).iterate_observations())
+
+    observation = alder.call_client(read_first_observation)
+    assert (observation.loss, observation.result.channels) == (None, {"x": 9})

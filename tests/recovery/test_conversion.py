@@ -13,9 +13,11 @@ from chanmesh.errors import ConflictError
 from chanmesh.migration.consent import add_implied_consent, merge_consent
 from chanmesh.migration.converting_agent import ConvertingAgent
 from chanmesh.migration.history import convert_history
+from chanmesh.migration.store import convert_store
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.rules import Separation
 from chanmesh.testing.simulator import agent_driver
+from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.declaration import Declaration
 from tests.support.cooperative import CONTRADICTION, create_document
 from tests.support.losses import (
@@ -206,3 +208,24 @@ def test_backup_gives_its_channels_for_no_epoch_whose_vote_it_lacks(has_implied_
     confirm_frozen_members(cooperative, "a")
     assert cooperative.read_statuses() == {"solved"}
     assert find_result(cooperative, "a", moved.epoch) is None
+
+
+@pytest.mark.parametrize("has_rejoined", [False, True])
+def test_acceptance_that_0_3_0_kept_for_a_lost_disk_becomes_a_request_again(has_rejoined):
+    """0.3.0 dropped the link, so the constraint did not bind before the upgrade either."""
+    cooperative = create_request()
+    stop_agents(cooperative)
+    held = encode((1, [("a", GRANTS["accepted"]["accepted"]["b/a"])]))
+    added = {"a": {"consent/rejoin-epoch": encode(int(has_rejoined))}, "b": {"consent/held/a": held}}
+    for operator, driver in cooperative.agents.items():
+        rows = {key: row for key, row in driver.store.rows.items() if not key.startswith(("link/", "stamp/"))}
+        rows |= {key: encode(decode(row)[:10]) for key, row in rows.items() if key.startswith("history/")}
+        rows |= {"header": encode(decode(rows["header"]) | {"format_version": 2}), **added[operator]}
+        rows |= convert_store(SimulatedStore(rows))
+        driver.store = SimulatedStore({key: row for key, row in rows.items() if row is not None})
+    start_agents(cooperative, "ab")
+    result = cooperative.read_latest("b")
+    assert (result.status, result.unbound) == ("incomplete", ("a",))
+    assert [each.name for each in cooperative.agents["a"].agent.get_status().consent_requests] == ["a"]
+    commit_patch(cooperative, "a", GRANTS["accepted"])
+    assert cooperative.read_statuses() == {"solved"}

@@ -155,6 +155,8 @@ class Feed:
             bounds, is_replay = status.replay_bounds, result.latest_epoch is not None
             if is_replay and result.epoch < max(bounds.removal_epoch, bounds.renumbering_epoch):
                 continue
+            if is_replay and result.channels is None and status.last_known is not None:
+                continue  # A later result has the channels that this store had yet to regain.
             predates_plan = is_replay and result.epoch < bounds.first_plan_epoch
             loss = _find_loss(status, result)
             yield Observation(

@@ -140,7 +140,9 @@ class CooperativeClient:
         try:
             return msgspec.json.decode(await self._send_request(method, resource, body), type=result_type)
         except msgspec.DecodeError as error:
-            raise ChanmeshError(f"unexpected response from {self.url}: {error}") from error
+            raise ChanmeshError(
+                f"unexpected response from {self.url}, which may run another release of chanmesh: {error}"
+            ) from error
 
     async def _send_request(
         self, method: str, resource: str, body: object, extra_timeout_s: float = 0.0
