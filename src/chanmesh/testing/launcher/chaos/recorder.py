@@ -153,8 +153,10 @@ class Recorder:
         """Record `first`, and every blocked member that it waits for, directly or through others."""
         blocked, names = [first], [first.operator, *first.waiting_for]
         for index, name in enumerate(names):
-            is_new = name in self.clients and name not in (first.operator, *names[:index])
-            if is_new and (each := await self.read_blocked(name, first.epoch)):
+            if name not in self.clients or name in (first.operator, *names[:index]):
+                continue
+            await self.read_assignment(name)  # Only a result without channels shows that it is still frozen.
+            if each := await self.read_blocked(name, first.epoch):
                 blocked.append(each)
                 names += each.waiting_for
         self._append_event(Deferral(self.get_time(), blocked))
