@@ -2,15 +2,20 @@ PYTHON ?= python3
 BIN := .venv/bin
 # The "auto" of pytest-xdist counts all cores of the machine, also those outside the CPU affinity.
 CORE_COUNT = $(shell nproc)
+QUICK_TESTS := tests/test_architecture.py tests/model tests/core tests/recovery tests/clearance \
+	tests/search/test_attempts.py tests/product/test_api.py tests/product/test_commands.py
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: demo test lint install test-tools lock journal-index
+.PHONY: demo test test-quick lint install test-tools lock journal-index
 
 demo: install
 	bash examples/demo.sh
 
 test: install test-tools
 	$(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 12 --dist worksteal
+
+test-quick: install
+	$(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 8 -m "not slow" $(QUICK_TESTS)
 
 lint: install
 	$(BIN)/ruff check .

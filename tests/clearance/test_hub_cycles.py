@@ -41,6 +41,7 @@ def test_hub_goes_off_once_for_all_leaves(hub_cells, hub_client):
 
 
 @pytest.mark.parametrize("leaf_client", ["per_cell", "person"])
+@pytest.mark.slow
 def test_probes_stay_few_while_the_window_of_one_leaf_is_closed(leaf_client):
     cooperative = start_swap(["x"] * LEAF_COUNT, leaf_client=leaf_client, window=CLOSED_WINDOW)
     cooperative.run_for(120)

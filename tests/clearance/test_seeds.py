@@ -15,6 +15,7 @@ from tests.support.radios import create_radio_pair
 
 
 @pytest.mark.parametrize("has_faults", [False, True])
+@pytest.mark.slow
 def test_radio_seeds_keep_every_promise(has_faults):
     outcomes = [run_seed(seed, has_faults, has_radios=True) for seed in range(20)]
     assert [each.violations for each in outcomes] == [[]] * len(outcomes)

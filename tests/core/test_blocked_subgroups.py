@@ -70,6 +70,7 @@ def rotate_beside_blocked_neighbours(ring, adjacent, channels):
 @pytest.mark.parametrize(
     ("adjacent_count", "channels"), [(1, [HUB_CHANNEL]), (2, [HUB_CHANNEL]), (1, [70, HUB_CHANNEL])]
 )
+@pytest.mark.slow
 def test_rotation_waits_for_no_turn_beside_many_blocked_neighbours(ring, adjacent_count, channels):
     assert rotate_beside_blocked_neighbours(ring, ring[:adjacent_count], channels)
 
@@ -79,6 +80,7 @@ def test_rotation_waits_for_no_turn_beside_many_blocked_neighbours(ring, adjacen
     raises=AssertionError,
     reason="the leader cannot tell the members of the rotation from those neighbours",
 )
+@pytest.mark.slow
 def test_rotation_commits_beside_blocked_searches_that_reach_two_of_its_members():
     assert rotate_beside_blocked_neighbours("xyz", "xy", [70, HUB_CHANNEL])
 

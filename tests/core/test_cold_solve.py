@@ -14,6 +14,7 @@ from tests.support.cooperative import LEADER, Cooperative, create_document
 @pytest.mark.parametrize("downtime_s", [0.5, 3, 10])
 @pytest.mark.parametrize("duration_s", [5, 20])
 @pytest.mark.parametrize("is_solved", [True, False], ids=["later", "first"])
+@pytest.mark.slow
 def test_different_member_restarts_every_second(monkeypatch, is_solved, duration_s, downtime_s):
     cooperative = create_ring(monkeypatch, duration_s, is_solved)
     faults = [

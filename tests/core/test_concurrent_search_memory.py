@@ -3,6 +3,8 @@
 import tracemalloc
 from itertools import combinations
 
+import pytest
+
 from chanmesh.agent import memory
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import parse_document
@@ -11,6 +13,7 @@ from chanmesh.wire.control import Vote
 from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation
 
 
+@pytest.mark.slow
 def test_concurrent_searches_stay_within_the_memory_estimate_of_the_document(monkeypatch):
     names = [f"n{index}" for index in range(24)]
     private = {f"p{index}": {"channels": [index]} for index in range(100)}

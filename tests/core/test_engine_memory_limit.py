@@ -66,6 +66,7 @@ def test_discarded_engines_free_their_rules_without_garbage_collection():
             gc.enable()
 
 
+@pytest.mark.slow
 def test_cycle_of_waits_between_two_hubs_without_memory_ends(monkeypatch):
     first, second = ([f"{hub}{index}" for index in range(24)] for hub in "ab")
     documents = create_hub_and_leaves("a", "b", first) + create_hub_and_leaves("b", "a", second)

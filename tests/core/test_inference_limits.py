@@ -62,6 +62,7 @@ def has_late_disclosure(channel):
     return False
 
 
+@pytest.mark.slow
 def test_blocked_change_shows_no_new_channels_after_its_first_minute():
     assert not any(map(has_late_disclosure, range(1, 20)))
 

@@ -16,6 +16,7 @@ from tests.support.scripted_leader import create_term_start
 
 
 @pytest.mark.parametrize("seed", range(30))
+@pytest.mark.slow
 def test_mutated_messages_do_not_stop_an_unrelated_member(seed):
     cooperative, random = create_star(create_document("z", [1])), Random(seed)
     mutator, buggy, send = Mutator(random), random.choice("ah"), cooperative.network.send

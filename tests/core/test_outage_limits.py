@@ -62,6 +62,7 @@ def test_save_after_a_restart_retunes_no_neighbour_if_its_what_if_fits():
     assert cooperative.read_latest("b").channels["x"] == 1
 
 
+@pytest.mark.slow
 def test_restart_of_a_participant_does_not_repeat_a_refutation():
     """Six cells need five channels. Each run crashes one agent a little later in the search."""
     names, channels = "abcdef", [1, 2, 3, 4, 5]

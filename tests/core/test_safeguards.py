@@ -580,6 +580,7 @@ def old_registry_decides_before_the_member_that_knows_better_returns(_):
 
 
 @pytest.mark.parametrize(("race", "remove_safeguard", "expected_error"), SAFEGUARDS)
+@pytest.mark.slow
 def test_race_needs_its_safeguard(race, remove_safeguard, expected_error, monkeypatch):
     race(monkeypatch)
     remove_safeguard(monkeypatch)

@@ -58,6 +58,7 @@ def test_long_searches_take_turns_beside_six_undecidable_ones_that_keep_their_en
     cooperative.check_promises()
 
 
+@pytest.mark.slow
 def test_new_change_does_not_wait_for_the_long_turns_of_undecidable_ones(monkeypatch):
     cooperative = occupy_engines(monkeypatch, "abcdefgijklmno", **dict.fromkeys("pqr", 0))
     cooperative.run_for(150)

@@ -1,11 +1,14 @@
 """Attempts that each need an engine at two agents do not wait for each other."""
 
+import pytest
+
 from chanmesh.core.options import AgentOptions
 from chanmesh.wire.peer import Frame
 from tests.support.cooperative import Cooperative
 from tests.support.slow_searches import create_hub_and_leaves
 
 
+@pytest.mark.slow
 def test_changes_commit_although_each_hub_has_given_all_engines_to_its_own_leaves():
     first, second = ([f"{hub}{index}" for index in range(24)] for hub in "ab")
     documents = create_hub_and_leaves("a", "b", first) + create_hub_and_leaves("b", "a", second)

@@ -34,6 +34,7 @@ def test_only_the_last_1000_idempotency_keys_are_kept_across_restarts():
     assert len(store.scan("idempotency/")) == 1000
 
 
+@pytest.mark.slow
 def test_only_the_last_1000_changed_results_are_served_across_a_restart():
     cooperative = Cooperative(create_document("a", [1]), create_document("b", [1]))
     for epoch in range(2, 1006):

@@ -93,6 +93,7 @@ class Run:
 
 @pytest.mark.parametrize("seed", range(40))
 @pytest.mark.parametrize("has_double_losses", [False, True])
+@pytest.mark.slow
 def test_bound_terms_match_the_model(seed, has_double_losses):
     run = Run(seed, has_double_losses)
     edits = (run.edit_constraint, run.edit_acceptance, run.edit_in_partition)
