@@ -136,13 +136,21 @@ def create_tables(connection: sqlite3.Connection, operator: str) -> None:
     connection.execute("INSERT INTO owner VALUES (?)", (operator,))
 
 
-def _create_store(path: Path, operator: str, cooperative_id: bytes) -> None:
-    """The file must be durable before its first commit: SQLite deletes the log of an empty database."""
+def create_store(
+    path: Path, operator: str, cooperative_id: bytes, rows: Iterable[tuple[str, bytes]] = ()
+) -> None:
+    """Replace `path`, which nothing may have open, by a store with `rows`.
+
+    The file must be durable before its first commit: SQLite deletes the log of an empty database.
+    """
     temporary_path = path.with_name(f".{path.name}.new")
     os.close(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
     with contextlib.closing(sqlite3.connect(temporary_path, isolation_level=None)) as connection:
         create_tables(connection, operator)
         bind_cooperative(connection, path, cooperative_id)
+        connection.executemany(
+            "INSERT INTO entries VALUES (?, ?)", ((key.encode(), row) for key, row in rows)
+        )
         connection.execute("PRAGMA journal_mode = WAL")
     sync_path(temporary_path)
     remove_wal_files(path)
@@ -189,7 +197,7 @@ class Store:
                     "that is lost, delete the link and restore a backup"
                 )
             if not path.exists():
-                _create_store(path, operator, cooperative_id)
+                create_store(path, operator, cooperative_id)
             else:
                 # SQLite gives the log and the shared-memory file the mode of the database.
                 path.chmod(0o600)

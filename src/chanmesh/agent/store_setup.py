@@ -8,7 +8,7 @@ import sqlite3
 from chanmesh.agent.backup_checks import report_damage
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.recovery_key import load_key_file, save_key_file
-from chanmesh.agent.store import DatabaseReader, StorageError, Store, open_existing
+from chanmesh.agent.store import DatabaseReader, StorageError, Store, create_store, open_existing
 from chanmesh.core.agent.storage.marks import build_join_rows, create_recovery_key, read_recovery_key
 from chanmesh.core.io import StoreReader
 from chanmesh.errors import ChanmeshError, InputError
@@ -46,6 +46,15 @@ def open_store(directory: OperatorDirectory, operator: str, is_first: bool = Fal
     except OSError as error:
         logger.error("cannot write the recovery key", extra={"operator": operator, "error": str(error)})
     return store, key
+
+
+def create_first_store(directory: OperatorDirectory, operator: str) -> None:
+    """Give the new `directory` an unmarked store, without the log and the checkpoint that a commit costs.
+
+    The agent writes the key file at its start.
+    """
+    rows = build_join_rows(create_recovery_key(os.urandom), is_first=True)
+    create_store(directory.store_path, operator, pki.read_cooperative_id(directory.path), rows.items())
 
 
 def select_join_key(directory: OperatorDirectory, operator: str, given_key: bytes | None) -> bytes:

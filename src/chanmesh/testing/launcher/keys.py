@@ -1,4 +1,4 @@
-"""Creates operators' data directories. At 1 ms each, a large cluster's are split over worker processes."""
+"""Creates operators' data directories. A large cluster's are split over worker processes."""
 
 import math
 import subprocess
@@ -11,12 +11,13 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.store_setup import open_store
+from chanmesh.agent.store_setup import create_first_store
 from chanmesh.errors import ChanmeshError
 from chanmesh.net.pki import Authority, Credentials, Role, create_generation
 from chanmesh.testing.launcher.layout import count_cores
 
-OPERATORS_PER_BATCH = 1000
+OPERATORS_PER_BATCH = 250
+"""The minimum. A worker takes about as long to start as to enrol these."""
 
 
 class Enrolment(msgspec.Struct, frozen=True, array_like=True):
@@ -43,14 +44,15 @@ def provision_operator(
 
 def enrol_operators(authority_directory: Path, enrolments: Sequence[Enrolment]) -> Iterator[dict[str, str]]:
     """Yield the operators' API tokens, in batches."""
-    batch_count = math.ceil(len(enrolments) / OPERATORS_PER_BATCH)
+    batch_size = max(OPERATORS_PER_BATCH, math.ceil(len(enrolments) / count_cores()))
+    batch_count = math.ceil(len(enrolments) / batch_size)
     if batch_count <= 1:
         yield _enrol_batch(authority_directory, enrolments)
         return
 
     def run_worker(index: int) -> dict[str, str]:
-        start = index * OPERATORS_PER_BATCH
-        batch = msgspec.json.encode(enrolments[start : start + OPERATORS_PER_BATCH])
+        start = index * batch_size
+        batch = msgspec.json.encode(enrolments[start : start + batch_size])
         command = [sys.executable, "-m", "chanmesh.testing.launcher.keys", str(authority_directory)]
         worker = subprocess.run(command, input=batch, capture_output=True)
         if worker.returncode:
@@ -69,7 +71,7 @@ def _enrol_batch(authority_directory: Path, enrolments: Sequence[Enrolment]) -> 
     for enrolment in enrolments:
         path = Path(enrolment.directory)
         provision_operator(authority, enrolment.operator, path, enrolment.coordinators)
-        open_store(OperatorDirectory(path), enrolment.operator, is_first=True)[0].close()
+        create_first_store(OperatorDirectory(path), enrolment.operator)
         tokens[enrolment.operator] = OperatorDirectory(path).create_token(is_durable=False)
     return tokens
 
