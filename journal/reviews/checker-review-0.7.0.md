@@ -1,6 +1,6 @@
 # The checkers that changed for 0.7.0
 
-Status: current up to ff982f5d, and up to c03b0f77 for held saves.
+Status: current up to ff982f5d, and up to 7300d371 for held saves.
 
 A language model that wrote none of these changes read the diff of each, and asked which fault could now pass. Where it doubted, it seeded a bug into the
 product and ran the checkers. All other verdicts are by reading. It wrote `testing/air` and the simulated radios, which this review therefore leaves out.
@@ -43,8 +43,10 @@ puts nothing into force, so they had to change. They were reviewed before they w
 
 | Finding | Evidence |
 | --- | --- |
-| **No checker requires that a save is held whole.** | With each entry of a save as a unit of its own, 184 held seeds made 551 such splits and no violation. 14 of the 31 scripted tests of held saves fail with that bug. |
+| No checker required that a save is held whole. | With each entry of a save as a unit of its own, 184 held seeds made 551 such splits and no violation. 14 of the 31 scripted tests of held saves fail with that bug. |
 | The agent's own `waiting_for` can turn off `check_held_saves`, without an oracle. | It names a frozen member or a withdrawal only rarely: in none of 1,748 checks of 104 seeds. |
 | `_check_withdrawals` excuses a move off a channel that any band plan withdraws, also a later or an ended one. | Reading |
 | The history checker does not require that an independent save comes into force. | Reading. Only the simulator does. |
 | Five exemptions have no row. | An acceptor's `excluded` beside a refuted declarer; cells of unverified neighbours as private; `_removes_protection`; a held lock on a withdrawn channel; the extra nightly run after a cancellation |
+
+7300d371 closes the first and the third, and adds the rows. The seeded split is now caught. The second and the fourth remain.
