@@ -44,7 +44,7 @@ and the clients' replies. None is decided from an agent's store.
 | An epoch suspends an unverified link of a revision in force. The oracle must find a contradiction. | Simulator | P12: the result says so. |
 | A silently old store that is frozen takes a document, and asks again once a leader has shown it its age. That document may change consent without a prompt, if no epoch covers it. | Simulator | It saves in a partition, like any unmarked store (P4), and cannot know the later consent. |
 | An epoch of an old registry still has a refutation of its backup, and counts it in `refuted_count`. Its owner may answer with its last verdict or its revision in force instead. | Simulator | It is no new decision. It is judged again only if its owner answers with it. |
-| A frozen member applies its document again with `--defer-offline`. The oracle of blocked changes must first accept its state, on the history up to then. | Both | P6: frozen neighbours can wait for each other. |
+| A frozen member applies its document again with `--defer-offline`. The oracle of blocked changes must first accept its state, on the history up to then. Other changes are still pending, so it need not have a solution. | Both | P6: frozen neighbours can wait for each other. |
 | An operator has no document, because its file lists a withdrawn channel and the agent refused it. | Simulator | The band plan |
 | `operator/*` stands for a refuted neighbour's constraints while the two ends share no key. Once all are online, that neighbour must be frozen. | Both | It errs towards `incomplete`. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. It need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
