@@ -1,6 +1,7 @@
 """The import rules of docs/architecture.md. Deferred and type-only imports count too."""
 
 import ast
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -215,3 +216,9 @@ print(*sys.modules)
     modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
     assert "chanmesh.coordinator.replica.server" in modules
     assert [name for name in modules if is_within(name, ["chanmesh.testing"])] == []
+
+
+def test_shared_test_helpers_come_from_the_support_package():
+    paths = sorted(Path(__file__).parent.rglob("*.py"))
+    pattern = re.compile(r"^\s*(from|import) tests(\.\w+)*\.test_", re.MULTILINE)
+    assert [path.name for path in paths if pattern.search(path.read_text())] == []

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.core.test_held_saves import NEW_CELL, save_patches
 from tests.support.cooperative import (
     CONTRADICTION,
     Cooperative,
@@ -10,6 +9,7 @@ from tests.support.cooperative import (
     create_pair,
     create_separation,
 )
+from tests.support.held_saves import NEW_CELL, save_patches
 
 
 def test_swap_commits_although_one_half_has_a_variant_in_force():

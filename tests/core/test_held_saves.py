@@ -12,16 +12,9 @@ from tests.support.cooperative import (
     create_pair,
     create_separation,
 )
+from tests.support.held_saves import NEW_CELL, save_patches
 
 TYPO_ENTRIES = {"cells.p": 1, "cells.q": 1, "rules.typo": 1}
-NEW_CELL = {"cells": {"y": {"channels": [7]}}}
-
-
-def save_patches(cooperative, operator, *patches):
-    for patch in patches:
-        cooperative.patch_document(operator, patch)
-        cooperative.run_for(3)
-    return cooperative.read_latest(operator)
 
 
 def publish_plan(cooperative, first):
