@@ -82,6 +82,10 @@ The goal was 0.3 s from the epoch at the median, with instant radios under the r
 The 0.07 s between the first two rows is not explained. A swap misses 0.3 s: it takes four one-way delays for the probes, and one for each report.
 A cell whose only blocker is the initiator could answer at once, and save two. That was not built, because it would rest on a report that may be stale.
 
+A renamed cell's `current` is old too. Matching it against every cell that was ever removed turned off a working cell without consent, only because an earlier
+one had the same `current` (seed 1256). So only a removal in the same epoch counts. Two further seeds found a stop that outlived the claim which caused it (1505),
+and a cell that read `on_air` after a failed stop and the end of its hook (1137, with faults).
+
 ## Probes at a hub
 
 At first, each cell had its own token and wave. A review let a hub swap with N leaves. In the mode `whole`, every cell of the group probed all edges of the group

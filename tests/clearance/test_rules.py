@@ -171,8 +171,8 @@ def remove_claims(field):
     return wrap_method(CellRow, "collect_claims", lambda collect, row: collect(replace(row, **{field: ()})))
 
 
-def ignore_current(retarget, cells, cell, old):
-    row = retarget(cells, cell, old)
+def ignore_current(retarget, cells, cell, old, is_renamed):
+    row = retarget(cells, cell, old, is_renamed)
     return row if cell in old.targets else replace(row, confirmed=None)
 
 
@@ -193,7 +193,7 @@ def ask_once(send, exchange, now):
 
 def assume_returned_probe(forward, breaker, wave, node, *arguments):
     visit = forward(breaker, wave, node, *arguments)
-    visit.reached_cells.add(node.name)
+    visit.reached_cells[node.name] = breaker._gate.stale[node.name]
     return visit
 
 

@@ -103,6 +103,16 @@ def test_cell_without_a_hook_is_the_one_to_go_off(manual):
     assert cooperative.count_stops() == 0
 
 
+def test_stop_ends_when_a_confirmation_releases_the_claim_of_the_cycle():
+    cooperative = create_radio_pair(b_channels=(2, 1), a="absent")
+    cooperative.move_cell("a", 2)
+    cooperative.get_cell("a")
+    cooperative.run_for(5)
+    assert cooperative.get_cell("a").must_stop
+    cooperative.get_clearance("a").confirm_channels({"x": 5})
+    assert not cooperative.get_cell("a").must_stop
+
+
 def test_swap_waits_for_the_window_with_both_cells_on_the_air():
     cooperative = create_radio_pair(b_channels=(2, 1))
     cooperative.patch_document("b", {"cells": {"x": {"window": CLOSED_WINDOW}}})
@@ -204,6 +214,32 @@ def test_stated_channel_reaches_the_neighbour_after_a_lost_report_and_a_restart(
     cooperative.start_agent("b")
     cooperative.move_cell("a", 5)
     assert cooperative.get_cell("a").state == "waiting"
+
+
+def test_cell_that_may_be_off_needs_a_confirmation_after_its_hook_has_ended():
+    cooperative = create_radio_pair(b="absent")
+    clearance, cells = cooperative.get_clearance("b"), cooperative.documents["b"]["cells"]
+    cell = dict(cells["x"])
+    clearance.issue_run("per_cell", ())
+    cooperative.patch_document("b", {"cells": {"x": None, "y": {"channels": [7], "current": 7}}})
+    cooperative.run_for(5)
+    clearance.finish_run(clearance.issue_run("per_cell", ()).sequence, "failed")
+    clearance.set_manual_mode()
+    cooperative.patch_document("b", {"cells": {"x": cell}})
+    cooperative.run_for(5)
+    assert (cooperative.get_cell("b").state, cooperative.get_cell("b").claims) == ("retune_due", (2,))
+
+
+@pytest.mark.parametrize(("is_one_change", "expected_channel"), [(True, None), (False, 2)])
+def test_current_of_a_removed_cell_is_doubted_only_in_the_same_change(is_one_change, expected_channel):
+    cooperative = create_radio_pair(b="absent")
+    add_free_cell(cooperative, "b")
+    if not is_one_change:
+        cooperative.patch_document("b", {"cells": {"x": None}})
+        cooperative.run_for(5)
+    cooperative.patch_document("b", {"cells": {"x": None, "y": {"channels": [2], "current": 2}}})
+    cooperative.run_for(5)
+    assert cooperative.get_cell("b", "y").on_air == expected_channel
 
 
 def test_late_confirmation_keeps_the_later_instruction_claimed():

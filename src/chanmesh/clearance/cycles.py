@@ -48,8 +48,8 @@ class _Visit:
     pending: dict[tuple[str, str], str]
     """(peer, its cell) of each unanswered probe, to the own cell that waits for it."""
     started_at: float
-    reached_cells: set[str] = field(default_factory=set)
-    """The cells of `node` that a later probe of `wave` has named."""
+    reached_cells: dict[str, set[int] | None] = field(default_factory=dict)
+    """The cells of `node` that a later probe of `wave` has named, each with its old channels then."""
     send_count: int = 0
     answer: CycleAnswer | None = None
 
@@ -134,7 +134,11 @@ class CycleBreaker:
                 if edges[group] == visit.node.edges
                 and self._find_change_epoch(edges[group]) <= visit.wave.epoch
             }
-            self.stops |= {cell: stops[cell] for cell in cells if stops.get(cell) in valid_visits}
+            self.stops |= {
+                cell: stops[cell]
+                for cell in cells
+                if stops.get(cell) in valid_visits and stops[cell].reached_cells[cell] == gate.stale[cell]
+            }
         told = (cell for cell in gate.stale if rows[cell].stage is Stage.DELIVERED)
         stopping = {cell for cell in told if rows[cell].last_channel is None}.union(self.stops)
         previous, self._nodes, self._nodes_by_cell = self._nodes, {}, {}
@@ -228,7 +232,7 @@ class CycleBreaker:
         elif visit.node is not node:
             self._send(sender, refusal)
         elif visit.parent != parent:  # The first probe's answer covers the cells behind this node.
-            visit.reached_cells.add(probe.cell)
+            visit.reached_cells.setdefault(probe.cell, self._gate.stale[probe.cell])
             self._send(sender, CycleAnswer(probe.visit_id, probe.cell, True))
         elif visit.answer is None:
             self._send_probes(visit)

@@ -4,14 +4,22 @@ A channel is claimed before any client can learn that the cell may use it, and o
 it. Each change requires a sync, which precedes the client's reply and the reports to the neighbours.
 """
 
-from collections.abc import Callable, Mapping
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping
 from copy import copy
 
 from msgspec.structs import replace
 
 from chanmesh.clearance.groups import list_couplings
-from chanmesh.clearance.removed_cells import RemovedCells
-from chanmesh.clearance.rows import CELL_PREFIX, HEADER_KEY, CellRow, Header, Instruction, Stage
+from chanmesh.clearance.rows import (
+    CELL_PREFIX,
+    HEADER_KEY,
+    REMOVED_PREFIX,
+    CellRow,
+    Header,
+    Instruction,
+    Stage,
+)
 from chanmesh.core.agent.committed_view import StateView
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.clearance import ClearanceMode
@@ -24,6 +32,17 @@ def _add_channels(channels: tuple[int, ...], *added: int | None) -> tuple[int, .
     return tuple(sorted({*channels, *(each for each in added if each is not None)}))
 
 
+def _find_renamed_cells(changed: Collection[str], old: StateView, new: StateView) -> set[str]:
+    """Return each added cell that has the `current` of another cell, which the same epoch removes."""
+    currents = Counter(old.document.cells[cell].current for cell in changed if cell not in new.targets)
+    renamed = set()
+    for cell in (cell for cell in changed if cell not in old.targets):
+        if currents[current := new.document.cells[cell].current]:
+            currents[current] -= 1
+            renamed.add(cell)
+    return renamed
+
+
 class OwnCells:
     def __init__(
         self, transaction: Transaction, state: StateView | None, epoch: int, wall_clock: Callable[[], float]
@@ -34,7 +53,8 @@ class OwnCells:
         self.is_stored = self._stored_header is not None
         self.header = copy(self._stored_header) or Header()
         self.rows = Table(transaction, CELL_PREFIX, str, CellRow)
-        self._removed = RemovedCells(transaction)
+        self._removed = Table(transaction, REMOVED_PREFIX, str, bool)
+        """The removed cells. An old document adds one again with a `current` that is no longer true."""
         self.state = state or NO_STATE
         self.state_epoch = epoch
         """No later epoch has changed a target or a rule."""
@@ -111,22 +131,23 @@ class OwnCells:
         if changed or state.document.rules != old.document.rules:
             self.state_epoch, self.change_count = epoch, self.change_count + 1
         self.state = state
+        renamed = _find_renamed_cells(changed, old, state)
         for cell, previous in changed.items():
-            row, target = self._retarget_cell(cell, old), state.targets.get(cell)
+            row, target = self._retarget_cell(cell, old, cell in renamed), state.targets.get(cell)
             if previous is not None:  # The neighbours learn the new target from the log.
                 previous |= set() if cell in old.targets else row.collect_claims()  # It is shared anew.
                 previous |= set() if target is None else {target}
             self.retargeted_cells[cell] = None
             self._put_row(cell, row, previous)
 
-    def _retarget_cell(self, cell: str, old: StateView) -> CellRow:
+    def _retarget_cell(self, cell: str, old: StateView, is_renamed: bool) -> CellRow:
         row, old_target = self.rows.get(cell), old.targets.get(cell)
         current = self.state.document.cells[cell].current if old_target is None else None
         if row is None and old_target is None:
-            return self._create_row(cell, current)
+            return self._create_row(cell, current, is_renamed)
         row = replace(row or CellRow(old_target, self._wall_clock()), is_forced=False, peers=(), couplings=())
         if old_target is None:  # It is added again before its removal was confirmed.
-            self._removed.take_match(cell, current)
+            self._removed.remove(cell)
             row = replace(row, manual_targets=_add_channels(row.manual_targets, current))
         elif old_target != row.confirmed and self.header.mode == "manual":
             row = replace(row, manual_targets=_add_channels(row.manual_targets, old_target))
@@ -134,12 +155,13 @@ class OwnCells:
             row = replace(row, unwitnessed_targets=_add_channels(row.unwitnessed_targets, old_target))
         if cell in self.state.targets:
             return row
-        self._removed.add_cell(cell, old.document.cells[cell].current)
+        self._removed.put(cell, True)
         couplings = tuple(each for each in list_couplings(old.document) if cell in each.cells)
         return replace(row, peers=tuple(old.peers_by_cell.get(cell, ())), couplings=couplings)
 
-    def _create_row(self, cell: str, current: int | None) -> CellRow:
-        if self._removed.take_match(cell, current):  # `current` may be old, so it is only a claim.
+    def _create_row(self, cell: str, current: int | None, is_renamed: bool) -> CellRow:
+        if is_renamed or cell in self._removed:  # `current` may be old, so it is only a claim.
+            self._removed.remove(cell)
             return CellRow(None, self._wall_clock(), is_new=True, manual_targets=_add_channels((), current))
         # A hook tunes each cell that it is given, so it gets even `current` only in a cleared run.
         needs_run = self.header.mode != "manual" and current == self.get_target(cell)
@@ -189,7 +211,10 @@ class OwnCells:
         for cell, row in list(self.rows.items()) if was_manual or mode == "manual" else ():
             channels = (self.get_target(cell),) if was_manual else (each.channel for each in row.instructions)
             targets = _add_channels(row.manual_targets, *channels)
-            self._update_row(cell, replace(row, instructions=(), manual_targets=targets))
+            confirmed = row.confirmed
+            if any(each.channel is None for each in row.instructions):  # The radio may be off.
+                confirmed, targets = None, _add_channels(targets, confirmed)
+            self._update_row(cell, replace(row, confirmed=confirmed, instructions=(), manual_targets=targets))
 
     def witness_sequence(self, last_sequence: int) -> None:
         """Compare the store with a client that has seen the runs up to `last_sequence`."""

@@ -1,6 +1,7 @@
 """With working radios, every cell reaches its target, and none goes off without a cycle."""
 
 from collections.abc import Iterator, Mapping
+from itertools import pairwise
 from math import inf
 
 from chanmesh.checkers.problem import get_terms, is_shared
@@ -65,6 +66,22 @@ def _find_unbound_cells(log: AirLog, relations: EpochRelations, time: float) -> 
     )
 
 
+def _find_renamed_cells(timeline: Timeline) -> set[Cell]:
+    """Return the cells that an epoch adds with the `current` of one that it removes. They count as new."""
+    renamed = set()
+    for old, new in pairwise(timeline.epochs):
+        currents = {
+            (operator, old.documents[operator]["cells"][name].get("current"))
+            for operator, name in old.targets.keys() - new.targets.keys()
+        }
+        renamed |= {
+            (operator, name)
+            for operator, name in new.targets.keys() - old.targets.keys()
+            if (operator, new.documents[operator]["cells"][name].get("current")) in currents
+        }
+    return renamed
+
+
 class StopChecker:
     """It needs agents that never restart, because a restart can leave a claim that no radio was told."""
 
@@ -81,6 +98,7 @@ class StopChecker:
         """For each operator with a hook: the epoch in which the hook first asked for a run."""
 
     def check_log(self) -> Iterator[str]:
+        renamed = _find_renamed_cells(self._timeline)
         for event in self._log.events:
             if isinstance(event, Order):
                 yield from self._check_order(event)
@@ -88,6 +106,7 @@ class StopChecker:
                 self._reset_cell(event.cell, event.channel, event.epoch)
             elif isinstance(event, Tuning) and not event.epoch:
                 self._reset_cell(event.cell, event.channel, 0)
+                self._confirmed -= renamed & {event.cell}
 
     def _reset_cell(self, cell: Cell, channel: int | None, epoch: int) -> None:
         self._told[cell], self._reset_epochs[cell] = set() if channel is None else {channel}, epoch
@@ -138,8 +157,10 @@ def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
     """Return the cells that lack consent, and that their agents' stores have never seen on the air."""
     held = _find_unbound_cells(log, timeline.relations[-1], inf)
     loss_times = {operator: time for time, operator in sorted(log.losses)}
+    renamed = _find_renamed_cells(timeline)
     for event in log.events:
-        if not (isinstance(event, Confirmation) or (isinstance(event, Tuning) and not event.epoch)):
+        is_initial = isinstance(event, Tuning) and not event.epoch and event.cell not in renamed
+        if not isinstance(event, Confirmation | Tuning) or (isinstance(event, Tuning) and not is_initial):
             continue
         if event.channel is not None and event.time > loss_times.get(event.cell[0], -inf):
             held.discard(event.cell)
