@@ -44,7 +44,7 @@ and the clients' replies. None is decided from an agent's store.
 | An epoch suspends an unverified link of a revision in force. The oracle must find a contradiction. | Simulator | P12: the result says so. |
 | A silently old store that is frozen takes a document, and asks again once a leader has shown it its age. That document may change consent without a prompt, if no epoch covers it. | Simulator | It saves in a partition, like any unmarked store (P4), and cannot know the later consent. |
 | An epoch of an old registry still has a refutation of its backup, and counts it in `refuted_count`. Its owner may answer with its last verdict or its revision in force instead. | Simulator | It is no new decision. It is judged again only if its owner answers with it. |
-| A frozen member applies its document again with `--defer-offline`. The oracle of blocked changes must first accept its state, on the history up to then. Other changes are still pending, so it need not have a solution. | Both | P6: frozen neighbours can wait for each other. |
+| A frozen member applies its document again with `--defer-offline`. The oracle of blocked changes must first accept its state, on the history up to then. | Both | P6: frozen neighbours can wait for each other. |
 | An operator has no document, because its file lists a withdrawn channel and the agent refused it. | Simulator | The band plan |
 | `operator/*` stands for a refuted neighbour's constraints while the two ends share no key. Once all are online, that neighbour must be frozen. | Both | It errs towards `incomplete`. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. It need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
@@ -86,8 +86,10 @@ P13 grants these through the limits in [the clearance page](../../docs/clearance
 | A held acceptance belongs to a constraint of a refuted declarer. | Its acceptor may list it in `excluded`, although the declarer's saved revision has removed it. |
 | A cell on a withdrawn channel is shared only with unverified neighbours, or a held save locks it there. | It may stay, like a private cell without another channel. |
 | The cooperative cancels an attempt of a refuted owner. | The simulator requests one more nightly run, which retries the variant. |
-| A history has a frozen member. | It checks only that its disk was replaced, and not whether it could have resumed. It takes earlier terms from all writes, so X3 can give a false report. |
+| A history has a frozen member. | It checks only that its disk was replaced, and not whether it could have resumed. |
 | A cell is on a withdrawn channel in a history. | Its result need not list it in `outside_band_plan` before the final nightly run. |
+| A history takes earlier terms from all writes. | After a lost disk, terms that were never in force can give a false report about `excluded` or `unbound`. |
+| A member was not read at an epoch of a history, and once had a lock. | The lock counts unless the results before and after show the cell elsewhere. It can confirm a refutation that it did not cause. |
 | A withdrawal is not in force in a history. | The history does not check its pin. |
 | A neighbour gave no result for the last epoch, or has no revision in force. | A history does not check the consent listings of its constraints. |
 | A what-if in a history is undecided, or is refuted without its new cell. | It is only counted. |

@@ -308,6 +308,19 @@ def test_cell_is_outside_the_band_plan_only_on_a_withdrawn_channel(history, is_w
     assert any("as outside the band plan" in each for each in messages) != is_withdrawn
 
 
+def test_lifted_lock_of_an_unread_member_confirms_no_refutation(history):
+    events = [
+        history["initial_a"],
+        history["initial_b"],
+        build_write("b", 1, "lock", {"cells": {"x": {"locked": 1}}}, 2),
+        build_write("b", 2, "unlock", {"cells": {"x": {"locked": None}}}, 3),
+        build_read("b", 3, 2, 3, {"x": 2}),
+        build_write("a", 4, "narrow", ONLY_ONE, 2),
+        build_read("a", 5, 3, 2, refuted_count=1, in_force={"revision": 1, "assignment": {"x": 1, "y": 3}}),
+    ]
+    assert_violation(dict(enumerate(events)), "P3", "refutes a")
+
+
 def test_contradictory_change_is_not_blocked_by_a_lost_member(lost_history):
     lost_history["restriction"].body = {"cells": {"x": {"channels": [1]}, "y": {"channels": [1]}}}
     lost_history |= {"healed": Healed(4, 10), "blocked": Blocked(12, "a", 2, 2, ("b",))}

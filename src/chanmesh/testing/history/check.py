@@ -21,6 +21,7 @@ from chanmesh.testing.history.epochs import Report, check_solution
 from chanmesh.testing.history.format import (
     Audit,
     Blocked,
+    Decision,
     Deferral,
     Event,
     Listing,
@@ -83,7 +84,9 @@ def check_deferrals(history: HistoryIndex, solver_timeout_s: float) -> Iterator[
     for index, event in enumerate(history.events):
         if isinstance(event, Deferral):
             history.counts["deferral_count"] += 1
-            earlier = HistoryIndex(history.events[:index])
+            decisions = (each for each in history.events[index:] if isinstance(each, Decision))
+            late = [each for each in decisions if each.at <= event.at]  # The leaders' logs are read last.
+            earlier = HistoryIndex([*history.events[:index], *late])
             list(earlier.collect_reports())  # The whole history has reported these violations.
             yield from check_deferral(earlier, _create_refutation_checker(earlier, solver_timeout_s), event)
 

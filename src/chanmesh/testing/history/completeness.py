@@ -62,7 +62,7 @@ def check_deferral(
 ) -> Iterator[Violation]:
     """`history` ends at `event`. The replacement was rightly blocked, so the deferral hides no deadlock."""
     blocked = {each.operator: each for each in event.blocked}
-    yield from _check_blocked_change(history, refutations, event.blocked[0], blocked, is_settled=False)
+    yield from _check_blocked_change(history, refutations, event.blocked[0], blocked)
 
 
 class _Pins(NamedTuple):
@@ -99,16 +99,9 @@ def _needs_frozen_vote(history: HistoryIndex, operator: str, frozen: Collection[
 
 
 def _check_blocked_change(
-    history: HistoryIndex,
-    refutations: RefutationChecker,
-    event: Blocked,
-    blocked: Mapping[str, Blocked],
-    is_settled: bool = True,
+    history: HistoryIndex, refutations: RefutationChecker, event: Blocked, blocked: Mapping[str, Blocked]
 ) -> Iterator[Violation]:
-    """It names a member with fixed channels, or a change that does, and needs such a member to move.
-
-    Unless `is_settled`, `blocked` can lack pending changes that its solution needs.
-    """
+    """It names a member with fixed channels, or a change that does, and needs such a member to move."""
     prefix = f"{event.operator}: revision {event.revision} is blocked by {list(event.waiting_for)}"
     lost = {
         operator: history.find_last_solved(operator, event.epoch, event.at)
@@ -185,7 +178,7 @@ def _check_blocked_change(
     status_without_lost = solve_beside({name: [] for name in lost}, has_pins=False)
     if statuses == {"solved"} and is_exhaustive:
         yield Violation("P6", f"{prefix}, but it fits the channels of {sorted(lost)}, which are fixed")
-    elif status_without_lost == "unsatisfiable" and is_settled:
+    elif status_without_lost == "unsatisfiable":
         yield Violation("P6", f"{prefix}, but it has no solution even if {sorted(lost)} move")
     else:
         is_confirmed = statuses == {"unsatisfiable"} and status_without_lost == "solved"

@@ -38,6 +38,7 @@ def list_restricted_documents(
         and not (report and report.in_force and version.revision <= report.oldest_revision)
         for name, channel in _get_locks(version).items()
         if channels.get(name, channel) == channel
+        and (report or not _has_left_channel(history, operator, epoch, version, name))
     }
     documents = list_possible_documents(history, operator, epoch, decided_by)
     if locks:
@@ -48,6 +49,19 @@ def list_restricted_documents(
             for document in documents
         ]
     return [remove_withdrawn(history, document, decided_by) for document in documents]
+
+
+def _has_left_channel(history: HistoryIndex, operator: str, epoch: int, version: Version, cell: str) -> bool:
+    """Return whether the results around `epoch`, both read after `version`, have `cell` off its lock."""
+    reports = history.by_operator[operator]
+    earlier = max((each for each in reports if each < epoch), default=0)
+    later = min((each for each in reports if each > epoch), default=earlier)
+    channel = version.document["cells"][cell]["locked"]
+    return (
+        earlier in reports
+        and reports[earlier].completed_at > version.invoked_at
+        and all(get_channels(reports[each]).get(cell, channel) != channel for each in (earlier, later))
+    )
 
 
 def _get_locks(version: Version) -> dict[str, int]:
