@@ -13,7 +13,7 @@ and the clients' replies. None is decided from an agent's store.
 | Exclusion | Checker | Applies when | Excuses |
 | --- | --- | --- | --- |
 | E1 | Both | A disk goes back past a save, and no read that began after its acknowledgement had ended. In the simulator, no epoch had covered it either. | That save may vanish, with its locks and withdrawals. |
-| E2 | Simulator | A store goes back silently, and the registry lacks a change of that member that the store lacks too. The member gave no channels between the two faults. The registry's copy has no revision in force that the store lacks. | The lost saves may vanish. The member's channels from before the fault are not protected, and its own moves are not compared with them. Until it is frozen, or all its links are verified after the last fault, it may be frozen and listed, and its saves have no required earlier terms. |
+| E2 | Simulator | A store goes back silently, and the registry lacks a change of that member that the store lacks too. The member gave no channels between the two faults. The registry's copy has no revision in force that the store lacks. | The lost saves may vanish. The member's channels from before the fault are not protected, and its own moves are not compared with them. A later backup may return other channels. Until it is frozen, or all its links are verified after the last fault, it may be frozen and listed, and its saves have no required earlier terms. |
 | E2 | History | A store goes back silently and the registry is lost, and the member gave no channels between the two. | The lost saves may vanish. |
 | X3 | Simulator | The member is frozen without a certain record or without its key, and the neighbour's disk was lost since it last verified the link, or either was revoked. | Earlier terms on that neighbour may bind or not. |
 | X3 | Simulator | Saves that were never in force are lost with a disk. | Earlier terms that only some of those saves have may bind or not. |

@@ -261,6 +261,17 @@ def test_contradiction_is_refuted_behind_a_change_that_a_pin_blocks():
     assert run_script(parse_script(text)).violations == []
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "b.backup:1 b.typo-withdraw:a b.backup:2 b.restore:1 b.rollback:2",
+        "b.backup:1 b.claim:c b.backup:2 b.stop registry.lose b.rollback:1 b.start b.rollback:2",
+    ],
+)
+def test_later_backup_ends_a_freeze(text):
+    assert run_script(parse_script(text)).violations == []
+
+
 @pytest.mark.parametrize("part", range(PART_COUNT))
 def test_sample_of_the_sweep_keeps_the_promises(part):
     summary = run_sweep(Random(part).sample(CASES, 75))

@@ -111,7 +111,8 @@ def _check_kept_acceptances(history: History, operator: str, save: Save) -> Iter
     if kept.difference(*map(_collect_acceptances, earlier)):
         yield f"{prefix} accepts terms that its operator never accepted"
     parent = saves[save.parent_index] if save.parent_index >= 0 else None
-    freezes = history.freezes.get(operator, ())
+    # A later backup can replace a frozen store, and is then edited like any other.
+    freezes = history.freezes.get(operator, ()) if save.request and save.request.is_confirmation else ()
     base = parent.revision if parent else None
     if any((parent.time if parent else 0.0) <= time <= save.time for time in freezes):
         epoch = history.find_last_epoch(save.time)

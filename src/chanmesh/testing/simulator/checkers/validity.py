@@ -128,7 +128,12 @@ def _check_channels(
         return
     earlier = next((each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None)
     if operator not in epoch.committed and earlier and earlier.epoch.history_id == epoch.history_id:
-        assignment = earlier.channels
+        since = earlier.epoch.time  # E2: a later backup can replace the store that was silently old.
+        if not (
+            may_reveal_old_store(history, operator, since)
+            and history.was_disk_lost(operator, since, epoch.time)
+        ):
+            assignment = earlier.channels
     if result.channels != assignment:
         yield f"{operator} reports {result.channels}, but the epochs have committed {assignment}"
 
