@@ -16,6 +16,7 @@ from math import inf
 from pysat.solvers import Solver
 
 SECTIONS = ("rules", "constraints", "accepted", "declined")
+TERM_LISTS = ("certain_terms", "possible_terms")
 MAX_WRITE_RETRY_S = 7
 """An agent whose disk has room again writes to it within this time."""
 RELATION_FIELDS = {
@@ -234,6 +235,15 @@ def get_state(answer):
     return (state["revision"], state["assignment"]) if "assignment" in state else (0, {})
 
 
+def list_refuted_acceptances(answer):
+    """A held acceptance is not `excluded` between the end of its refutation and its commit."""
+    return {name for name in answer.get("excluded", ()) if f"accepted.{name}" in answer.get("held", {})}
+
+
+def is_refuted(answer):
+    return answer["status"] == "unsatisfiable" or bool(list_refuted_acceptances(answer))
+
+
 def find_contradiction(documents, get_channels, is_certain):
     """Return the operators of an unsatisfiable core of `documents`, or None if they have a solution."""
     numbers, variables, domains = itertools.count(1), {}, {}
@@ -299,7 +309,7 @@ class HistoryChecker:
             [each[0] for each in invoked],
             [inf, *itertools.accumulate((each[1] for each in invoked[::-1]), min)][::-1],
         )
-        self.scan_times, self.document_cache = {}, {}
+        self.scan_times, self.document_cache, self.variants = {}, {}, {}
         self.known_violations = defaultdict(list)
 
     def report(self, kind, message):
@@ -336,14 +346,33 @@ class HistoryChecker:
     def find_document(self, operator, revision, time_s=inf):
         return (write := self.find_write(operator, revision, time_s)) and write["document"]
 
-    def get_write(self, operator, epoch, is_refuted=False):
+    def get_write(self, operator, epoch, is_saved=False):
         answer = self.table[epoch].get(operator)
         return answer and self.find_write(
-            operator, answer["revision"] if is_refuted else get_state(answer)[0], self.scan_times[id(answer)]
+            operator, answer["revision"] if is_saved else get_state(answer)[0], self.scan_times[id(answer)]
         )
 
-    def get_document(self, operator, epoch, is_refuted=False):
-        return (write := self.get_write(operator, epoch, is_refuted)) and write["document"]
+    def get_document(self, operator, epoch, is_saved=False):
+        if not (write := self.get_write(operator, epoch, is_saved)):
+            return None
+        answer = self.table[epoch][operator]
+        if is_saved or not (held := answer.get("held")):
+            return write["document"]
+        if (key := (id(write), *held.items())) not in self.variants:
+            self.variants[key] = self.build_variant(write["document"], held, self.scan_times[id(answer)])
+        return self.variants[key]
+
+    def build_variant(self, document, held, time_s):
+        """Return `document` with each entry of `held` as it is in the revision that `held` gives it."""
+        variant = {key: dict(value) if isinstance(value, dict) else value for key, value in document.items()}
+        for path, revision in held.items():
+            section, name = path.split(".", 1)
+            source = self.find_document(document["operator"], revision, time_s) or {}
+            for each in (section, *(TERM_LISTS if section == "constraints" else ())):
+                variant.get(each, {}).pop(name, None)
+                if name in source.get(each, {}):
+                    variant[each][name] = source[each][name]
+        return variant
 
     def list_epochs(self, first, last):
         return self.epochs[bisect.bisect_left(self.epochs, first) : bisect.bisect_right(self.epochs, last)]
@@ -433,9 +462,19 @@ class HistoryChecker:
                     removal_epochs.setdefault(name, commit_epochs[index])
 
     def matches_in_force(self, document, expected):
-        """The document in force lacks the entries for deferred neighbours if those are refuted."""
+        """Return whether `document` is the saved document `expected`, or a variant of it that was in force."""
         if expected is None:
             return False
+        operator = expected["operator"]
+        variants = {
+            id(variant := self.get_document(operator, epoch)): variant
+            for epoch in self.epochs
+            if (self.get_write(operator, epoch) or {}).get("document") is expected
+        }
+        return any(self.matches_variant(document, each) for each in variants.values() or [expected])
+
+    def matches_variant(self, document, expected):
+        """The document in force lacks the entries for deferred neighbours if those are refuted."""
         operator, peers = expected["operator"], list_peers(expected) - list_peers(document)
         return normalize_document(document) == remove_peers(expected, peers) and (
             not peers
@@ -910,7 +949,7 @@ class HistoryChecker:
             if not satisfies_relation(rule, map(values.get, rule["cells"])):
                 self.report("P1 rule violated", f"{name} of {context}")
         if (answer["status"] == "solved") == any(
-            map(answer.get, ("unbound", "excluded", "unverified", "outside_band_plan"))
+            map(answer.get, ("unbound", "excluded", "unverified", "outside_band_plan", "held"))
         ) and "assignment" in answer:
             self.report("A9 status contradicts lists", context)
         for name, entry in document["constraints"].items():
@@ -957,7 +996,7 @@ class HistoryChecker:
                 set(),
                 {*answer.get("unverified", ()), *(self.revoked.keys() - row.keys())},
             )
-            possible = set()
+            possible = list_refuted_acceptances(answer)
             for peer in refuted:
                 if f"{peer}/*" in listed or operator in row[peer].get("unverified", ()):
                     ignored.add(peer)
@@ -1110,9 +1149,7 @@ class HistoryChecker:
                 if answer is not previous.get(operator)
                 and answer | {"refuted_count": 0} != previous.get(operator, {}) | {"refuted_count": 0}
             }
-            refuted = [
-                operator for operator, answer in current.items() if answer["status"] == "unsatisfiable"
-            ]
+            refuted = [operator for operator, answer in current.items() if is_refuted(answer)]
             counts = {
                 answer.get("refuted_count", 0) for answer in (*current.values(), *filter(None, [summary]))
             }
@@ -1129,7 +1166,8 @@ class HistoryChecker:
                     get_state(previous.get(operator)),
                     get_state(current[operator]),
                 )
-                if revision < old_revision and not self.may_follow_loss(epoch, [operator]):
+                min_revision = min([old_revision, *previous.get(operator, {}).get("held", {}).values()])
+                if revision < min_revision and not self.may_follow_loss(epoch, [operator]):
                     self.report(
                         "P4 revision in force decreased",
                         f"{operator} epoch {epoch}: {old_revision} to {revision}",
@@ -1342,7 +1380,7 @@ class HistoryChecker:
             self.counts["checkpoints"] += 1
             epoch, refuted = (
                 status["epoch"],
-                {operator for operator, answer in answers.items() if answer["status"] == "unsatisfiable"},
+                {operator for operator, answer in answers.items() if is_refuted(answer)},
             )
             changes = {
                 change["operator"]
