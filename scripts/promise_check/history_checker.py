@@ -462,7 +462,7 @@ class HistoryChecker:
                     removal_epochs.setdefault(name, commit_epochs[index])
 
     def matches_in_force(self, document, expected):
-        """Return whether `document` is the saved document `expected`, or a variant of it that was in force."""
+        """Return whether `document` is `expected`, or a variant of it that was in force."""
         if expected is None:
             return False
         operator = expected["operator"]
