@@ -1,6 +1,6 @@
 # Baseline
 
-Commit **c0b1590** is the first that runs the main job at the customer's size: it solves the 20,000-operator medium and
+Commit **c0b1590** is the first that runs the main job at the target size: it solves the 20,000-operator medium and
 tight workloads on real processes, decides changes and refutations on the running network, and decides the five public
 instances. The demo, the simulator's seed runs and the locked dependencies landed in the following 15 minutes.
 

@@ -32,9 +32,9 @@ These verdicts are by reading, by another model that wrote none of the changes.
 | 9d9682b | Yes. A private rule is no consent, and no neighbour can return it. | As strict. Every constraint between the two operators is still checked, and only the check of lost consent leaves out rules. |
 | baac329 | Yes. By A11, `/healthz` is 503 before the first session. | As strict on stalls and on a lost session. The monitor alone no longer requires a first session, and leaves that to the test's requests. |
 
-The `history3` tester (a model) read 1cd33a1, 90b01d0, dd4a317, c8cdcd7 and 59907fa as strict. 1cd33a1 skips lost registries and deferred links, and c8cdcd7 still excuses K23.
+A model read 1cd33a1, 90b01d0, dd4a317, c8cdcd7 and 59907fa as strict. 1cd33a1 skips lost registries and deferred links, and c8cdcd7 still excuses K23.
 
-That tester found 03161ee not independent: the recorder read the revision in force, and whether a later one is refuted, from the agent's header.
+That model found 03161ee not independent: the recorder read the revision in force, and whether a later one is refuted, from the agent's header.
 `Recorder._record_verdict` now takes only the number of the applied epoch from the agent, and the verdict from its own record of the registry's writes.
 In 102 seeds the two agreed after all but 6 of 77,161 steps of agents with intact disks. In those 6 the agent had not reported to a recovering registry yet.
 `tests/core/test_undone_removal.py::test_checker_does_not_follow_a_wrong_header` fails with the old recorder.
@@ -173,7 +173,7 @@ That model's own changes to checkers were b08019e, d3c63a2, c9a8c0b, 05e9ae1 (wh
 
 ## The commits after e5274c6c
 
-The `reviewer6` reader (a model) wrote none of these. Its own five corrections, named in the table, had no further reader.
+The reviewer, a model, wrote none of these. Its own five corrections, named in the table, had no further reader.
 
 | Commit | Verdict | Why |
 | --- | --- | --- |

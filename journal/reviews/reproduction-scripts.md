@@ -1,14 +1,14 @@
 # The reproduction scripts against shared records and clearance
 
-Status: done, with two scripts that have no replacement as strict. The judgements are model-labelled, by a tester that wrote neither redesign.
+Status: done, with two scripts that have no replacement as strict. The judgements are model-labelled, by a model that wrote neither redesign.
 
-Two sets of scripts each showed one bug on real processes: 139 in `../shared/bugs`, and 170 in `scripts/reproductions/history`. They were
+Two sets of scripts each showed one bug on real processes: 139 outside this repository, and 170 in `scripts/reproductions/history`. They were
 run once against the redesigned code, up to nine at a time on three cores. A script that stopped before its check was copied, adapted just enough to reach
 that check, and run again. The two scripts of `search/` that the stress test of 0.6.0 names, and those in `stress/`, were not run.
 
 | Set | ok unchanged | Replaced | No replacement as strict |
 | --- | ---: | ---: | ---: |
-| `../shared/bugs`, 137 run | 113 | 22 | 2 |
+| Outside this repository, 137 run | 113 | 22 | 2 |
 
 Of the project's own 170, 135 were ok at once, 2 showed regressions, and 13 were ok after an adaptation. The other 20 expect what the redesign
 refuses or excludes. Only the shared helper that starts `watch` and the one that upgrades were changed for that first run.

@@ -1,6 +1,6 @@
 # Two seeds that left a channel unprotected
 
-Found by the simulator at 8099c75, and traced by the `seeds4` fixer (a model).
+Found by the simulator at 8099c75, and traced by a model.
 
 ## Fault seed 14400001999: a false report (fixed)
 

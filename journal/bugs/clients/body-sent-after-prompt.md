@@ -1,6 +1,6 @@
 # A command sent its body to a false server after a prompt
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** Another program took the agent's port while `apply --url` asked for confirmation, and received the
 document.

@@ -1,6 +1,6 @@
 # The client trusted the body of an unproved 401
 
-Found by the `leads` tester (a model).
+Found by a model.
 
 **Symptom.** A server without the token chose a command's message and exit code.
 

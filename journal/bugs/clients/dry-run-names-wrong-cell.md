@@ -1,6 +1,6 @@
 # The save retuned another cell than its preview
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** The dry run moved q, and the save p.
 

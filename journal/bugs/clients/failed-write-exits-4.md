@@ -1,6 +1,6 @@
 # A change that was not saved exited with 4
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** A full disk refused a change, and the command exited like one whose change is saved and pending.
 

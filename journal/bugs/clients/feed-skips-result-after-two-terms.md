@@ -1,6 +1,6 @@
 # The feed skipped a result after two changes of leader
 
-Found by the `tools3` tester (a model).
+Found by a model.
 
 **Symptom.** An agent that was stopped during two restarts of the coordinator reported `incomplete`, and `?after=` never
 delivered that result.

@@ -1,6 +1,6 @@
 # `?after=` skipped the results that a full disk had reported
 
-Found by `reviewer4` (a model), with `history_load.py --operators 12 --channels 4 --seed 95002` under lost stores and registries.
+Found by a model, with `history_load.py --operators 12 --channels 4 --seed 95002` under lost stores and registries.
 
 **Symptom.** After a full disk and a lost registry, `?epoch=N` gave three results with other `unbound` and `excluded` lists, which the feed left out (A8). No change of channels was skipped.
 

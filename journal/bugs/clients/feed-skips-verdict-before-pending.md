@@ -1,6 +1,6 @@
 # The feed skipped a verdict that a pending revision followed
 
-Found by the `history` tester (a model).
+Found by a model.
 
 **Symptom.** A follower got revision 2 `unsatisfiable`, 3 `pending` and 4 `solved`, and never revision 3's verdict.
 

@@ -1,6 +1,6 @@
 # `get constraints` gave an outdated list of the neighbours' constraints as current
 
-Found by the `clients7` tester (a model).
+Found by a model.
 
 **Symptom.** A cut-off agent omitted a binding constraint, and exited with 0.
 

@@ -1,6 +1,6 @@
 # The listing omitted the terms that bind
 
-**Found by** the `core` tester (a model). An operator accepted an edit behind a refuted revision. Its listing showed the new terms as bound, while the
+**Found by** a model. An operator accepted an edit behind a refuted revision. Its listing showed the new terms as bound, while the
 earlier ones retuned its cell.
 
 **Cause.** `bound` came from the saved document. The history checker expected the same, so it could not notice. The declarer had no listing of earlier terms at all.

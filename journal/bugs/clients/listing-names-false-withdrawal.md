@@ -1,6 +1,6 @@
 # After a lost disk, the listing called all consent `withdrawing`
 
-Found by a tester (a model), as a lead.
+Found by a model, as a lead.
 
 **Symptom.** Until the document was replaced, `get neighbour-constraints` showed withdrawals that nobody had saved.
 

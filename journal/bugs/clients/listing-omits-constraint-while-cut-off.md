@@ -1,6 +1,6 @@
 # A cut-off agent listed no binding constraint, and exited with 0
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** `get neighbour-constraints` printed an empty table, although a constraint had bound while the agent was down.
 

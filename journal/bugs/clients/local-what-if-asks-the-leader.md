@@ -1,6 +1,6 @@
 # A local what-if tells the leader that it names an unlinked operator
 
-Found by the `backups` reviewer (a model), in a caveat of the docs.
+Found by a model, in a caveat of the docs.
 
 **Symptom.** Against A16, a what-if with `local=true` sends one bit that depends on its document. It sends no name.
 

@@ -1,6 +1,6 @@
 # A what-if frame without an initiator crashed the receiver's core
 
-Found by the `privacy` tester (a model).
+Found by a model.
 
 **Symptom.** Each such frame raised `ValueError`, and the agent restarted from its store with a growing backoff.
 

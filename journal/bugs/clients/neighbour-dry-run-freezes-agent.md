@@ -1,6 +1,6 @@
 # A neighbour's dry run froze an agent
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** A what-if that moved one of ten separated cells of 4,096 channels stopped their agent for 20 s, and its core then failed with `MemoryError`.
 

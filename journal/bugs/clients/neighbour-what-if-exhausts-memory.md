@@ -1,6 +1,6 @@
 # A neighbour's what-if exhausted an agent's memory
 
-Found by the `privacy` tester (a model).
+Found by a model.
 
 **Symptom.** A refuted what-if over two cells stalled an agent that also had eight microphones for over 20 s, with repeated `MemoryError`.
 

@@ -1,6 +1,6 @@
 # A click accepted the row that the banner had moved
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** When "No answer" disappeared, another Accept button took the click.
 

@@ -1,6 +1,6 @@
 # The page ignored a write during another
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** A second Accept or Decline did nothing, without a notice.
 

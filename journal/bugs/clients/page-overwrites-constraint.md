@@ -1,6 +1,6 @@
 # The page's form replaced a binding constraint
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** Reusing the name `k1` removed the constraint with another neighbour, and neither the preview nor the notice said so.
 

@@ -1,6 +1,6 @@
 # The page reported a saved change as refused
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** After one lost response, a saved and solved change "was refused".
 

@@ -1,6 +1,6 @@
 # "Revert to revision 1" saved revision 2 again
 
-**Found by** the `files` tester (a model). Revision 2 committed while the page's dialog was open, and the page reported a revert that withdrew nothing.
+**Found by** a model. Revision 2 committed while the page's dialog was open, and the page reported a revert that withdrew nothing.
 
 **Cause.** The request named only the saved revision, which a commit does not change.
 

@@ -1,6 +1,6 @@
 # A preview behind a blocked revision ignores a deferred constraint that it releases
 
-Found by the `agent2` tester (a model). **Open.** No fix was tried.
+Found by a model. **Open.** No fix was tried.
 
 **Symptom.** It says that no cell would move, and one moves after the save (A16).
 

@@ -1,6 +1,6 @@
 # The save assigned other channels than its preview
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** The preview had 7 and 9, and the save 2 and 4.
 

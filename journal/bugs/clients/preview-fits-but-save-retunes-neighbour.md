@@ -1,6 +1,6 @@
 # A change that fits retuned a neighbour
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** The preview moved three own cells, and the save moved the neighbour's cell instead.
 

@@ -1,6 +1,6 @@
 # A preview forgets a blocked change after an outage
 
-Found by the `tools8` tester (a model). It breaks A16.
+Found by a model. It breaks A16.
 
 **Symptom.** A neighbour's change is blocked. The coordinator is down for 20 s, and the agent restarts. `unlock --dry-run` then says that no cell would be retuned,
 but the save releases that change, which moves the cell. After an outage of 3 s, the preview has its warning.

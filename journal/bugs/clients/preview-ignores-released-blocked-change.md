@@ -1,6 +1,6 @@
 # A preview said that no cell moves, and the save unblocked a change that moved one
 
-Found by the `tools5` tester (a model).
+Found by a model.
 
 **Symptom.** A neighbour's change needed a locked channel or that of an offline member. `unlock --dry-run` said that no cell would be retuned, and the epoch after the save moved the cell.
 

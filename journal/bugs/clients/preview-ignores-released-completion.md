@@ -1,6 +1,6 @@
 # A preview ignored a deferred constraint that its save released
 
-Found by the `clients10` tester (a model).
+Found by a model.
 
 **Symptom.** It said that no cell would move, and one moved an epoch after the save (A16).
 

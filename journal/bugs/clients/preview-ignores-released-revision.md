@@ -1,6 +1,6 @@
 # A preview said that no cell moves, and the save released a change that moved one
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** A lock refuted a neighbour's revision. `unlock --dry-run` said that no cell would be retuned. After `unlock`, that revision committed and moved the cell.
 

@@ -1,6 +1,6 @@
 # A preview beside an unverified link omitted the constraints that it left out
 
-Found by the `clients10` tester (a model).
+Found by a model.
 
 **Symptom.** `--dry-run` printed "Fits" for a constraint without consent, and not that it was left out (A16).
 

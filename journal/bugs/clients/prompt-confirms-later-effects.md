@@ -1,6 +1,6 @@
 # A prompt also confirmed effects that arose while it was open
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** A constraint that a neighbour added during the prompt was unbound without being shown.
 

@@ -1,6 +1,6 @@
 # The repeat of a saved `revert` needed a coordinator
 
-**Found by** the second `clients` tester (a model). During an outage, a repeat with the same `Idempotency-Key` got 503.
+**Found by** a model. During an outage, a repeat with the same `Idempotency-Key` got 503.
 
 **Cause.** The handler read the document in force before the key was looked up.
 

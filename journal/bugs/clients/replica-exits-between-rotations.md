@@ -1,6 +1,6 @@
 # A replica exited after missing `finish` and the next `start`
 
-**Found by** the `cluster` tester (a model). It held key 2, and claimed to lack key 3.
+**Found by** a model. It held key 2, and claimed to lack key 3.
 
 **Cause.** It tried only its current key to decrypt the next one.
 

@@ -1,6 +1,6 @@
 # Reverting a reused name ended accepted terms
 
-Found by the `history3` tester (a model).
+Found by a model.
 
 **Symptom.** A refuted revision pointed an edited constraint at another operator. After `revert`, the accepted terms no longer bound.
 

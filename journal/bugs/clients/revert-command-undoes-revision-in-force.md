@@ -1,6 +1,6 @@
 # `chanmesh revert` undid a revision that had come into force
 
-Found by the `clients8` tester (a model).
+Found by a model.
 
 **Symptom.** A pending revision committed between the command's read and its write. The command then saved the earlier document, and unbound a neighbour's constraint without asking.
 

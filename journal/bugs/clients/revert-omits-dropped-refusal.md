@@ -1,6 +1,6 @@
 # A write dropped the refusal of an edit without naming it
 
-Found by the `clients10` tester (a model).
+Found by a model.
 
 **Symptom.** The reply had no `changes`, if earlier terms of that constraint were accepted (V11).
 

@@ -1,6 +1,6 @@
 # `revert` was refused by the band plan
 
-**Found by** the `core` tester (a model). The document in force listed a withdrawn channel that the refuted revision did not, and `revert` got 400.
+**Found by** a model. The document in force listed a withdrawn channel that the refuted revision did not, and `revert` got 400.
 
 **Cause.** The check excused only the channels of the saved document.
 

@@ -1,6 +1,6 @@
 # `revert` saved a refuted deferred constraint again
 
-**Found by** the `core` tester (a model). A deferred constraint was refuted, and one more edit was saved. `?in_force=true` then had the constraint, and every `revert` was `unsatisfiable`.
+**Found by** a model. A deferred constraint was refuted, and one more edit was saved. `?in_force=true` then had the constraint, and every `revert` was `unsatisfiable`.
 
 **Cause.** The document in force omitted its deferred entries only while the refuted revision had its own number. It then omitted all of them, also those for members that were merely offline.
 

@@ -1,6 +1,6 @@
 # A revert ended accepted terms
 
-Found by the `core3` tester (a model).
+Found by a model.
 
 **Symptom.** After a refuted revision without an edited constraint was reverted, the accepted terms no longer bound.
 

@@ -1,6 +1,6 @@
 # `revert` saved a document that was no longer in force
 
-Found by the `history4` tester (a model).
+Found by a model.
 
 **Symptom.** A pending share committed during the request. `revert` then unbound the neighbour's constraint without confirmation, also with `?revision=`.
 

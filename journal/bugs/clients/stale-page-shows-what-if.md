@@ -1,6 +1,6 @@
 # A stale page kept a what-if's verdict
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** Below "No answer", the page still showed "fits as things are" and an assigned channel.
 

@@ -1,6 +1,6 @@
 # After a restore, `status` and the nightly run omitted an offline member
 
-Found by the `tools6` tester (a model). It breaks O17 and O20.
+Found by a model. It breaks O17 and O20.
 
 **Symptom.** A member that had joined after the backup was in no count, condition or list of unanswered members, although it used a withdrawn channel.
 

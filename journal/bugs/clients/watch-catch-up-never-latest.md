@@ -1,6 +1,6 @@
 # A catch-up ended on `is_latest: false`
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** After a retuning and a save that moved nothing, the only run was a replay.
 

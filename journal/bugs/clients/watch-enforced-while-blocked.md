@@ -1,6 +1,6 @@
 # `is_enforced` stayed true beside a blocked constraint
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** A running `watch` delivered nothing after a save that stayed pending. A new one gave `is_enforced: false`.
 

@@ -1,6 +1,6 @@
 # A failed first run of the command was not repeated
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** A cell that the failed run had switched on was removed, and the command was never told.
 

@@ -1,6 +1,6 @@
 # After a failed command, `watch` delivered an earlier epoch
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** The command got the epochs 3, 5, 4, 5, and so went back to a channel that a neighbour had taken.
 

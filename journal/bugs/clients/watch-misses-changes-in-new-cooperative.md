@@ -1,6 +1,6 @@
 # `watch` skipped changes after a move to a new cooperative
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** With its old state file, the command got only the last of three moves, up to 30 s late (C5).
 

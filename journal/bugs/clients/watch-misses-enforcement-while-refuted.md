@@ -1,6 +1,6 @@
 # A refuted or pending revision hid unbound constraints
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** A constraint in force became unbound, and neither `watch` nor `get` said so.
 

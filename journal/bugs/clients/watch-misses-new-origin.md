@@ -1,6 +1,6 @@
 # A band plan with a new origin ran no command
 
-Found by the `leads` tester (a model).
+Found by a model.
 
 **Symptom.** Two neighbours' radios were last told the same frequency, under different plans.
 

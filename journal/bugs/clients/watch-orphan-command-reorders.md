@@ -1,6 +1,6 @@
 # The command of a stopped `watch` overwrote later changes
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** After SIGTERM and a restart, the old run for x = 2 finished after the new one for x = 3.
 

@@ -1,6 +1,6 @@
 # A catch-up replayed the channels of an operator that had none in force
 
-Found by the `clients3` tester (a model), as a lead.
+Found by a model, as a lead.
 
 **Symptom.** `watch` was stopped during a `leave` and a readmission whose document was refuted. It then replayed a
 channel that a neighbour had taken, before the `revoked` run.

@@ -1,6 +1,6 @@
 # `watch` was silent after a revocation
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** The radios' last event was `is_enforced: true`, on a channel that a neighbour had taken since.
 

@@ -1,6 +1,6 @@
 # A what-if fitted outdated links
 
-Found by the `history` tester (a model).
+Found by a model.
 
 **Symptom.** For 9 s after a silent partition, an unsatisfiable change got `fits`.
 

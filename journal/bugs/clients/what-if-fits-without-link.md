@@ -1,6 +1,6 @@
 # A what-if took a missing link for missing consent
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** Just after a first document, a what-if left out a constraint that had standing consent, and answered `fits`. The save was unsatisfiable.
 

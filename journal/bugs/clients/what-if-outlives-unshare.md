@@ -1,6 +1,6 @@
 # An open what-if shared a cell again after `unshare`
 
-**Found by** the `privacy` tester (a model). While a what-if lasted, its operator unshared a cell and retuned it. The what-if sent the new channel to the former neighbour, and used the withdrawn constraint.
+**Found by** a model. While a what-if lasted, its operator unshared a cell and retuned it. The what-if sent the new channel to the former neighbour, and used the withdrawn constraint.
 
 **Cause.** A what-if kept the document of its start, and a rebase opened every link on which that differed from the revision in force. It also missed later locks and rules.
 

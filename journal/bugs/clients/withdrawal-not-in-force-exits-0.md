@@ -1,6 +1,6 @@
 # Two pending withdrawals exited with 0
 
-**Found by** the `clients` tester (a model). Behind a refuted revision, `unshare --keep-constraints` and the removal of a mirroring constraint gave no warning.
+**Found by** a model. Behind a refuted revision, `unshare --keep-constraints` and the removal of a mirroring constraint gave no warning.
 
 **Cause.** The command took a change for a withdrawal only if it unbound something at once. The agent [missed mirrored consent](../consent/mirrored-withdrawal-not-reported.md).
 

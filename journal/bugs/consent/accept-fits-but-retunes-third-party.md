@@ -1,6 +1,6 @@
 # An acceptance that fits retuned a third operator
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** The declarer could not move, and `accept --dry-run` moved two of the acceptor's cells, which were under `max_distinct`. The save retuned a third operator.
 

@@ -1,6 +1,6 @@
 # An acceptance behind a refuted revision gave no notice
 
-**Found by** the `clients2` tester (a model). `accept` exited silently, and the constraint did not bind.
+**Found by** a model. `accept` exited silently, and the constraint did not bind.
 
 **Cause.** Only withdrawals and locks were compared with the revision in force.
 

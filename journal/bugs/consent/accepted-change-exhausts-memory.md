@@ -1,6 +1,6 @@
 # A change of ten cells passed the memory check and exhausted the memory
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** Ten separated cells of 4,096 channels put the agent into a loop of `MemoryError`, which neither `revert` nor a restart ended.
 

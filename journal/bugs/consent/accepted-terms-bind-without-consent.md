@@ -1,6 +1,6 @@
 # Any terms under `accepted` bound the declarer
 
-**Found by** the `privacy` tester (a model). A neighbour wrote an offset under the name of another's separation. It bound, retuned that operator, and revealed its list.
+**Found by** a model. A neighbour wrote an offset under the name of another's separation. It bound, retuned that operator, and revealed its list.
 
 **Cause.** Accepted terms that differed from the declared ones were assumed to be an earlier version of them.
 

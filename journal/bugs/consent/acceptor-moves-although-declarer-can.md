@@ -1,6 +1,6 @@
 # A declarer's simulcast cells did not move together
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** The declarer had three cells under `max_distinct` 1, and a free channel. The acceptor was retuned.
 

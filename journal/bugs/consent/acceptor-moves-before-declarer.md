@@ -1,6 +1,6 @@
 # The acceptor moved before the declarer
 
-Found by the `core` tester (a model).
+Found by a model.
 
 **Symptom.** With `max_distinct` among the declarer's rules, `accept` retuned the acceptor although the declarer could move.
 

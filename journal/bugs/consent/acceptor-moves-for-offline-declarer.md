@@ -6,7 +6,7 @@
 
 **Cause.** An offline member's channels are fixed.
 
-**Decision.** No promise is broken, in the reading of the `consent` fixer (a model), who did not write that code. P9 says that the declarer moves first, and V10 states
+**Decision.** No promise is broken, in the reading of a model, who did not write that code. P9 says that the declarer moves first, and V10 states
 the exception: "unless it is offline". P8 and O18 require that a change which fits an offline member's channels commits. Waiting would break both, and keep a known conflict on the air.
 Moving the acceptor back on the declarer's return would take three retunings instead of one, against P9.
 

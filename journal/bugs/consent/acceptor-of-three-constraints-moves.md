@@ -1,6 +1,6 @@
 # One constraint that the declarer cannot repair retunes the acceptor for two others
 
-Found by the `clients5` tester (a model).
+Found by a model.
 
 **Symptom.** The acceptor moved a cell, although the declarer could have ended both of its conflicts.
 

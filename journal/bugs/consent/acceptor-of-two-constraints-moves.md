@@ -1,6 +1,6 @@
 # Accepting two constraints at once retuned the acceptor
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** The declarer had three cells under `max_distinct` 1, and a channel that satisfied both constraints. The acceptor was retuned.
 

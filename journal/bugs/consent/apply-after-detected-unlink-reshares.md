@@ -1,6 +1,6 @@
 # An older file shared a cell again on a detected old disk
 
-Found by the `core6` tester (a model).
+Found by a model.
 
 **Symptom.** With the registry lost, it needed no confirmation.
 

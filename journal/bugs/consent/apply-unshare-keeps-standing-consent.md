@@ -1,6 +1,6 @@
 # `apply TABLE --unshare` withdrew nothing
 
-**Found by** the `clients2` tester (a model). The command exited with 0, and standing consent stayed.
+**Found by** a model. The command exited with 0, and standing consent stayed.
 
 **Cause.** Tables are merged into the saved document, so they omit nothing.
 

@@ -1,6 +1,6 @@
 # A band plan ended an offline member's refutation
 
-Found by the `core3` tester (a model).
+Found by a model.
 
 **Symptom.** Its neighbour became `solved` on that member's channel.
 

@@ -1,6 +1,6 @@
 # A bulk edit unbound accepted terms
 
-**Found by** the `history5` tester (a model), without any fault.
+**Found by** a model, without any fault.
 
 **Symptom.** A neighbour accepted 300 constraints while an edit of all of them was refuted. Once the edit was in force, only 256 bound, and two cells took one channel.
 

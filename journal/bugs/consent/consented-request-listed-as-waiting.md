@@ -1,6 +1,6 @@
 # `get requests` listed a constraint that had saved consent
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** Behind a refuted revision, `get neighbour-constraints` said `standing` or `mirrored`, `get requests` said `waiting`, and `accept` found nothing.
 

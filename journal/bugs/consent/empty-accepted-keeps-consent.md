@@ -1,6 +1,6 @@
 # `apply` ignored an empty consent section
 
-**Found by** the `files` tester (a model). Deleting the last entry of `accepted` from a file withdrew nothing.
+**Found by** a model. Deleting the last entry of `accepted` from a file withdrew nothing.
 
 **Cause.** The command tested whether the parsed section was empty, and not whether the file had it.
 

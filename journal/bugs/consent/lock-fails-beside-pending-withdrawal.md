@@ -1,6 +1,6 @@
 # During an outage, `lock` failed beside a pending withdrawal
 
-Found by the `tools7` tester (a model).
+Found by a model.
 
 **Symptom.** The lock was saved and held, but the command and each repeat exited with 4.
 

@@ -1,6 +1,6 @@
 # An older file restored mirrored consent unasked
 
-**Found by** the `clients` tester (a model). After the mirroring constraint was removed, `apply` of an older file bound the neighbour's again without `--force`.
+**Found by** a model. After the mirroring constraint was removed, `apply` of an older file bound the neighbour's again without `--force`.
 
 **Cause.** The record of withdrawals had only standing and accepted consent.
 

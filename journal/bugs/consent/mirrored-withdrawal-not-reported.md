@@ -1,6 +1,6 @@
 # A pending withdrawal of mirrored consent was not reported
 
-**Found by** the `core` tester (a model). Behind a refuted revision, removing the mirroring constraint exited with 0 while the neighbour's still bound.
+**Found by** a model. Behind a refuted revision, removing the mirroring constraint exited with 0 while the neighbour's still bound.
 
 **Cause.** Withdrawals were the difference of `shared_with` and `accepted` alone.
 

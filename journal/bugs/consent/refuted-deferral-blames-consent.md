@@ -1,6 +1,6 @@
 # A refuted deferred constraint was reported as waiting for consent
 
-Found by the `clients10` tester (a model).
+Found by a model.
 
 **Symptom.** `status` and `get` said that the neighbour had not consented, although it had (C9).
 

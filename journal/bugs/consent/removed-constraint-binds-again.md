@@ -1,6 +1,6 @@
 # A removed constraint bound again under its reused name
 
-**Found by** the `core` tester (a model). A new constraint with the name of a removed one was refuted by the removed terms.
+**Found by** a model. A new constraint with the name of a removed one was refuted by the removed terms.
 
 **Cause.** Nothing told an edit from a new constraint.
 

@@ -1,6 +1,6 @@
 # A repeated withdrawal reported success while the consent still bound
 
-**Found** by the `clients8` tester (a model), on real processes.
+**Found** by a model, on real processes.
 
 **Symptom.** Behind a refuted revision, a second `apply` printed "No change" and exited with 0, and a second `unshare` said that the cell was not shared.
 `patch`, `add --replace` and `unshare --keep-constraints` did as `apply`, and `remove cell` exited with 0 the first time. The page shows each reply's warning, so it was not affected.

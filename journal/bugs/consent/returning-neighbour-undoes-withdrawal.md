@@ -1,6 +1,6 @@
 # A returning neighbour undid a withdrawal
 
-**Found by** the `history2` tester (a model). An `unshare` while the replacement waited was reverted by that neighbour's copy.
+**Found by** a model. An `unshare` while the replacement waited was reverted by that neighbour's copy.
 
 **Cause.** Withdrawals were protected only once the replacement was in force.
 

@@ -1,6 +1,6 @@
 # A second `apply` undid a withdrawal
 
-**Found by** the `history2` tester (a model). During a recovery, applying the same file again returned an acceptance that had just been withdrawn.
+**Found by** a model. During a recovery, applying the same file again returned an acceptance that had just been withdrawn.
 
 **Cause.** Every replacement restarted the recovery of consent.
 

@@ -1,6 +1,6 @@
 # The seed check reported a withdrawal as a lost acceptance
 
-**Found by** the simulator (seed 15111000427 with files without consent sections, at be0abd52). The `seeds5` fixer (a model) traced it. It was a false report.
+**Found by** the simulator (seed 15111000427 with files without consent sections, at be0abd52). A model traced it. It was a false report.
 
 **Symptom.** "V12: oph8 has lost its acceptance". The operator had withdrawn it in revision 4, and then restored a backup of revision 5. Revision 2 was in force at the loss, and revision 5 came into force later.
 

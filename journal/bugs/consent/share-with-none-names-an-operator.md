@@ -1,6 +1,6 @@
 # `add cell --share-with none` shared with an operator named `none`
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** The cell had standing consent for `none`, although that word clears the command's other fields.
 

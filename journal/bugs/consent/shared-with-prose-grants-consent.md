@@ -1,6 +1,6 @@
 # `all except birch` shared a cell with birch
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** The named operator got standing consent.
 

@@ -1,6 +1,6 @@
 # Undoing the removal of a pending edit ends the accepted terms
 
-- **Found by:** the `core4` tester (a model).
+- **Found by:** a model.
 - **Symptom:** While nothing commits, a declarer edits an accepted constraint, removes it and adds it again with the edited terms. The accepted terms no longer bind. 0.5.0 passes.
 - **Cause:** The new terms were compared only with those in force, and not with those that were removed.
 - **Fix:** A removal stores the constraint's history until it is in force. Declaring any terms of that history continues it. `link/superseded.py` states the invariant. A what-if had ignored every undo, and could answer `fits` for a save that was then refuted. It now derives the same list.

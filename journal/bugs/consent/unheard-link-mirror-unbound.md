@@ -1,6 +1,6 @@
 # A cut-off agent unbound a mirror on a link that it had only voted for
 
-Found by the `history6` tester (a model).
+Found by a model.
 
 **Symptom.** The agent missed the epoch that created the link. Removing its constraint then unbound the neighbour's mirror without confirmation (V11).
 

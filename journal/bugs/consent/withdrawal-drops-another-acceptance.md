@@ -1,6 +1,6 @@
 # After `restore`, withdrawing one acceptance dropped another
 
-Found by the `core6` tester (a model).
+Found by a model.
 
 **Symptom.** The operator removed the only acceptance that its backup had on a cell. A later acceptance on that cell did not return, and both cells ended on one channel.
 

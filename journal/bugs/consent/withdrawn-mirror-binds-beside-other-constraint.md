@@ -1,6 +1,6 @@
 # A withdrawn mirror bound again beside another constraint on its cell
 
-Found by the `core9` tester (a model).
+Found by a model.
 
 **Symptom.** After a restore of the store and the registry, the repair retuned the cell (P11).
 

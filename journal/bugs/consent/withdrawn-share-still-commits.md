@@ -1,6 +1,6 @@
 # A share came into force after its withdrawal
 
-**Found by** the `privacy` tester (a model). `share` and `unshare` during an outage exited with 0. The first revision then got an epoch, which sent the cell to the neighbour.
+**Found by** a model. `share` and `unshare` during an outage exited with 0. The first revision then got an epoch, which sent the cell to the neighbour.
 
 **Cause.** The attempt at the older revision stayed open, and the warning compared only the revision in force with the saved one.
 

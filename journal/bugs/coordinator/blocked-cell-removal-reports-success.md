@@ -1,6 +1,6 @@
 # `remove cell` reports success behind a blocked revision
 
-Found by the `tools8` tester (a model). It was no regression.
+Found by a model. It was no regression.
 
 **Symptom.** A member's revision waits for an offline neighbour. `remove cell` says that it unbinds another neighbour's constraint and exits with 0, and `status` lists no pending withdrawal.
 That constraint still binds, and then retunes the cell. `unshare` in the same state says that the consent still holds and exits with 4, as `docs/consent.md` promises for an undecided withdrawal.

@@ -1,6 +1,6 @@
 # A restart forgot `leave` and a revocation
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** Without a coordinator, `get` and `export` gave the old channels as `unconfirmed`.
 

@@ -1,6 +1,6 @@
 # A former member's directory locked its co-hosted operators out
 
-**Found by** the `cluster` tester (a model). After a rotation, the process failed every handshake with `unknown ca`.
+**Found by** a model. After a rotation, the process failed every handshake with `unknown ca`.
 
 **Cause.** It presented its first unexpired certificate.
 

@@ -1,6 +1,6 @@
 # A malformed `coordinators.txt` ended all reconnection
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** With one address that lacked a port, the agent stopped reconnecting and logged nothing.
 

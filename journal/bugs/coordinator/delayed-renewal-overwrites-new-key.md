@@ -1,6 +1,6 @@
 # A delayed renewal overwrote the key that `join` had written
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** The member was locked out until another invitation (O11).
 

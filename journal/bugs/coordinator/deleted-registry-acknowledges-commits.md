@@ -1,6 +1,6 @@
 # A coordinator acknowledged commits that its restart would not read
 
-Found by the `history6` tester (a model).
+Found by a model.
 
 **Symptom.** After `registry.sqlite-wal` was deleted, an invitation got 200, and a crash lost it. The same held for a deleted or replaced `registry.sqlite`.
 

@@ -1,6 +1,6 @@
 # Epoch numbers repeated after a clock correction and a restore
 
-**Found by** the `leads` tester (a model). One start with the clock an hour ahead, a lost disk and a restore made ten numbers be
+**Found by** a model. One start with the clock an hour ahead, a lost disk and a restore made ten numbers be
 decided twice.
 
 **Cause.** The offset between the clock and the epochs was stored only in the lost registry.

@@ -1,6 +1,6 @@
 # A failed `revoked` run was not repeated after a readmission
 
-Found by the `clients3` tester (a model).
+Found by a model.
 
 **Symptom.** The command got the unprotected channel again as `unconfirmed`, while a neighbour used it.
 

@@ -1,6 +1,6 @@
 # `feature-level` passed a member of 0.5.0 whose key was just replaced
 
-Found by the `tools6` tester (a model). It breaks O10.
+Found by a model. It breaks O10.
 
 **Symptom.** The level rose without `--force`, and the member was then `outdated`.
 

@@ -1,6 +1,6 @@
 # An agent on a parent directory overwrote another cooperative's files
 
-Found by the `tools6` tester (a model).
+Found by a model.
 
 **Symptom.** One start on the parent of two cooperatives' operators replaced one's `ca.pem` and band plan. Its agent then refused its store, and later gave wrong frequencies.
 

@@ -1,6 +1,6 @@
 # `cooperative init` overwrote the authority's key
 
-Found by the `tools6` tester (a model).
+Found by a model.
 
 **Symptom.** Only `ca.pem` was missing. The coordinator's error advised `init`, which replaced `ca-key.pem` and locked everyone out.
 

@@ -1,6 +1,6 @@
 # After a lost registry, `invite` gave away an offline member's name
 
-**Found by** the `leads` tester (a model). The newcomer replaced the member's cells, and the member was refused as revoked.
+**Found by** a model. The newcomer replaced the member's cells, and the member was refused as revoked.
 
 **Cause.** Only the registry's own tables were checked.
 

@@ -1,6 +1,6 @@
 # A running agent refused its new key after a slow dial
 
-Found by the `agent1` tester (a model).
+Found by a model.
 
 **Symptom.** `join` wrote a new key while the agent dialled with the old one. The agent then said `revoked` until its restart (O5).
 

@@ -1,6 +1,6 @@
 # An interrupted `join` could not be repeated after an hour
 
-**Found by** the `cluster` tester (a model). The token was refused as expired.
+**Found by** a model. The token was refused as expired.
 
 **Cause.** Its first use shortened it to an hour.
 

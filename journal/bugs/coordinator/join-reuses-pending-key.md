@@ -1,6 +1,6 @@
 # A key replacement reused the key of a refused join
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** After a refused `join`, a theft of the directory and a revocation, `invite --replace` and `join` certified a key that was in the stolen copy.
 

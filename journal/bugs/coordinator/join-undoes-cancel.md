@@ -1,6 +1,6 @@
 # An unrelated join undid a cancellation
 
-**Found by** the second `core` tester (a model). A cancelled change committed and retuned a neighbour when an operator that its owner shares a cell with joined.
+**Found by** a model. A cancelled change committed and retuned a neighbour when an operator that its owner shares a cell with joined.
 
 **Cause.** Every finished repair of a link requested a retry of the saved revision.
 

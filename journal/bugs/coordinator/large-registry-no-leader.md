@@ -1,6 +1,6 @@
 # No replica could load a large registry
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** At 100 Mbit/s to etcd, each replica won the lease and stepped down with `kv/range: no reply within 4.5 s`.
 

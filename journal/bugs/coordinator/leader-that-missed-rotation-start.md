@@ -1,6 +1,6 @@
 # A replica that missed the start of a rotation creates a second successor (open)
 
-Found by the `tools9` tester (a model), by reading.
+Found by a model, by reading.
 
 **Symptom.** A replica is down from before `rotate-ca start`. The registry is lost in mid-rotation, that replica leads, and the administrator repeats `rotate-ca start`.
 A member that had renewed then cannot connect, and needs `invite --replace`.

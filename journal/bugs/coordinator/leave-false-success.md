@@ -1,6 +1,6 @@
 # `leave` with a replaced key reported success
 
-**Found by** the `cluster` tester (a model). The member stayed.
+**Found by** a model. The member stayed.
 
 **Cause.** Any refused certificate was taken for a repeated `leave`.
 

@@ -1,6 +1,6 @@
 # `leave` kept the member's open invitation
 
-**Found by** the `cluster` tester (a model). The token enrolled under the former member's name.
+**Found by** a model. The token enrolled under the former member's name.
 
 **Cause.** Only `revoke` deleted it.
 

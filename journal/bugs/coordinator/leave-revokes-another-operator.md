@@ -1,6 +1,6 @@
 # `leave` and `backup` acted on another operator than `CHANMESH_OPERATOR`
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** While the environment selected birch for every other command, `leave --yes` revoked alder, whose directory was the default.
 

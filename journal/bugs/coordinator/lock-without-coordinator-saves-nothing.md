@@ -1,6 +1,6 @@
 # `lock` saved nothing without a coordinator
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** It exited with 4, and the cell was retuned later.
 

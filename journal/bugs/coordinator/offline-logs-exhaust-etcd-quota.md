@@ -1,6 +1,6 @@
 # Offline members' logs exhausted etcd's quota
 
-Found by the `history2` tester (a model).
+Found by a model.
 
 **Symptom.** 123 large edits for each of 200 offline members raised `NOSPACE`, and no replica could lead.
 

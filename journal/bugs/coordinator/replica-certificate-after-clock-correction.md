@@ -1,6 +1,6 @@
 # A replica served an expired certificate after a clock correction
 
-**Found by** the `cluster` tester (a model). It had started 400 days behind. Once it led, everything answered 503.
+**Found by** a model. It had started 400 days behind. Once it led, everything answered 503.
 
 **Cause.** It renewed after 30 days of monotonic time.
 

@@ -1,6 +1,6 @@
 # A revocation that only offline agents hold is not enforced
 
-Found by the `backups` reviewer (a model), in a caveat of the docs.
+Found by a model, in a caveat of the docs.
 
 **Symptom.** Against O12, after the loss of every replica's disk a revoked key gets a session, until an agent that knows of the revocation connects.
 

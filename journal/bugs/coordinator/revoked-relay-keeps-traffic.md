@@ -1,6 +1,6 @@
 # Agents kept their traffic on a revoked relay
 
-**Found by** the `cluster` tester (a model). Both connections stayed open after the revocation.
+**Found by** a model. Both connections stayed open after the revocation.
 
 **Cause.** Only the connections to peers were checked.
 

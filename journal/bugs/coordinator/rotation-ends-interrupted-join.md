@@ -1,6 +1,6 @@
 # A rotation locked out an interrupted join
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** A token from before a rotation was used during it, and `join` was interrupted. After an unforced `rotate-ca finish`, every repeat failed.
 

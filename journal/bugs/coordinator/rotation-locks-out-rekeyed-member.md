@@ -1,6 +1,6 @@
 # A rotation locked out an offline member whose key had been replaced
 
-Found by the `clients7` tester (a model).
+Found by a model.
 
 **Symptom.** After the coordinator's disk was lost, the member was listed as `revoked`, and `rotate-ca finish` did not wait for it.
 

@@ -1,6 +1,6 @@
 # `rotate-ca finish` locked out a member that a restored registry lacked
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** `members` omitted an offline member that had joined after the backup, and `finish` succeeded without `--force`. `feature-level` had the same gap.
 

@@ -1,6 +1,6 @@
 # A rotation starved while a blocked neighbour came and went
 
-Found by the `search7` tester (a model).
+Found by a model.
 
 **Symptom.** A rotation stayed `blocked` for as long as one of six blocked neighbours undid and repeated its change every 20 s.
 

@@ -1,6 +1,6 @@
 # A running agent ignores a new `join`
 
-Found by the `core2` tester (a model).
+Found by a model.
 
 **Symptom.** It stays `revoked` until it is restarted, and nothing says so.
 

@@ -1,6 +1,6 @@
 # A running agent took its store into another cooperative
 
-Found by the `clients7` tester (a model).
+Found by a model.
 
 **Symptom.** After `leave`, a move of the directory and a `join` elsewhere, it put its old document in force there, and a namesake got a neighbour's consent.
 

@@ -1,6 +1,6 @@
 # An agent acknowledged saves into a deleted store
 
-Found by the `clients7` tester (a model).
+Found by a model.
 
 **Symptom.** After its directory was deleted and `join` had run, it solved a new revision, which a restart lost.
 

@@ -1,6 +1,6 @@
 # A silent port delayed the dial-back by 60 s
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** A first constraint took a minute if the peer's published port accepted TCP and sent nothing.
 

@@ -1,6 +1,6 @@
 # An agent on a slow link never caught up
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** At 2 Mbit/s the replica logged `host timed out` every 12 s, and the download of a 5.7 MB log began again.
 

@@ -1,6 +1,6 @@
 # A large link never committed between agents on a slow connection
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** 2 MB of constraints at 1 Mbit/s stayed `searching`, and the connection reopened every 9 s.
 

@@ -1,6 +1,6 @@
 # An outdated copy of a revocation removed a readmitted member
 
-**Found by** the `cluster` tester (a model). After `revoke`, `invite --replace`, `join` and the loss of the coordinator's disk, an
+**Found by** a model. After `revoke`, `invite --replace`, `join` and the loss of the coordinator's disk, an
 unrelated agent returned the old revocation first. A neighbour was then `solved` on the offline member's channel.
 
 **Cause.** The leader executed a merged odd generation as a new removal. Its reset dropped the links, and the later generation

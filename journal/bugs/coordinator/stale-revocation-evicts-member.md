@@ -1,6 +1,6 @@
 # After the lost-registry runbook, an outdated revocation evicted a valid member
 
-**Found by** the `tools` tester (a model). The neighbour took its channel, and it returned as `unsatisfiable` without any.
+**Found by** a model. The neighbour took its channel, and it returned as `unsatisfiable` without any.
 
 **Cause.** As in [stale-revocation-drops-live-member](stale-revocation-drops-live-member.md).
 

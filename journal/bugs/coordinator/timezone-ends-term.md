@@ -1,6 +1,6 @@
 # An invalid time zone ended the term
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** `Europe/__init__/Oslo` got 503, and the leader stepped down.
 

@@ -1,6 +1,6 @@
 # A leader that nobody could reach kept its lease
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** With its public address blocked and etcd reachable, no other replica led within 90 s.
 

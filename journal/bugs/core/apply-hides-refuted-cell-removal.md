@@ -1,6 +1,6 @@
 # `apply` exited with 0 while its removal of a shared cell was refuted
 
-Found by the `clients9` tester (a model).
+Found by a model.
 
 **Symptom.** The neighbour's constraint kept binding, but neither the first `apply` nor a repeat said so.
 

@@ -1,6 +1,6 @@
 # Four kinds of bad input got 500
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** A blank offset and a 6,000-digit integer at an agent, and a lone surrogate and bad gzip at a coordinator.
 

@@ -1,6 +1,6 @@
 # `outside_band_plan` hides a member's other conditions
 
-Found by the `core2` tester (a model).
+Found by a model.
 
 **Symptom.** `rotate-ca` says to finish, although that member has not renewed. `finish` then refuses.
 

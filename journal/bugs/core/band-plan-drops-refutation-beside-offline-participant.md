@@ -1,6 +1,6 @@
 # A band plan that adds no channel ends a refutation
 
-- **Found by:** the `core4` tester (a model).
+- **Found by:** a model.
 - **Symptom:** A proof uses the band plan at an offline participant, and a new plan only withdraws an unused channel. The owner becomes `blocked`, and its neighbour goes from `incomplete` to `solved` on the owner's channel. 0.5.0 passes.
 - **Cause:** The leader knew only the plan's version, so any new plan removed the proof.
 - **Fix:** The registry stores the plans that proofs use, and the leader keeps a proof unless the present plan has a channel that the proof's plan lacks.

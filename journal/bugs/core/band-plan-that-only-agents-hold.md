@@ -1,6 +1,6 @@
 # A band plan that only agents hold reaches no new member
 
-Found by the `backups` reviewer (a model), in a caveat of the docs.
+Found by a model, in a caveat of the docs.
 
 **Symptom.** Against O7 and P12, after the loss of every replica's disk a new member gets the backup's plan or none, so it can take a withdrawn channel.
 

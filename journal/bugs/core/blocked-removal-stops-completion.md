@@ -1,6 +1,6 @@
 # Deferred constraints stay unbound after the neighbour returns
 
-**Found** by a tester (a model), as a lead, and reproduced in process.
+**Found** by a model, as a lead, and reproduced in process.
 
 **Trigger.** A later, blocked edit removes another cell's only constraint with that neighbour. The neighbour can take the same channel. Both list each other as `unverified`, and neither is `solved`.
 

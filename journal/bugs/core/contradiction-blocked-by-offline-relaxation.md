@@ -1,6 +1,6 @@
 # A self-contradictory revision stayed blocked on an offline member
 
-**Found by** the `core` tester (a model). A proof waited for an offline member's saved revision. Its owner then saved contradictory rules, and was never refuted.
+**Found by** a model. A proof waited for an offline member's saved revision. Its owner then saved contradictory rules, and was never refuted.
 
 **Cause.** The owner of a waiting proof started no attempt, also for a newer revision.
 

@@ -1,6 +1,6 @@
 # A deferred constraint never bound behind a later revision
 
-**Found by** the `core` tester (a model). Revision 1 committed with an offline neighbour deferred, and revision 2 was blocked. The neighbour returned, took the same channel, and was `solved`.
+**Found by** a model. Revision 1 committed with an offline neighbour deferred, and revision 2 was blocked. The neighbour returned, took the same channel, and was `solved`.
 
 **Cause.** Only the saved revision got attempts, and the leader refused any vote below a refuted revision.
 

@@ -1,6 +1,6 @@
 # A delayed read made a running member `incomplete`
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** A member beside an offline neighbour listed it as `unverified` after a handover, if one of its reads reached the new leader.
 

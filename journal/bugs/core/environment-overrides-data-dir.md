@@ -1,6 +1,6 @@
 # The environment overrode `--data-dir`
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** With `CHANMESH_URL`, `CHANMESH_OPERATOR` and `CHANMESH_TOKEN` set, `apply --replace --data-dir` replaced another operator's document.
 

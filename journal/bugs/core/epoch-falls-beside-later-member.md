@@ -1,6 +1,6 @@
 # Epochs fall although a member with a later one connects within 4 s (open)
 
-Found by the `tools7` tester (a model). It is a variant of the known unnoticed snapshot.
+Found by a model. It is a variant of the known unnoticed snapshot.
 
 **Symptom.** The coordinator's first disk returns after a recovery on a second one, where birch had joined. alder connects first, and reports a lower epoch than birch has.
 

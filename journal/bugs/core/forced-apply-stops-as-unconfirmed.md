@@ -1,6 +1,6 @@
 # `apply --force` did not confirm a replacement beside an offline neighbour
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** After a lost disk, the replacement was saved, and counted as lost again when the neighbour returned.
 

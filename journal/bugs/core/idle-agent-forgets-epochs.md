@@ -1,6 +1,6 @@
 # An idle agent answered 404 after other members' refutations
 
-Found by the `history5` tester (a model).
+Found by a model.
 
 **Symptom.** After 1,010 refutations of an unrelated operator, a connected agent had no result for an epoch that others had reported.
 

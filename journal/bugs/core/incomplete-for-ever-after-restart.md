@@ -1,6 +1,6 @@
 # A share with a non-member is `incomplete` after a restart (open)
 
-Found by the `tools` tester (a model).
+Found by a model.
 
 **Symptom.** `a` shares a cell with the non-member `future`. After a restart of `a` and of the coordinator, it lists `future` as `unverified`, also after a nightly run.
 

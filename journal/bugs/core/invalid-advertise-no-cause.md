@@ -1,6 +1,6 @@
 # A malformed `--advertise` gave no session and no cause
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** With `http://127.0.0.1:PORT`, `status` said only `closed by the peer`.
 

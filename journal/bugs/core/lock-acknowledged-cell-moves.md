@@ -1,6 +1,6 @@
 # `lock` exited with 0, and the cell was on another channel
 
-**Found by** the `clients` tester (a model). A neighbour's change moved the cell between the command's read and its write. The lock named the old channel, and its revision was refuted.
+**Found by** a model. A neighbour's change moved the cell between the command's read and its write. The lock named the old channel, and its revision was refuted.
 
 **Cause.** Nothing compared the lock with the channel in force after the write.
 

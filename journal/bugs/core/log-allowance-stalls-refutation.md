@@ -1,6 +1,6 @@
 # The log's allowance stalled a refutation that 0.5.0 finished in a minute
 
-Found by the `search3` tester (a model).
+Found by a model.
 
 **Symptom.** A contradiction of 31 cells was `pending` after ten minutes. 0.5.0 refuted it in 36 to 63 s, with stores of up to 117 MiB.
 

@@ -1,6 +1,6 @@
 # A readmitted member without channels was `outside_band_plan`
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** The condition named a member whose former channel was withdrawn (O20).
 

@@ -1,6 +1,6 @@
 # An acknowledged table of microphones blocked the agent until it aborted
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** 16 cells of 961 channels under `intermodulation` stopped the API and ended in `std::bad_alloc`. A restart blocked again.
 

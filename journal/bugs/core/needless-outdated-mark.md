@@ -1,6 +1,6 @@
 # A link stays unverified after a confirmed removal
 
-**Found** by the simulator (loss seed 15104001305), and traced by the `seeds4` fixer (a model). **Open.** Both ends list each other, and no answer is wrong.
+**Found** by the simulator (loss seed 15104001305), and traced by a model. **Open.** Both ends list each other, and no answer is wrong.
 
 **Symptom.** After a lost disk, a replacement omits a constraint on b. A further edit of that link is saved before b's copy arrives, and is refuted. The link stays unverified until a later revision commits.
 

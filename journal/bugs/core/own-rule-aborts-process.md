@@ -1,6 +1,6 @@
 # A `max_distinct` rule aborted the process at every start
 
-Found by the `privacy` tester (a model).
+Found by a model.
 
 **Symptom.** 1,200 cells of 30 channels with `count` 600 passed the memory check, and the process then died under 1 GiB at each start.
 

@@ -1,6 +1,6 @@
 # A zero-padded list was read as one channel
 
-Found by the `clients8` tester (a model).
+Found by a model.
 
 **Symptom.** `101 087 093` was saved, and `solved`, as channel 101087093.
 

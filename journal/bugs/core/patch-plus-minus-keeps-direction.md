@@ -1,6 +1,6 @@
 # A patched distance of `±6` kept the saved direction
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** The offset stayed one-sided.
 

@@ -1,6 +1,6 @@
 # `kilo Hz` in a header was read as Hz
 
-Found by the `clients5` tester (a model).
+Found by a model.
 
 **Symptom.** A separation of 100 kHz became one channel.
 

@@ -1,6 +1,6 @@
 # Reads kept a returning agent from catching up
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** With a log of 5.7 MB, 20 Mbit/s and five reads a second, no read succeeded in 90 s.
 

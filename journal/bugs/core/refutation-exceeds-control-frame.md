@@ -1,6 +1,6 @@
 # A large refutation disconnected its agent for good
 
-Found by the `core` tester (a model).
+Found by a model.
 
 **Symptom.** After a small contradictory edit of a 13.5 MB document, every connection to the coordinator closed with "frame of 18586870 bytes exceeds 16777216 bytes", also after a restart.
 

@@ -1,6 +1,6 @@
 # A replaced band plan still refuted revisions
 
-**Found by** the second `core` tester (a model). A plan restored a channel of an offline participant. The refutation stayed, and was extended to a new, satisfiable revision.
+**Found by** a model. A plan restored a channel of an offline participant. The refutation stayed, and was extended to a new, satisfiable revision.
 
 **Cause.** Only a participant's `Sync` told the leader that a proof's entries were gone.
 

@@ -1,6 +1,6 @@
 # One large `Sync` disconnected all co-hosted operators
 
-Found by the `privacy` tester (a model).
+Found by a model.
 
 **Symptom.** An operator without neighbours read 503, because another in its process had a large refuted revision.
 

@@ -1,6 +1,6 @@
 # A relaxed solution outlasted a neighbour's lock
 
-Found by the `search5` tester (a model).
+Found by a model.
 
 **Symptom.** A contradictory change stayed `blocked` on an offline member that it did not need.
 

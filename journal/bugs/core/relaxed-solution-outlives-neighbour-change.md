@@ -1,6 +1,6 @@
 # A change beside a waiting proof stayed blocked after a neighbour made it contradictory
 
-**Found by** the `history5` tester (a model), by reading, and confirmed in the simulator. A change waited for an offline member's saved revision, and its relaxed
+**Found by** a model, by reading, and confirmed in the simulator. A change waited for an offline member's saved revision, and its relaxed
 attempt found a solution. An online neighbour then removed the channel that this solution needed. The change stayed `blocked` until the nightly run (O18).
 
 **Cause.** The owner remembered the solution until its next save or nightly run, whatever became of the votes behind it.

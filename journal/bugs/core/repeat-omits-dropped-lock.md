@@ -1,6 +1,6 @@
 # A repeated write did not name what it dropped
 
-**Found by** the `clients` tester (a model). After a lost reply, the repeat had no `changes`.
+**Found by** a model. After a lost reply, the repeat had no `changes`.
 
 **Cause.** Only the revision was stored with the idempotency key.
 

@@ -1,6 +1,6 @@
 # A repeated `lock` exited with 0 for a cell that had been moved
 
-Found by the `clients8` tester (a model).
+Found by a model.
 
 **Symptom.** An agent was cut off after its vote to move a cell. `lock` exited with 4, and its repeat with 0.
 

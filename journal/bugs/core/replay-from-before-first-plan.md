@@ -1,6 +1,6 @@
 # A catch-up converts an epoch with a later band plan
 
-Found by the `clients5` tester (a model).
+Found by a model.
 
 **Symptom.** The command got 2400 Hz for an epoch in which the cell was on 1400 Hz.
 

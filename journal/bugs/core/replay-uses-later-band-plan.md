@@ -1,6 +1,6 @@
 # A catch-up converted old channels with a later band plan
 
-Found by the `clients3` tester (a model).
+Found by a model.
 
 **Symptom.** After a change of the unit, a replay gave the radios 225 MHz as `solved`, in a band of 450 to 451 MHz.
 

@@ -1,6 +1,6 @@
 # A restart renewed a neighbour's blocked change that had ended
 
-A lead of the `core7` and `search7` testers (models), reproduced in process.
+A lead of two models, reproduced in process.
 
 **Symptom.** For five minutes after each restart, a preview named a neighbour under `released_neighbours` whose change had long been withdrawn.
 

@@ -1,6 +1,6 @@
 # A restart undid a cancellation
 
-**Found by** the `cluster` tester (a model). A cancelled change committed and retuned a neighbour when its owner restarted.
+**Found by** a model. A cancelled change committed and retuned a neighbour when its owner restarted.
 
 **Cause.** The agent kept the cancellation in memory. A finished repair ended it too.
 

@@ -1,6 +1,6 @@
 # A returning agent saved its outdated document over its successor's
 
-**Found by** the `cluster` tester (a model). A paused agent resumed after its backup had been restored and edited elsewhere. It saved its own document as a later revision, which committed.
+**Found by** a model. A paused agent resumed after its backup had been restored and edited elsewhere. It saved its own document as a later revision, which committed.
 
 **Cause.** A flag in memory marked every replacement as newer than any revision that the registry names, for as long as the process ran.
 

@@ -1,6 +1,6 @@
 # `?revision=R` waited although R was in force
 
-Reported as a lead by a tester (a model).
+Reported as a lead by a model.
 
 **Symptom.** The poll, and `wait_for_assignment(revision=R)`, waited until their timeouts while a later revision was
 blocked.

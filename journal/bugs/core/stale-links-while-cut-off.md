@@ -1,6 +1,6 @@
 # A silent connection passed the guards
 
-**Found by** the `clients` tester (a model). In the first seconds of a partition, a patch unbound a new constraint without 409, and a what-if said `fits`.
+**Found by** a model. In the first seconds of a partition, a patch unbound a new constraint without 409, and a what-if said `fits`.
 
 **Cause.** An open session was taken as proof that the links were current.
 

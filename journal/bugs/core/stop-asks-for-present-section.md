@@ -1,6 +1,6 @@
 # A stopped file was asked for a section that it had
 
-Found by the `history6` tester (a model), in a log of the `core8` tester (a model).
+Found by a model, in a log of a model.
 
 **Symptom.** After a lost disk, `status` said that "only a file with the section `accepted`" overrides a neighbour's outdated copy, although the file had one.
 

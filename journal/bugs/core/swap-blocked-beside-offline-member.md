@@ -1,6 +1,6 @@
 # A swap that fitted an offline member stayed blocked
 
-**Found by** the `core` tester (a model). Both halves stayed `blocked` until the member returned, and then committed without moving it.
+**Found by** a model. Both halves stayed `blocked` until the member returned, and then committed without moving it.
 
 **Cause.** An empty nogood that assumes a fixed member is not audited, so the leader did not know that this half needed the other. It opened only a relaxed joint attempt, which ignores the fixed channels.
 If both halves were blocked in that way, it opened none.

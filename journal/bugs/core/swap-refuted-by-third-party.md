@@ -1,6 +1,6 @@
 # A swap stayed refuted because of a third operator's revision
 
-**Found by** the `core` tester (a model). `b` and `c` both asked for the channel of `a`, and `a` saved the other half of a swap with `b`. All three stayed `unsatisfiable`.
+**Found by** a model. `b` and `c` both asked for the channel of `a`, and `a` saved the other half of a swap with `b`. All three stayed `unsatisfiable`.
 
 **Cause.** The leader tried a cycle of waiting changes only as a whole. The proof against {a, b, c} had the owners `b` and `c`, and refuted both. The proof against `a` then stood too.
 In the same way, a third change that needed an offline member blocked the swap.

@@ -1,6 +1,6 @@
 # A symlinked store acknowledged saves into a deleted log
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** `store.sqlite` was a symbolic link, and its `-wal` file was deleted while the agent ran. A save got 200, and was gone after a crash (B3).
 

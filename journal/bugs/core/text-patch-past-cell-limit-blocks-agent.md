@@ -1,6 +1,6 @@
 # A patch past the cell limit was expanded before it was refused
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** 4,000 cells with a range of frequencies each got 400 after 13 to 17 s, in which the agent answered nothing.
 

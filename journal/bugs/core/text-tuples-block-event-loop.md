@@ -1,6 +1,6 @@
 # Text tuples were converted on the event loop
 
-Found by the `privacy` tester (a model).
+Found by a model.
 
 **Symptom.** 2,000,000 rows as text got 400 after 18 to 39 s, and the coordinator dropped the process meanwhile.
 

@@ -1,6 +1,6 @@
 # `timeout` bounded neither a long poll nor a local what-if
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** With `timeout=0.5`, both took 10 s or more.
 

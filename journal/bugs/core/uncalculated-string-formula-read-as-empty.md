@@ -1,6 +1,6 @@
 # An uncalculated string formula was read as empty
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** A lock and a whole constraint row vanished from a workbook that a library had written.
 

@@ -1,6 +1,6 @@
 # Unconfirmed channels had a later epoch's number
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** While an fsync stalled, `get` and `export` gave epoch 3 with the channels of epoch 2.
 

@@ -1,6 +1,6 @@
 # An `unconfirmed` run ended a catch-up on outdated channels
 
-Found by the `clients3` tester (a model).
+Found by a model.
 
 **Symptom.** After a failed replay and without a coordinator, a run with `is_latest` true retuned a cell to a
 neighbour's channel.

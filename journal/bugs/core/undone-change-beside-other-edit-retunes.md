@@ -1,6 +1,6 @@
 # A change that is undone together with another edit still commits after an outage
 
-Found by the `agent2` tester (a model). **Open.** No fix was tried.
+Found by a model. **Open.** No fix was tried.
 
 **Symptom.** The change was saved before the session timed out. Its superseded revision commits first, and retunes two operators (P9).
 

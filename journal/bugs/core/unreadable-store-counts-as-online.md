@@ -1,6 +1,6 @@
 # An agent with an unreadable store stayed online for the cooperative
 
-Found by the `history6` tester (a model).
+Found by a model.
 
 **Symptom.** A neighbour's change that first named it stayed `blocked`, and `status` listed nothing (P8, O20).
 

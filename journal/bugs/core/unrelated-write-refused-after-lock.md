@@ -1,6 +1,6 @@
 # During an outage, one lock made every later write get 503
 
-Found by the `history5` tester (a model).
+Found by a model.
 
 **Symptom.** A cell was moved and locked back while the coordinator was down. That write got 503, as documented, but so did every later one, although each was saved.
 

@@ -1,6 +1,6 @@
 # An offset that was edited from -0.6 to +0.6 stayed below
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** The spreadsheet stored 0.6, and `apply` printed "No change".
 

@@ -1,6 +1,6 @@
 # `validate` found a contradiction in solvable tables
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** Frequencies with an offset of 48 channels exited with 3 without `--band-plan`.
 

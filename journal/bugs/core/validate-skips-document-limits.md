@@ -1,6 +1,6 @@
 # `validate` accepted tables past the limits
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** Two tables of 1,500 cells were valid, and `apply` refused them.
 

@@ -1,6 +1,6 @@
 # A vote beside offline neighbours exceeded the frame limit
 
-Found by the `leads` tester (a model).
+Found by a model.
 
 **Symptom.** One new cell beside eight offline neighbours with 3.2 MiB each stayed `pending`, and the agent lost its coordinator.
 

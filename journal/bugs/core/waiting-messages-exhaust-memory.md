@@ -1,6 +1,6 @@
 # Waiting peer messages had no byte limit
 
-Found by the `core2` tester (a model).
+Found by a model.
 
 **Symptom.** An agent that no leader had answered grew by 823 MiB after 500 frames of 1 MiB.
 

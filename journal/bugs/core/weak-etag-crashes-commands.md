@@ -1,6 +1,6 @@
 # A weak ETag ended every writing command in a traceback
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** Behind a proxy that compresses replies, `get_document` raised `ValueError`.
 

@@ -1,6 +1,6 @@
 # An agent acknowledged writes that its restart would not read
 
-Found by the `tools5` tester (a model).
+Found by a model.
 
 **Symptom.** A save got 200 after `store.sqlite-wal` was deleted, or after the directory was renamed and `restore` filled its path. A restart lacked it.
 

@@ -1,6 +1,6 @@
 # Band plans reveal a private cell's channel
 
-Found by the `privacy` tester (a model).
+Found by a model.
 
 **Symptom.** A binary search with five band plans found a locked private cell's channel among 32.
 
@@ -8,7 +8,7 @@ Found by the `privacy` tester (a model).
 
 **Fix.** None: it is open. The operations manual promises that a cell on a withdrawn channel moves, or that its member shows the flag. A locked cell cannot move, so the flag must differ between two members that differ only in that cell's channel. Limiting it to shared cells would hide a transmitter outside the plan. The privacy page states the inference.
 
-**Second reading,** by the `backups` reviewer (a model), who did not write this code.
+**Second reading,** by a model, who did not write this code.
 
 - The case does break a promise: B4 and P5, because the coordinator learns a private variable's value. V4 holds only to the letter, since the flag is neither a channel nor a digest.
 - No fix keeps the other promises. Take two members whose only cell is private and locked, on channel 1 and on channel 2, and a plan that withdraws 1. C7 forbids a move, so O16 and O20 require that the cooperative sees `outside_band_plan` for the first, and not for the second. That difference is the whole leak.

@@ -1,6 +1,6 @@
 # A clean stop during a search lost disclosure counts
 
-Found by the `tools5` tester (a model).
+Found by a model.
 
 **Symptom.** After SIGTERM and a restart, `get disclosure` fell from 2 channels to 1.
 

@@ -1,6 +1,6 @@
 # The disclosure counts forgot former neighbours
 
-Found by the `privacy` tester (a model).
+Found by a model.
 
 **Symptom.** After `unshare`, `revoke` or `leave`, `get disclosure` omitted the channel in use.
 

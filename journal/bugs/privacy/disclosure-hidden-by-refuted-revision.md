@@ -1,6 +1,6 @@
 # A refuted revision hid disclosed channels
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** Cells and channels in force vanished from `get disclosure`.
 

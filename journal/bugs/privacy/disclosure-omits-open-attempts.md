@@ -1,6 +1,6 @@
 # Disclosure counts omitted the values of open attempts
 
-Found by the `backups` reviewer (a model), in a caveat of the docs.
+Found by a model, in a caveat of the docs.
 
 **Symptom.** Against V6, `get disclosure` counted one channel while a neighbour had been sent two.
 

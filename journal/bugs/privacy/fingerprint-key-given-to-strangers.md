@@ -1,6 +1,6 @@
 # Any member could get the key of another's fingerprint
 
-**Found** by the `privacy` tester (a model). The administrator's own member named alder, received the key, and confirmed one of 50,000 guesses
+**Found** by a model. The administrator's own member named alder, received the key, and confirmed one of 50,000 guesses
 of alder's channel against the registry.
 
 **Cause.** Every full handshake and sealed update carried the key, and it never changed.

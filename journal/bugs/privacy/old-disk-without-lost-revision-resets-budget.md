@@ -1,6 +1,6 @@
 # An old disk that lacked no revision gave exact counts and a new budget
 
-Found by the `search7` tester (a model).
+Found by a model.
 
 **Symptom.** After a disk returned to a snapshot, `get disclosure` fell from `12 of 30` to an exact `2 of 30`, and a neighbour confirmed 16 channels with a limit of 8.
 

@@ -1,6 +1,6 @@
 # Removing a constraint on an offline member blocked every later edit after a restore
 
-**Found by** the review of the checkers, and shown on real processes by the `tools` tester (a model). A new private cell stayed `blocked` until the member returned.
+**Found by** the review of the checkers, and shown on real processes by a model. A new private cell stayed `blocked` until the member returned.
 
 **Cause.** Any change of the own end of an unverified link needed the other end's vote.
 

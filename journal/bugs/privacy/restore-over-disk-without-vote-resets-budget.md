@@ -1,6 +1,6 @@
 # `restore` over an old disk that lacked only a vote reset the what-if budget
 
-Found by the `core8` and `tools8` testers (models).
+Found by two models.
 
 **Symptom.** `get disclosure` gave exactly 2 of 30 instead of 10, and a neighbour confirmed 16 channels against a limit of 8.
 

@@ -1,6 +1,6 @@
 # A restore over an old disk gave exact counts and a new budget
 
-Found by the `tools6` tester (a model).
+Found by a model.
 
 **Symptom.** `get disclosure` said `1 of 30` instead of at least 9, and a neighbour's what-ifs got 16 channels with a limit of 8.
 

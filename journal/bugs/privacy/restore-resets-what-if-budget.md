@@ -1,6 +1,6 @@
 # A restore renewed the what-if budgets
 
-Found by the `privacy` tester (a model).
+Found by a model.
 
 **Symptom.** A neighbour got 16 channels instead of 8, and `get disclosure` counted 9 of 17.
 

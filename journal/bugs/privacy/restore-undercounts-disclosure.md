@@ -1,6 +1,6 @@
 # `restore` forgot the shown channel that was in force
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** A neighbour had been shown two channels. After a `restore` over the intact store, with the neighbour offline, the count was 1, and not marked as a lower bound.
 

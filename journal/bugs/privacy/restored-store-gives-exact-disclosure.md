@@ -1,6 +1,6 @@
 # A restored agent gave its backup's disclosure counts as exact
 
-Found by the `tools5` tester (a model).
+Found by a model.
 
 **Symptom.** Until a coordinator answered, `get disclosure` omitted "at least". `status` also said that changes are saved, although a restored agent refuses them until then.
 

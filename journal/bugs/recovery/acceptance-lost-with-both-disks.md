@@ -1,6 +1,6 @@
 # An acceptance is lost with both neighbours' disks
 
-**Found by** the `tools3` tester (a model), in one run under load. Both ends lost their disks before either had recovered. The constraint was then unbound.
+**Found by** a model, in one run under load. Both ends lost their disks before either had recovered. The constraint was then unbound.
 
 **Cause.** Only the two ends store an acceptance, and the applied file had none.
 

@@ -1,6 +1,6 @@
 # `backup` accepted a store whose lost revision `status` named
 
-**Found by** the `tools` tester (a model). For some seconds after a restore, `backup` exited with 0.
+**Found by** a model. For some seconds after a restore, `backup` exited with 0.
 
 **Cause.** The agent stored the loss with its next lazy commit, and `backup` reads the disk.
 

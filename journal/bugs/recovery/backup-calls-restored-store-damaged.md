@@ -1,6 +1,6 @@
 # `backup` called a restored store damaged
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** Until the agent reached a coordinator, `backup` onto an existing file failed with "the store is damaged".
 

@@ -1,6 +1,6 @@
 # A backup of 0.2.0 accepted a later request
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** A constraint was removed before the upgrade and declared again after it. Restoring a backup from before the removal accepted it.
 

@@ -1,6 +1,6 @@
 # A backup of 0.2.0 granted standing consent
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** After the restore of a backup from before a neighbour joined, revision 1 had `shared_with`, an unaccepted request bound, and a cell was retuned.
 

@@ -1,6 +1,6 @@
 # `backup` overwrote another cooperative's backup
 
-**Found by** the `leads` tester (a model). An operator of the same name in a second cooperative replaced the first one's document
+**Found by** a model. An operator of the same name in a second cooperative replaced the first one's document
 and key.
 
 **Cause.** Only the name and the revision number were compared.

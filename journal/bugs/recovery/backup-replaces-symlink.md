@@ -1,6 +1,6 @@
 # Both `backup` commands replaced a symbolic link
 
-**Found by** the `tools` tester (a model). The link became a regular file, and its target on the other disk stayed outdated. A
+**Found by** a model. The link became a regular file, and its target on the other disk stayed outdated. A
 pipe was replaced too.
 
 **Cause.** The checks followed the link, and the rename did not.

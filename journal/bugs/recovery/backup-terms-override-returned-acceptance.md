@@ -1,6 +1,6 @@
 # A backup's acceptance overrode the returned one after a loss of the registry
 
-Found by the `core7` tester (a model). A regression against 0.5.0.
+Found by a model. A regression against 0.5.0.
 
 **Symptom.** A member restored an old store and applied a file without `accepted` while its neighbour was offline. The registry was then lost. The neighbour
 returned an acceptance of distance 3, but the member kept the backup's distance 2, and was `solved` 2 channels away.

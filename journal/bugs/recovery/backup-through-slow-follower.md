@@ -1,6 +1,6 @@
 # A backup through a slow follower always failed
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** `cooperative backup` at a follower answered 503 whenever the rows took over 10 s to arrive from the leader.
 

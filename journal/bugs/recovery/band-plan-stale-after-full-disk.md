@@ -1,6 +1,6 @@
 # The API ignored a band plan that arrived on a full disk
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** The search used the new plan, while writes, what-ifs and frequencies used the old one for up to an hour.
 

@@ -1,6 +1,6 @@
 # A band plan withdrew channels without asking, on an empty registry
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** Before any member had reconnected, it needed no `--yes` (O16).
 

@@ -1,6 +1,6 @@
 # Both ends of a link roll back with the registry
 
-Found by the `backups` reviewer (a model), in a caveat of the docs.
+Found by a model, in a caveat of the docs.
 
 **Symptom.** Against P4 and P12, a member that was told to use channel 3 is `solved` on its earlier revision and channel 1, and no lost revision is named.
 

@@ -1,6 +1,6 @@
 # A cold solve was recorded as a nightly run
 
-**Found by** the `leads` tester (a model). Both ended in one step of the leader. The epoch was `nightly`, and `solve --cold --wait` got no verdict.
+**Found by** a model. Both ended in one step of the leader. The epoch was `nightly`, and `solve --cold --wait` got no verdict.
 
 **Cause.** A step decides one epoch, and the nightly run overwrote its kind.
 

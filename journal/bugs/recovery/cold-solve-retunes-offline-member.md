@@ -1,6 +1,6 @@
 # A cold solve retuned an offline member
 
-**Found by** the second `core` tester (a model). A member stopped after its vote. The solve committed, and a neighbour was `solved` on the channels that the member's radios still used.
+**Found by** a model. A member stopped after its vote. The solve committed, and a neighbour was `solved` on the channels that the member's radios still used.
 
 **Cause.** The stored vote of a disconnected member committed like any other.
 

@@ -1,6 +1,6 @@
 # A cold solve stalled in an audit whose participant was revoked
 
-Found by the `leads` tester (a model).
+Found by a model.
 
 **Symptom.** The solve had no conflict for 87 s, and then started again. The script depends on timing, and passed once just before the fix. The test below fails without it.
 

@@ -1,6 +1,6 @@
 # A registry that was detected as a copy accepted a used token
 
-**Found by** the `tools` tester (a model). The real member was then refused as revoked.
+**Found by** a model. The real member was then refused as revoked.
 
 **Cause.** As in [used-token-after-directory-restore](used-token-after-directory-restore.md).
 

@@ -1,6 +1,6 @@
 # A neighbour's copy undid a decision from after the loss
 
-**Found by** the `core5` tester (a model): `old-disk-copy-undoes-decline`, `apply-after-restore-undoes-withdrawal`.
+**Found by** a model: `old-disk-copy-undoes-decline`, `apply-after-restore-undoes-withdrawal`.
 
 **Symptom.** On an old store, a `decline` or `unshare` was acknowledged. When the neighbour returned, the agent saved the acceptance again.
 

@@ -1,6 +1,6 @@
 # A copy undid `unshare` beside an own constraint
 
-Found by the `core6` tester (a model).
+Found by a model.
 
 **Symptom.** After `restore`, `apply` and `unshare`, the neighbour's copy restored a lost acceptance, which retuned the cell.
 

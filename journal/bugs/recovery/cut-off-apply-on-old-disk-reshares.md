@@ -1,6 +1,6 @@
 # A file applied to a disconnected old disk shared a cell again
 
-**Found by** the `core5` tester (a model).
+**Found by** a model.
 
 **Symptom.** An `unshare` removed a link, and the disk returned to a snapshot. An older file that was applied before the agent reached a coordinator gave the consent again unconfirmed.
 

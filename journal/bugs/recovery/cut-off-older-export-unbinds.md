@@ -1,6 +1,6 @@
 # A cut-off agent replaced accepted terms without confirmation
 
-Found by the `history6` tester (a model).
+Found by a model.
 
 **Symptom.** An older export with other terms under `accepted` unbound a constraint that the agent had not seen (V11).
 

@@ -1,6 +1,6 @@
 # An agent replaced a link to an unmounted store
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** After one start without that disk, the intact store counted as lost (B3).
 

@@ -1,6 +1,6 @@
 # An old disk returns an acceptance that was withdrawn on a deferred link
 
-Found by `reviewer4` (a model), in the simulator: one of 750 loss seeds with files without consent sections. The `seeds4` fixer (a model) traced it. It was not shown on real processes.
+Found by a model, in the simulator: one of 750 loss seeds with files without consent sections. A model traced it. It was not shown on real processes.
 
 **Symptom.** After a restore of the registry, a withdraws an acceptance of the offline b, with which it has never had a link.
 It then returns to a disk from before that, and forces a file without `accepted`. The acceptance binds, and the link is verified (P11).

@@ -1,6 +1,6 @@
 # An undecided search filled the disks of its participants
 
-Found by the `search` tester (a model).
+Found by a model.
 
 **Symptom.** A neighbour's undecided change grew two stores by 5 MiB a second, and they kept their size after its `revert`.
 

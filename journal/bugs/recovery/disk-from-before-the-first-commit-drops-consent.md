@@ -13,5 +13,5 @@ But an intact member whose only revision is refuted is in the same state, and a 
 
 **Test.** `tests/core/test_disk_before_first_commit.py`, a strict expected failure with two passing controls.
 
-**Variant.** The snapshot's revision may also have an acceptance that the later ones lack, which then returns (seed 15111000120 with files without consent sections, traced by the `seeds5` fixer, a model).
+**Variant.** The snapshot's revision may also have an acceptance that the later ones lack, which then returns (seed 15111000120 with files without consent sections, traced by a model, a model).
 `test_disk_from_before_the_first_commit_drops_no_withdrawal` in `tests/core/test_snapshot_acceptances.py` is its expected failure.

@@ -1,6 +1,6 @@
 # After an `unshare`, one offline neighbour blocked the recovery from a lost disk
 
-**Found** by the `tools3` tester (a model), as a regression of the fix of fingerprint-key-given-to-strangers.md.
+**Found** by a model, as a regression of the fix of fingerprint-key-given-to-strangers.md.
 
 **Cause.** A replaced key reached only the neighbours whose links changed, so no copy had the key that confirms a guess. The first commit or report after an upgrade did the same.
 

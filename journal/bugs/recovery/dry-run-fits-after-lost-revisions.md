@@ -1,6 +1,6 @@
 # A what-if fitted a lost state
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** After an old backup, previews retuned nothing. The patch was then refused, and the replacement moved a cell.
 

@@ -1,6 +1,6 @@
 # An edit after a restore named a revision that never existed
 
-**Found by** the `core5` tester (a model). A regression of 51175b14.
+**Found by** a model. A regression of 51175b14.
 
 **Symptom.** After restoring a complete backup, the operator removed the channel that an offline neighbour's copy held. The agent then reported a lost revision.
 

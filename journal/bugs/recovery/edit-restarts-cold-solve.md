@@ -1,6 +1,6 @@
 # One member's edit aborted the whole cold solve
 
-Found by the `leads` tester (a model).
+Found by a model.
 
 **Symptom.** A cold solve of 5 s had 15 attempts and no verdict in 60 s, while one member changed its shared cells' lists every 2 s.
 

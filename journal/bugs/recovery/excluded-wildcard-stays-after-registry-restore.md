@@ -1,6 +1,6 @@
 # `operator/*` stayed after a restore, with both ends online
 
-**Found** by the `history2` tester (a model). The neighbour of a refuted newcomer reported `birch/*` instead of `birch/k` after `cooperative restore`.
+**Found** by a model. The neighbour of a refuted newcomer reported `birch/*` instead of `birch/k` after `cooperative restore`.
 
 **Cause.** An owner without a state sealed its declaration in force as unknown. After the restore, the neighbour held an assumed link, and needed it.
 

@@ -1,6 +1,6 @@
 # The feature level fell in a restore
 
-Found by the `backups` reviewer (a model), in a caveat of the docs.
+Found by a model, in a caveat of the docs.
 
 **Symptom.** Against O10, restoring a backup from before `feature-level 6` returned to level 5, which admits agents of 0.5.0 again.
 

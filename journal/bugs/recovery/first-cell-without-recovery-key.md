@@ -1,6 +1,6 @@
 # A neighbour whose first cell came in a joint vote had no recovery key
 
-**Found by** the `core7` tester (a model), as two regressions against 0.5.0. An `accept` retuned the declarer, and the acceptor later lost its disk.
+**Found by** a model, as two regressions against 0.5.0. An `accept` retuned the declarer, and the acceptor later lost its disk.
 Its exact export was stopped once as a possibly outdated copy, and one offline neighbour blocked its recovery.
 
 **Cause.** Since fingerprint-key-given-to-strangers.md, a link that gives no cell has no key. The first cell brought it only in a full handshake or a sealed

@@ -1,6 +1,6 @@
 # An outdated document was exported as the latest
 
-**Found by** the `clients2` tester (a model). With lost revisions, `get document` exited with 0, and `?in_force=true` returned an empty document.
+**Found by** a model. With lost revisions, `get document` exited with 0, and `?in_force=true` returned an empty document.
 
 **Cause.** Neither looked at the loss.
 

@@ -1,6 +1,6 @@
 # `get cells` hid lost revisions
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** It printed an old backup's cells, and exited with 0.
 

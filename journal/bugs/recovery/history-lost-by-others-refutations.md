@@ -1,6 +1,6 @@
 # Other operators' refutations erased an agent's history
 
-Found by the `clients` tester (a model).
+Found by a model.
 
 **Symptom.** After 1,001 refutations of an unrelated operator, all of an agent's four changes answered 404, and `watch`
 skipped two.

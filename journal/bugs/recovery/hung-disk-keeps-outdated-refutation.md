@@ -1,6 +1,6 @@
 # A refutation outlived a wider band plan while a disk hung
 
-Found by the `history6` tester (a model).
+Found by a model.
 
 **Symptom.** A satisfiable change stayed `unsatisfiable` until the disk of its neighbour returned (P3).
 

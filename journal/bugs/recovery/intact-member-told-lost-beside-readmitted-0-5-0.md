@@ -1,6 +1,6 @@
 # After an upgrade, an intact member was told that it lost a revision
 
-**Found** by the `core9` tester (a model), on real processes. A regression against 0.5.0, which broke P6 and P8. **Open.**
+**Found** by a model, on real processes. A regression against 0.5.0, which broke P6 and P8. **Open.**
 
 **Symptom.** On 0.5.0, a member was revoked and readmitted while its neighbour was offline. After an upgrade and a lost registry, the neighbour returned with an intact store, reported a lost revision and gave no channels.
 
@@ -11,7 +11,7 @@ A real removal then went unnoticed and the cell was shared again, which is worse
 
 **Second attempt** (67338e5d). At the upgrade, the absence of a link stayed undated if the state in force defers that peer, and the results have listed it as unverified since exactly the end of a gap. A readmission beside an offline neighbour leaves that.
 
-A store that was lost on 0.5.0 looks alike. The `last2` tester (a model) showed that a neighbour's old disk then went unnoticed: it was `solved`, and withdrawn consent bound again
+A store that was lost on 0.5.0 looks alike. A model showed that a neighbour's old disk then went unnoticed: it was `solved`, and withdrawn consent bound again
 (`old-disk-reshares-beside-recovered-0-5-0.py`). That is worse than a false report, so the attempt was undone.
 
 **Workaround.** The neighbour's operator applies the whole document. Bringing the neighbour online before the registry is lost avoids it.

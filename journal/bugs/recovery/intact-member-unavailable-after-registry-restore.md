@@ -1,6 +1,6 @@
 # A member without channels is listed as unavailable after a restore
 
-Found by the `tools9` tester (a model). **Open.**
+Found by a model. **Open.**
 
 **Symptom.** After `cooperative restore`, an online member that has never had channels is `Unavailable` until its first commit, which raises an alert (O20).
 

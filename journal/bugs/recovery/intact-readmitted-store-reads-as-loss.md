@@ -1,6 +1,6 @@
 # A pruned revision was read as a lost one
 
-Found by the `core3` tester (a model).
+Found by a model.
 
 **Symptom.** After a registry restore, a readmitted member with revision 3 claimed to lack revision 1.
 

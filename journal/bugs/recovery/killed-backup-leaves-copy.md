@@ -1,6 +1,6 @@
 # A killed `backup` left a hidden copy of the store
 
-**Found by** a tester (a model), as a lead. Each killed run left a file with the private document, and one with the same process
+**Found by** a model, as a lead. Each killed run left a file with the private document, and one with the same process
 id made the next run fail.
 
 **Cause.** Nothing deleted another run's temporary file.

@@ -1,6 +1,6 @@
 # A first start over a day after `init` was a recovery
 
-**Found by** the `cluster` tester (a model). Early members were `incomplete` and `blocked` beside names that had not joined.
+**Found by** a model. Early members were `incomplete` and `blocked` beside names that had not joined.
 
 **Cause.** Any empty registry of a cooperative older than a day counted as lost.
 

@@ -1,6 +1,6 @@
 # After an upgrade, a link write gave the neighbours a key that no fingerprint had
 
-**Found by** the `core7` tester (a model), as two regressions against 0.5.0. An upgraded member that had changed nothing lost its disk. Its exact export
+**Found by** a model, as two regressions against 0.5.0. An upgraded member that had changed nothing lost its disk. Its exact export
 was stopped as a possibly outdated copy, and one offline neighbour blocked its recovery.
 
 **Cause.** The upgrade rewrites links to add `superseded`. That vote commits no new state, so the registry kept the fingerprint under the key of generation 0.

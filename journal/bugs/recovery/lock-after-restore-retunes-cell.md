@@ -1,6 +1,6 @@
 # `lock` after a restore locked the backup's channel
 
-Found by the `clients4` tester (a model).
+Found by a model.
 
 **Symptom.** Beside a slow coordinator, the command retuned the cell and its neighbour.
 

@@ -1,6 +1,6 @@
 # `lock` retuned a cell at a recovering agent of 0.5.0
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** After a lost disk, `lock` took the file's `current` and not the channel in force.
 

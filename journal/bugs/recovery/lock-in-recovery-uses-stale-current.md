@@ -1,6 +1,6 @@
 # `lock` during a recovery locked an outdated `current`
 
-Found by the `clients4` tester (a model).
+Found by a model.
 
 **Symptom.** Two cells were retuned once the neighbour returned.
 

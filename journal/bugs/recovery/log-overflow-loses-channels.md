@@ -1,6 +1,6 @@
 # An intact store became `LOST` after its log overflowed
 
-**Found** by the `history` tester (a model). An agent was killed before it heard of its commit, missed over 8 MiB of log, and then had no channels
+**Found** by a model. An agent was killed before it heard of its commit, missed over 8 MiB of log, and then had no channels
 while a neighbour was offline.
 
 **Cause.** The leader named the vote of the state in force only after a lost registry.

@@ -1,6 +1,6 @@
 # A lost disk of 0.5.0 ended accepted terms
 
-Found by the `core3` tester (a model).
+Found by a model.
 
 **Symptom.** The declarer recovered on 0.6.0 with its exact document, and the accepted terms of its edited constraint no longer bound.
 

@@ -1,6 +1,6 @@
 # Only one end held a link, and both were `solved`
 
-**Found** by the `tools` tester (a model). b lost its disk during the upgrade from 0.3.0, and was then `solved` on a's channel for good.
+**Found** by a model. b lost its disk during the upgrade from 0.3.0, and was then `solved` on a's channel for good.
 
 **Cause.** A registry of 0.3.0 has no neighbours' names, and recovery took that for no neighbours. Nothing ever compared two verified ends.
 

@@ -1,6 +1,6 @@
 # A shared cell did not regain its channel
 
-Found by the `tools` tester (a model).
+Found by a model.
 
 **Symptom.** After a lost disk, the unchanged document moved a shared cell.
 

@@ -1,6 +1,6 @@
 # An intact store reported a lost revision after its neighbour lost a disk
 
-**Found** by the simulator (loss seed 12770000228), and on real processes by the `core7` tester (a model). A regression against 0.5.0, which broke P4 and P6.
+**Found** by the simulator (loss seed 12770000228), and on real processes by a model. A regression against 0.5.0, which broke P4 and P6.
 
 **Symptom.** A member shared a cell with a neighbour. While it was offline, that neighbour started on an empty or old disk, and then the registry was lost.
 The member's agent reported a revision as lost that never existed, and took no part until its operator applied a document.

@@ -1,6 +1,6 @@
 # A past epoch changes from `incomplete` to `solved`
 
-**Found** by the simulator (loss seed 15111000263), and traced by the `seeds4` fixer (a model). **Open.** The epoch's channels do not change, and they satisfy every constraint.
+**Found** by the simulator (loss seed 15111000263), and traced by a model. **Open.** The epoch's channels do not change, and they satisfy every constraint.
 
 **Symptom.** n restarts under a new leader beside the offline m, and lists m in that leader's first epoch. After a silent rollback of the registry and of n's disk, it reports the same epoch as `solved`.
 

@@ -1,6 +1,6 @@
 # After a restore by 0.6.0, a leader of 0.5.0 kept a revoked member in force
 
-**Found by** the `tools3` tester (a model). The neighbour's change stayed pending.
+**Found by** a model. The neighbour's change stayed pending.
 
 **Cause.** The restore kept the replaced registry's revocation. 0.5.0 removes a member only when a copy raises that row.
 

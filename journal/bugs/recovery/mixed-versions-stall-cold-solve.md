@@ -1,6 +1,6 @@
 # An edit stalls a cold solve if an agent is upgraded before the coordinator
 
-Found by the `search4` tester (a model).
+Found by a model.
 
 **Symptom.** A cold solve of 5 s took 45 to 94 s when the only upgraded agent edited its shared cells, and twice named healthy members as `unanswered` (P8). With the coordinator upgraded too, or with nothing upgraded, it took 11 s.
 

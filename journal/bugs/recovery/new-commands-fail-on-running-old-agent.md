@@ -1,6 +1,6 @@
 # `unshare` and `revert` failed while the agent still ran 0.5.0
 
-Found by the `tools7` tester (a model).
+Found by a model.
 
 **Symptom.** Between the package's upgrade and the agent's restart, both exited with 2.
 

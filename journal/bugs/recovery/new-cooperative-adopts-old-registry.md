@@ -1,6 +1,6 @@
 # A new cooperative adopted the registry of another
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** After a new `init` on the same etcd cluster, the leader listed the old cooperative's members, and overwrote its record of the authority.
 

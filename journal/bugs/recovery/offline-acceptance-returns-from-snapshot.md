@@ -1,6 +1,6 @@
 # A snapshot returns a withdrawn acceptance that was saved without a coordinator (open)
 
-**Found by** the simulator (seed 15111000125 with files without consent sections). The `seeds5` fixer (a model) traced it. It was not shown on real processes.
+**Found by** the simulator (seed 15111000125 with files without consent sections). A model traced it. It was not shown on real processes.
 
 **Symptom.** An agent saves an acceptance before it has reached a coordinator since its start, and its disk is copied before it applies another epoch. The operator later withdraws the acceptance.
 The disk returns to that snapshot without `restore`, and the loss is reported. A forced file without `accepted` keeps the acceptance, and it binds again (P11).

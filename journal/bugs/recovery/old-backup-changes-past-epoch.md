@@ -1,6 +1,6 @@
 # A backup answered later epochs with its own channels
 
-**Found** by the `tools` tester (a model), in an upgrade from 0.2.0. Epoch 3 had x=2, and x=1 after a `restore`.
+**Found** by a model, in an upgrade from 0.2.0. Epoch 3 had x=2, and x=1 after a `restore`.
 
 **Cause.** A registry of format 1 kept only each member's last vote, and its converted log looked complete. The store noticed its gap only at that vote.
 

@@ -1,6 +1,6 @@
 # A backup of 0.2.0 unbound a later constraint
 
-**Found by** the `tools` tester (a model). After its restore, a constraint that had bound by implied consent was unbound, at the same revision.
+**Found by** a model. After its restore, a constraint that had bound by implied consent was unbound, at the same revision.
 
 **Cause.** The conversion used the backup's links, and the log that had the constraint was truncated.
 

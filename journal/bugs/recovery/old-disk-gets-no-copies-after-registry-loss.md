@@ -1,6 +1,6 @@
 # The exact export is refused on an old disk after a lost registry
 
-Found by the `leader1` tester (a model). **Open.** No fix was tried.
+Found by a model. **Open.** No fix was tried.
 
 **Symptom.** `apply` exits with 2 for consent that is in force, and needs `--force`. An older file is saved and stopped afterwards, instead of refused. No data is lost.
 

@@ -1,6 +1,6 @@
 # After a failover in a recovery, an old disk dropped a later link
 
-Found by the `core5` tester (a model).
+Found by a model.
 
 **Symptom.** The member was `solved` on its online neighbour's channel.
 

@@ -1,6 +1,6 @@
 # A key replacement of 0.2.0 was read as a removal
 
-**Found by** the `tools` tester (a model). After an upgrade and a lost registry, a neighbour took the channel of a member that was
+**Found by** a model. After an upgrade and a lost registry, a neighbour took the channel of a member that was
 never revoked.
 
 **Cause.** An odd generation meant a removal, but 0.2.0 used either parity.

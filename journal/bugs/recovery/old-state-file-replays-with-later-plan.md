@@ -1,6 +1,6 @@
 # A state file of 0.5.0 was replayed with a later band plan
 
-Found by the `history3` tester (a model).
+Found by a model.
 
 **Symptom.** After the plan's unit was halved, a catch-up of `watch` gave 150 kHz for a move to 300 kHz.
 

@@ -1,6 +1,6 @@
 # An older export accepted terms that were declined
 
-Found by the `core6` tester (a model).
+Found by a model.
 
 **Symptom.** After a lost disk, it needed no confirmation, and the cell was retuned.
 

@@ -1,6 +1,6 @@
 # After both disks were lost, an older export dropped a later acceptance
 
-**Found by** the `core5` tester (a model).
+**Found by** a model.
 
 **Symptom.** An unconfirmed file with an `accepted` section unbound a neighbour's constraint without a stop.
 

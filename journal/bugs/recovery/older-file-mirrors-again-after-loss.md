@@ -1,6 +1,6 @@
 # After a loss, an older file gave withdrawn mirrored consent again
 
-**Found by** the `core5` tester (a model).
+**Found by** a model.
 
 **Symptom.** An unconfirmed file with a removed mirror bound the neighbour's constraint again.
 

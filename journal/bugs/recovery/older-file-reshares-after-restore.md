@@ -1,6 +1,6 @@
 # After a lost disk, an older file shared a withdrawn cell again
 
-- **Found by:** the `history4` tester (a model).
+- **Found by:** a model.
 - **Symptom:** After `unshare` and a `restore`, an unforced `apply` of an earlier file exited with 0. The neighbour's constraint bound again, and retuned the cell.
 - **Cause:** The record of withdrawals was lost with the store, and the neighbours' copies were searched only for entries that the file lacks.
 - **Fix:** Consent that the file has and a copy lacks needs confirmation. A copy that arrives later stops the unconfirmed replacement. A backup's consent to a member that the lost state had no link with needs it too.

@@ -1,6 +1,6 @@
 # An outdated refusal dropped an acceptance after both disks were lost
 
-Found by the `core6` tester (a model).
+Found by a model.
 
 **Symptom.** The member was `solved` on its neighbour's channel.
 

@@ -1,6 +1,6 @@
 # A neighbour's old disk returned a withdrawn acceptance, or dropped a later one
 
-**Found by** the `decisions` fixer (a model), in the simulator. The script shows it on real processes of 0.5.0.
+**Found by** a model, in the simulator. The script shows it on real processes of 0.5.0.
 
 **Symptom.** One operator lost its disk, and its neighbour restored a backup. A file without `accepted` regained an acceptance that had been withdrawn, and both were `solved`.
 In the other direction, an acceptance from after the backup was dropped, and the acceptor was `solved` on its neighbour's channel.

@@ -1,6 +1,6 @@
 # An overloaded hub closed live connections
 
-Found by a tester (a model), with `python -m benchmarks.hub`.
+Found by a model, with `python -m benchmarks.hub`.
 
 **Symptom.** At 50,000 messages a second, 369 of 3,000 connections were down, and the hub's view was 45 s stale at p99.
 

@@ -1,6 +1,6 @@
 # A proof that 0.5.0 had stored ignored an added channel
 
-Found by the `search5` tester (a model).
+Found by a model.
 
 **Symptom.** A revision stayed refuted until an offline participant returned.
 

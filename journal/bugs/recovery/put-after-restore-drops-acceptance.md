@@ -1,6 +1,6 @@
 # An intact agent deleted its acceptance after a registry restore
 
-**Found by** the `tools3` tester (a model). A refuted member without channels corrected its document with a `PUT`. It then saved a revision without its acceptance, and was `solved` on the declarer's channel.
+**Found by** a model. A refuted member without channels corrected its document with a `PUT`. It then saved a revision without its acceptance, and was `solved` on the declarer's channel.
 
 **Cause.** The fix for [a backup's withdrawn consent](restore-revives-withdrawn-consent.md) let a neighbour without a link drop the store's entries, with no evidence that the store was old.
 

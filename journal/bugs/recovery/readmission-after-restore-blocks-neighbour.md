@@ -1,6 +1,6 @@
 # After a restore, a new key made a revoked member's dropped cells block a neighbour
 
-**Found by** the `tools3` tester (a model). The neighbour's change was `blocked` with every agent connected.
+**Found by** a model. The neighbour's change was `blocked` with every agent connected.
 
 **Cause.** A removal that no epoch had announced dropped links only while it was current, and the new key ended it.
 

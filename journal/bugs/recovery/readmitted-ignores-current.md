@@ -1,6 +1,6 @@
 # A readmitted member's `current` was ignored
 
-Found by the `core` tester (a model).
+Found by a model.
 
 **Symptom.** After `leave` and a readmission, a cell returned to its channel from before the `leave`.
 

@@ -1,6 +1,6 @@
 # After a readmission, the revoked agent was told that its key was only replaced
 
-Found by the `tools7` tester (a model).
+Found by a model.
 
 **Symptom.** A member was revoked while its agent was down, and readmitted on a new machine. The old agent's `watch` got `unconfirmed`, and left the radio on a channel that a neighbour had taken.
 

@@ -1,6 +1,6 @@
 # A neighbour's readmission was read as a lost revision
 
-Found by the `core3` tester (a model).
+Found by a model.
 
 **Symptom.** An agent that was restored with the registry stayed `recovering`, although its backup was the latest.
 

@@ -1,6 +1,6 @@
 # A readmitted agent committed on its online neighbour's channel
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** After `revoke`, `invite --replace` and `join` beside a running agent, its first attempt deferred every neighbour. Two cells then stayed on one channel, both `incomplete` (P12).
 

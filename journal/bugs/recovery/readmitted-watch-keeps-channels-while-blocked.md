@@ -1,6 +1,6 @@
 # `watch` kept the channels of a revocation that the agent had missed
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** After the readmission the document was blocked or lost. The command got `unconfirmed` with the old channel, which a neighbour used (C5).
 

@@ -1,6 +1,6 @@
 # A recovering agent listed no constraints
 
-**Found by** the `history2` tester (a model). While a replacement waited, the listing was empty, and `unshare --keep-constraints` kept nothing.
+**Found by** a model. While a replacement waited, the listing was empty, and `unshare --keep-constraints` kept nothing.
 
 **Cause.** An unknown end was taken for one without constraints.
 

@@ -1,6 +1,6 @@
 # An older export dropped the acceptance of an offline neighbour
 
-Found by the `core3` tester (a model).
+Found by a model.
 
 **Symptom.** After a lost disk, an unforced replacement unbound a constraint whose declarer returned later.
 

@@ -1,6 +1,6 @@
 # After a lost disk, `apply --dry-run` named a withdrawal that `apply` did not make
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** The preview of a file without `accepted` said that it withdraws consent. The save kept it.
 

@@ -1,6 +1,6 @@
 # An older file unbound a constraint after a lost disk
 
-**Found by** the `history2` tester (a model). An unforced `apply` dropped standing consent that only the lost revisions had.
+**Found by** a model. An unforced `apply` dropped standing consent that only the lost revisions had.
 
 **Cause.** The guard compared with the saved document, which was empty.
 

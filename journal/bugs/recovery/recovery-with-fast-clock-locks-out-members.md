@@ -1,6 +1,6 @@
 # After a recovery with a fast clock, the next restore ignored every member
 
-**Found by** the `tools3` tester (a model). With a clock 60 days ahead, every member stayed `connecting`.
+**Found by** a model. With a clock 60 days ahead, every member stayed `connecting`.
 
 **Cause.** A leader ignores a member whose epoch is over 2^42 above its own floor. The recovery floor counted microseconds, so that
 was 51 days. By the same arithmetic, a leader of 0.5.0 refused every recovery epoch of a cooperative older than 40 days.

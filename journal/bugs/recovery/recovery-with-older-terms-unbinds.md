@@ -1,6 +1,6 @@
 # Older terms under the same name passed the recovery guard
 
-Found by the `core3` tester (a model).
+Found by a model.
 
 **Symptom.** After a lost disk, an unforced file with older accepted or mirrored terms unbound a neighbour's constraint.
 

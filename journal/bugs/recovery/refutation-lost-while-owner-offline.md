@@ -1,6 +1,6 @@
 # A refutation did not return while its owner was offline
 
-**Found by** the second `core` tester (a model). A neighbour's save ended the refutation as a pending relaxation, and then failed. The neighbour and the cooperative were `solved` until the owner returned.
+**Found by** a model. A neighbour's save ended the refutation as a pending relaxation, and then failed. The neighbour and the cooperative were `solved` until the owner returned.
 
 **Cause.** A refutation is published with its owner's sealed exclusions. The leader deleted them, and only the owner's `Sync` could supply them again.
 

@@ -1,6 +1,6 @@
 # A refuted replacement disabled the consent guard
 
-Found by the `history3` tester (a model).
+Found by a model.
 
 **Symptom.** While the document that replaced a lost disk was refuted, an unconfirmed write unbound a neighbour's constraint.
 

@@ -1,6 +1,6 @@
 # A dedicated relay always had `old_band_plan`
 
-Found by the `cluster` tester (a model).
+Found by a model.
 
 **Symptom.** The alert fired permanently, and `status` did not count the relay as online.
 

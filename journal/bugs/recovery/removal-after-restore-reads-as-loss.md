@@ -1,6 +1,6 @@
 # An own removal was read as a lost revision
 
-Found by the `core3` tester (a model).
+Found by a model.
 
 **Symptom.** A restored agent removed a constraint on an offline neighbour, and stayed `recovering` once that returned. The same happened after an exact replacement.
 

@@ -1,6 +1,6 @@
 # A constraint that a lost member had removed blocks its neighbour
 
-**Found** by the simulator (loss seed 15100000889), and traced by the `seeds4` fixer (a model). **Open.** It delays a change, and gives no wrong answer.
+**Found** by the simulator (loss seed 15100000889), and traced by a model. **Open.** It delays a change, and gives no wrong answer.
 
 **Symptom.** b's change is `blocked` on a, although it fits a's state in force. That lasts until a has a satisfiable document.
 

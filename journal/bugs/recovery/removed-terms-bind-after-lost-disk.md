@@ -1,6 +1,6 @@
 # After a lost disk, a removed constraint's terms bound under its reused name
 
-**Found by** the `core5` tester (a model).
+**Found by** a model.
 
 **Symptom.** The operator applied its file, removed a constraint and reused the name. When the neighbour returned, the removed terms bound.
 

@@ -1,6 +1,6 @@
 # A renewal that failed on a full disk waited for an hour
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** `rotate-ca finish` still refused a minute after the disk had room.
 

@@ -1,6 +1,6 @@
 # An agent whose key was replaced confirmed a lock
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** `set --locked` exited with 0 at an agent that knew of its key's replacement. The agent with the new key then moved the cell.
 

@@ -1,6 +1,6 @@
 # An agent with a failing disk took a replaced key for a revocation
 
-Found by the `clients9` tester (a model).
+Found by a model.
 
 **Symptom.** A member that had once been readmitted got a new key while its disk was full. Its `watch` removed every cell.
 

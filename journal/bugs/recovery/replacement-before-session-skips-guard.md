@@ -1,6 +1,6 @@
 # A replacement before the first session skipped the guard
 
-**Found by** the `tools` tester (a model). After a lost disk, `apply` without a coordinator removed a shared cell with no confirmation.
+**Found by** a model. After a lost disk, `apply` without a coordinator removed a shared cell with no confirmation.
 
 **Cause.** The guard ran only at the save, when the loss was unknown.
 

@@ -1,6 +1,6 @@
 # A restarted agent with a replaced key confirms a lock
 
-Found by the `last2` tester (a model). **Open.** No fix was tried.
+Found by a model. **Open.** No fix was tried.
 
 **Symptom.** The agent restarts while no coordinator answers. `set --locked` exits with 0, and the agent with the new key then moves the cell (A10).
 

@@ -1,6 +1,6 @@
 # One flipped bit in a backup made two neighbours `solved` on one channel
 
-**Found by** the `leads` tester (a model). A flip in a stored channel was restored, and reported as the result.
+**Found by** a model. A flip in a stored channel was restored, and reported as the result.
 
 **Cause.** A backup had no checksum.
 

@@ -1,6 +1,6 @@
 # `restore --force` of a truncated backup destroyed a good store
 
-**Found by** the `leads` tester (a model). A backup without its last 100 bytes was restored with exit code 0. The store could not
+**Found by** a model. A backup without its last 100 bytes was restored with exit code 0. The store could not
 be loaded, or `identity.pem` was damaged, and then blocked the restore of an intact file.
 
 **Cause.** SQLite reads the missing end of a page as zeros, and its integrity check covers no value. Nothing else was checked. The

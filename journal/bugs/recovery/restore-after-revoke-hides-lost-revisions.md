@@ -1,6 +1,6 @@
 # A readmitted member's old backup came into force unnoticed
 
-**Found** by the `tools` tester (a model). After `revoke`, `invite --replace` and `restore`, revision 1 of 3 was `solved`, a withdrawn consent bound again,
+**Found** by a model. After `revoke`, `invite --replace` and `restore`, revision 1 of 3 was `solved`, a withdrawn consent bound again,
 and the next save was a second revision 2.
 
 **Cause.** The removal deleted the record and the pending change, so the store had no revision to compare with. A recovery of the registry

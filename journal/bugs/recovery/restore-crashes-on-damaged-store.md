@@ -1,6 +1,6 @@
 # `restore --force` crashed on the damaged store that it replaces
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** One flipped bit in the index gave an `AttributeError` on each try.
 

@@ -1,6 +1,6 @@
 # `restore` dropped a revision number that the replaced registry had from a report
 
-Found by the `tools7` tester (a model).
+Found by a model.
 
 **Symptom.** A backup was taken of a recovering registry before a member reported revision 3. After a restore and the loss of that member's store, its next revision was 1.
 

@@ -1,6 +1,6 @@
 # `restore` kept no revision number for a store that was newer than the registry's backup
 
-Found by the `core7` tester (a model).
+Found by a model.
 
 **Symptom.** The registry went back to revision 1 and the store to revision 2, although the replaced registry had revision 3. The member was `solved` on revision 2, and reused number 3.
 

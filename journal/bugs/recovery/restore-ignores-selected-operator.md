@@ -1,6 +1,6 @@
 # `restore` wrote into the parent of several operators' directories
 
-Found by the `clients7` tester (a model).
+Found by a model.
 
 **Symptom.** It needed no `--force`. The next start hosted only that copy, and hid the newer store and the other operators.
 

@@ -1,6 +1,6 @@
 # A backup's refusal unbound a later acceptance
 
-**Found by** the `tools` tester (a model). After `restore` and `apply`, a constraint that had been accepted since the backup was unbound.
+**Found by** a model. After `restore` and `apply`, a constraint that had been accepted since the backup was unbound.
 
 **Cause.** The replacement kept the backup's `declined`, which then counted as the file's.
 

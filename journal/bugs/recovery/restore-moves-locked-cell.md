@@ -1,6 +1,6 @@
 # `restore` moved a locked cell
 
-**Found by** the `tools` tester (a model). The backup had the lock in a refuted revision. After the restore, the agent regained channels with the locked cell on another one.
+**Found by** a model. The backup had the lock in a refuted revision. After the restore, the agent regained channels with the locked cell on another one.
 
 **Cause.** The revision in force gained the saved revision's locks only while the store held the state in force.
 

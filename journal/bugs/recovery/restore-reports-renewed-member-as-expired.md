@@ -1,6 +1,6 @@
 # A backup from before a rotation marked renewed members `expired`
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** The next unforced `finish` then locked an offline one out.
 

@@ -1,6 +1,6 @@
 # A backup's acceptance returned after its withdrawal
 
-**Found by** the `tools` tester (a model). After `restore` and `apply`, a withdrawn acceptance bound again.
+**Found by** a model. After `restore` and `apply`, a withdrawn acceptance bound again.
 
 **Cause.** Only a copy corrected the backup's entries, and a neighbour without a link had none.
 

@@ -1,6 +1,6 @@
 # A restore put a revoked member's channels back in force
 
-**Found by** the `tools` tester (a model). The member had joined again and not yet started. After the restore, it and its
+**Found by** a model. The member had joined again and not yet started. After the restore, it and its
 neighbour had one channel.
 
 **Cause.** A revocation was one number, so the readmission overwrote the removal.

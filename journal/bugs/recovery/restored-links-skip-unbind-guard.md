@@ -1,6 +1,6 @@
 # A restored link passed the guard
 
-**Found by** the `tools` tester (a model). After `restore` beside an offline neighbour, a patch unbound a constraint that the backup lacked, without 409.
+**Found by** a model. After `restore` beside an offline neighbour, a patch unbound a constraint that the backup lacked, without 409.
 
 **Cause.** The guard trusted the other end of an unverified link.
 

@@ -1,6 +1,6 @@
 # A restored member stayed `incomplete` beside a member whose only revision is refuted
 
-Found by the `tools5` tester (a model).
+Found by a model.
 
 **Symptom.** After a restore of its store and the registry, it listed that online member as `unverified` for good, although neither names the other.
 

@@ -1,6 +1,6 @@
 # After a failover in a recovery, a restored member stayed `incomplete`
 
-Found by the `core5` tester (a model).
+Found by a model.
 
 **Symptom.** It listed an online member without a document as `unverified`, for good.
 

@@ -1,6 +1,6 @@
 # A restored member stayed `incomplete` beside a dedicated relay
 
-Found by the `tools6` tester (a model). It breaks O7 and B5.
+Found by a model. It breaks O7 and B5.
 
 **Symptom.** After a restore of its store and the registry, it listed the relay as `unverified` for good.
 

@@ -1,6 +1,6 @@
 # A restored member stays `incomplete` beside a restored member without channels (open)
 
-Found by the `tools6` tester (a model). It breaks O7 and B5.
+Found by a model. It breaks O7 and B5.
 
 **Symptom.** It lists that online member as `unverified` until that has channels or is revoked.
 

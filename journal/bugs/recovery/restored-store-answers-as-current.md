@@ -1,6 +1,6 @@
 # A restored agent without a coordinator answered from its backup
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** `set --locked` confirmed a lock that only the backup had, `get document` exited with 0, and `export` gave the backup's channels.
 

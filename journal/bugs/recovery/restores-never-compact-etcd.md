@@ -1,6 +1,6 @@
 # Restores never compacted etcd
 
-Found by the `tools4` tester (a model).
+Found by a model.
 
 **Symptom.** Each `cooperative restore` of under 16 MiB left the whole replaced registry in etcd's history, which counts against the quota.
 

@@ -1,6 +1,6 @@
 # After a restore, a replica led with a retired authority
 
-**Found by** the `cluster` tester (a model). Nobody could connect to it, and it kept the lease.
+**Found by** a model. Nobody could connect to it, and it kept the lease.
 
 **Cause.** The restore brought back the backup's rotation row.
 

@@ -1,6 +1,6 @@
 # `POST /revert` got 503 without end on a store that lost revisions
 
-Found by the `history5` tester (a model), whose load hung, and traced by `reviewer4` (a model).
+Found by a model, whose load hung, and traced by a model.
 
 **Symptom.** A client that repeats a write after a 503 never ended, and so never sent the replacement that the agent needed. The documented status is 409, as in 0.5.0.
 

@@ -1,6 +1,6 @@
 # A failed write of `revocations.json` was not retried
 
-**Found by** the `leads` tester (a model). A later restore readmitted the revoked member.
+**Found by** a model. A later restore readmitted the revoked member.
 
 **Cause.** The error was only logged.
 

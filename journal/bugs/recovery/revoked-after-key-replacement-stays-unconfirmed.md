@@ -1,6 +1,6 @@
 # An agent with a replaced key never learned of a later revocation
 
-Found by the `tools9` tester (a model).
+Found by a model.
 
 **Symptom.** Its `watch` stayed `unconfirmed` with its channels, while a neighbour took one of them (C2).
 

@@ -1,6 +1,6 @@
 # A replica confused a revocation with a replaced key
 
-Found by the `tools6` tester (a model).
+Found by a model.
 
 **Symptom.** A cut-off follower told a revoked member that its key was replaced, so `watch` kept its radios on a channel that a neighbour had taken. A replica without a leader made the opposite error, and `watch` withdrew channels in force.
 

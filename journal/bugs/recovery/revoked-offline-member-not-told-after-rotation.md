@@ -1,6 +1,6 @@
 # A member that was revoked while offline is not told after a rotation
 
-Found by the `tools9` tester (a model). **Partly fixed.**
+Found by a model. **Partly fixed.**
 
 **Symptom.** The administrator revokes an offline member, and rotates the authority. The returning agent never connects. The last run of `watch --exec` stayed `solved` and enforced,
 and `export` gives the last channels as `unconfirmed`, although nothing protects them (C2).

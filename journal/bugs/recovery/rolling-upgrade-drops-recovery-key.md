@@ -1,6 +1,6 @@
 # A neighbour on 0.5.0 misses the recovery key
 
-Found by the `history3` tester (a model).
+Found by a model.
 
 **Symptom.** An upgraded agent commits an edit before its neighbours upgrade. If it later loses its disk, one offline neighbour blocks its recovery.
 

@@ -1,6 +1,6 @@
 # A second recovery applied an outdated revocation to a live member
 
-**Found by** the `tools3` tester (a model). A neighbour committed on the offline member's channel.
+**Found by** a model. A neighbour committed on the offline member's channel.
 
 **Cause.** A neighbour's link had shown the readmission, but that counted only until the next recovery, in which the same link no
 longer came from a lost epoch.

@@ -1,6 +1,6 @@
 # A recovery's second file was refused for a channel that the revision in force lists
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** After a lost disk and a refuted first file, the document in force exited with 2.
 

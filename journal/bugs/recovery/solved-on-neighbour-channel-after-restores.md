@@ -1,6 +1,6 @@
 # `solved` on a neighbour's channel after two restores
 
-**Found by** a review of the checkers, and repeated by the `tools` tester (both models). A store and the registry were restored from before an acceptance. The member was `solved` on its neighbour's channel, and the repair then dropped the consent.
+**Found by** a model that reviewed the checkers, and repeated by another model. A store and the registry were restored from before an acceptance. The member was `solved` on its neighbour's channel, and the repair then dropped the consent.
 
 **Cause.** A restored store was trusted like an intact one, for its neighbours and for its document.
 

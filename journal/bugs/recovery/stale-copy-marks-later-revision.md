@@ -1,6 +1,6 @@
 # A copy from before a withdrawal leaves a link unverified
 
-**Found** by the simulator (loss seed 15440000266, P6), and traced by the `intact4` fixer (a model). **Open.** Both ends list each other, and no channel is wrong.
+**Found** by the simulator (loss seed 15440000266, P6), and traced by a model. **Open.** Both ends list each other, and no channel is wrong.
 
 **Symptom.** While b is offline, a restores a backup and then withdraws an acceptance. The registry is lost, a returns to an old disk, and its replacement accepts again and is refuted.
 When b returns, the link stays unverified until a later revision of a commits.

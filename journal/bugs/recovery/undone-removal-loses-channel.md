@@ -1,6 +1,6 @@
 # A removal that was undone in an outage came into force
 
-Found by the `history6` tester (a model).
+Found by a model.
 
 **Symptom.** A constraint was removed and declared again while the coordinator was down. The removal committed, and a refuted neighbour took the locked channel.
 

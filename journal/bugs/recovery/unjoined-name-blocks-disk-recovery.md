@@ -1,6 +1,6 @@
 # A name that had not joined blocked a recovery
 
-Found by the `history3` tester (a model).
+Found by a model.
 
 **Symptom.** After a lost disk, a document that named such an operator stayed blocked on an offline neighbour.
 

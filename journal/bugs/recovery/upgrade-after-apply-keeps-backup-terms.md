@@ -1,6 +1,6 @@
 # An upgrade during a recovery kept a backup's acceptance
 
-Found by the `tools8` tester (a model). A regression against 0.5.0, which broke P12.
+Found by a model. A regression against 0.5.0, which broke P12.
 
 **Symptom.** A member on 0.5.0 restores a backup that accepts distance 2, although it has since accepted distance 3. It applies a file without `accepted`, which waits for
 its offline neighbour, and is then upgraded. The neighbour returns the acceptance of distance 3. The member kept distance 2, and was later `solved` 2 channels away.

@@ -1,6 +1,6 @@
 # An upgrade changed the answer of an old epoch
 
-**Found by** the `tools3` tester (a model). After an upgrade under load, `?epoch=N` of an `unsatisfiable` result had an `unbound`
+**Found by** a model. After an upgrade under load, `?epoch=N` of an `unsatisfiable` result had an `unbound`
 list that 0.5.0 had not reported.
 
 **Cause.** [Such results gained their lists](../clients/watch-misses-enforcement-while-refuted.md), which earlier releases had stored too.

@@ -1,6 +1,6 @@
 # The upgrade from 0.3.0 ended a recovery of consent
 
-**Found by** the `tools` tester (a model). A neighbour that returned after the upgrade no longer gave back a lost acceptance.
+**Found by** a model. A neighbour that returned after the upgrade no longer gave back a lost acceptance.
 
 **Cause.** The conversion deleted the rows of that recovery at both ends.
 

@@ -1,12 +1,12 @@
 # An upgrade made a recovery delete acceptances
 
-Found by the `core9` tester (a model).
+Found by a model.
 
 **Symptom.** The agent saved a revision without an acceptance that its operator had stated: after a readmission with an intact store, for a member that the lost state did not name, or from an edit after the replacement (P4).
 
 **Cause.** [The conversion of a recovery](upgrade-after-apply-keeps-backup-terms.md) took too many acceptances for those of an old store. It was a regression of that fix.
 
-**Failed attempt.** It took only those that a stored document up to the replacement has, for neighbours whose ends are unknown. The same tester showed two gaps.
+**Failed attempt.** It took only those that a stored document up to the replacement has, for neighbours whose ends are unknown. The same model showed two gaps.
 After any edit, that document is a snapshot which can predate the backup, so the backup's terms stayed. And a lost registry gives an intact store unknown ends too.
 
 **Fix.** A copy drops such an acceptance only if the document in force is known to be lost. For any other that may be an old store's, it replaces the terms, and only if it has that name.

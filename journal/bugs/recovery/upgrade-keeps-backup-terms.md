@@ -1,6 +1,6 @@
 # An upgrade during a restore kept the backup's accepted terms
 
-Found by the `tools8` tester (a model).
+Found by a model.
 
 **Symptom.** An agent was restored on 0.5.0, and upgraded before its `apply`. It kept the backup's distance of 2 over the returned 3, and was `solved` too close.
 

@@ -1,6 +1,6 @@
 # An upgrade keeps a proof that the band plan has outdated
 
-Found by the `search6` tester (a model). It breaks P3.
+Found by a model. It breaks P3.
 
 **Symptom.** Under a leader of 0.5.0, a change is refuted because the band plan lacks a neighbour's other channel. That neighbour goes offline, the plan gains the channel, and the leader is upgraded. The change stays `unsatisfiable` until the neighbour returns, and then commits. It showed in both runs on real processes. If the plan is published after the upgrade, the result is `pending` at once.
 

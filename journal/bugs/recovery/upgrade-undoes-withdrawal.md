@@ -1,6 +1,6 @@
 # The conversion from 0.2.0 rewrote an acknowledged revision
 
-**Found by** the `tools` tester (a model). A `decline` before the first session was undone: the saved revision gained the acceptance again.
+**Found by** a model. A `decline` before the first session was undone: the saved revision gained the acceptance again.
 
 **Cause.** The first update added implied consent to every stored document.
 

@@ -1,6 +1,6 @@
 # An edit that committed after the upgrade ended accepted terms
 
-Found by the `core3` tester (a model).
+Found by a model.
 
 **Symptom.** 0.5.0 saved the edit. Once it was in force on 0.6.0, nothing bound.
 

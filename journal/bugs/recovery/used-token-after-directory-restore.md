@@ -1,6 +1,6 @@
 # A used token worked again in a copied directory
 
-**Found by** the `cluster` tester (a model). A second key became the member, and the first was refused.
+**Found by** a model. A second key became the member, and the first was refused.
 
 **Cause.** Only `cooperative restore` dropped invitations. A copy from before the first epoch was not detected at all.
 

@@ -1,6 +1,6 @@
 # `watch` missed every change after a start without room for `endpoints.json`
 
-Found by the `clients8` tester (a model).
+Found by a model.
 
 **Symptom.** The agent restarted while no file could be created. It ran, but `watch --exec` waited for it for ever, and the radio stayed on a channel that a neighbour then took.
 

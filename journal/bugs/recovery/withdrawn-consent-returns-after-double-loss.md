@@ -12,5 +12,5 @@ the file are equal. The acceptance must return in the second, so it returns in t
 **Test.** `tests/product/test_restored_consent.py::test_export_after_a_withdrawal_takes_no_consent_from_an_outdated_neighbour`.
 
 **Open, in the other direction.** An acceptance comes into force while the declarer is offline, and then the acceptor's disk and the registry are lost. No disk has it, so a file without the section drops it,
-and the declarer lists its constraint as unbound. The disks and the file are the same as if the lost revision had made another edit. The `seeds5` fixer (a model) traced seed 15111000697 with such files to this.
+and the declarer lists its constraint as unbound. The disks and the file are the same as if the lost revision had made another edit. A model traced seed 15111000697 with such files to this.
 `test_file_without_the_section_drops_no_acceptance_of_a_lost_epoch` in `tests/core/test_snapshot_acceptances.py` shows it.

@@ -1,6 +1,6 @@
 # A full clique that lost a channel to two outside cells got no verdict
 
-- **Found by** the `search` tester (a model).
+- **Found by** a model.
 - **Symptom.** Twelve mutually separated cells of two operators had 12 channels. A third operator moved two cells to channel 1, each separated from half of them. It was `pending` after 610 s.
 - **Cause.** A count confined a member only by its own list, so the clique looked exactly full.
 - **Fix.** A count ignores the channels that stored unary nogoods exclude, and logs those nogoods as premises of the claim. An operator that has taken part in

@@ -1,6 +1,6 @@
 # Exempt and extra engines exhausted a hub's memory
 
-Found by the `clients7` tester (a model), on real processes, after [the first limit](concurrent-searches-exceed-memory-estimate.md).
+Found by a model, on real processes, after [the first limit](concurrent-searches-exceed-memory-estimate.md).
 
 **Symptom.** A hub with 19,900 rules and 100 MiB of free `RLIMIT_DATA` logged `MemoryError` and restarted from its store when 24 neighbours changed at once.
 

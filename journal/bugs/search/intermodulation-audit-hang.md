@@ -1,6 +1,6 @@
 # Every audit encoded the whole document
 
-Found by the `search` tester (a model).
+Found by a model.
 
 **Symptom.** Beside an unrelated `intermodulation` rule over 32 cells, a contradiction of two cells had no verdict in 600 s. The agent stalled for up to 152 s and took 6.6 GiB.
 

@@ -1,6 +1,6 @@
 # Eight separated cells under `intermodulation` got no verdict
 
-- **Found by** the `core2` tester (a model), from a lead of the `search` tester.
+- **Found by** a model, from a lead of a model.
 - **Symptom.** With 30 channels, 8 cells with three transmitters (unsatisfiable) and 12 with two (satisfiable) were `pending` after 600 s.
 - **Cause.** That of [max_distinct](max-distinct-no-verdict.md): no clause said that n separated cells use n channels.
 - **Fix.** The same certificate adds that bound to the rule's clauses over the used channels, in both local solvers. The checker has its own encoding of

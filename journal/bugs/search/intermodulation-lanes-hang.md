@@ -1,6 +1,6 @@
 # A region's lanes blocked the event loop
 
-Found by the `search` tester (a model).
+Found by a model.
 
 **Symptom.** With an `intermodulation` rule over 20 cells, agents stalled for 17 to 266 s, and a solvable change had no verdict.
 

@@ -1,6 +1,6 @@
 # A hard local solve ignored the return of an offline member
 
-Found by the `search5` tester (a model).
+Found by a model.
 
 **Symptom.** A change was still `searching` 170 s after the return, although it is easy once that member can move.
 

@@ -1,6 +1,6 @@
 # A `max_distinct` below the size of a separation got no verdict
 
-- **Found by** the `search` tester (a model).
+- **Found by** a model.
 - **Symptom.** 7 mutually separated cells with 30 channels under `count: 6` were `pending` after 620 s.
 - **Cause.** The solver and the audit's checker bounded the used channels only from above, so each had to refute a pigeonhole formula for each of 593,775 sets of channels.
 - **Fix.** After a slice without a result, the solver looks for a clique among the rule's cells (`search/local_solver/usage_bounds.py`). One that exceeds

@@ -1,6 +1,6 @@
 # Two hubs deadlocked on their search engines
 
-Found by the `search` tester (a model).
+Found by a model.
 
 **Symptom.** 200 trivial changes beside two neighbouring hubs all read `searching` for over 60 s.
 

@@ -1,6 +1,6 @@
 # Unrelated edits starved a neighbour's search
 
-Found by the `core` tester (a model).
+Found by a model.
 
 **Symptom.** A change that needs 9 s of a neighbour's local search had no verdict after 180 s, while that neighbour edited an unconstrained private cell once a second.
 

@@ -1,6 +1,6 @@
 # The SAT encoding ran whole, in the event loop
 
-Found by the `search` tester (a model).
+Found by a model.
 
 **Symptom.** Beside a solved site of 20 cells with 1,600 channels, a small change that needed the SAT solver got its reply after 66 s.
 

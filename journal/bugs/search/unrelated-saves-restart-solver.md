@@ -1,6 +1,6 @@
 # Unrelated saves restarted the SAT solver
 
-Found by the `search` tester (a model).
+Found by a model.
 
 **Symptom.** A refutation of 65 s had no verdict after 240 s, while the participant edited an unrelated cell's list every 5 s.
 

@@ -1,6 +1,6 @@
 # An absent column reset the field of a saved rule
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** A table without `direction` made a duplex offset two-sided, and one without `transmitters` weakened an intermodulation rule.
 

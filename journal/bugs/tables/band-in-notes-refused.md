@@ -1,6 +1,6 @@
 # A band in the notes or the title made a table unreadable
 
-Found by the `clients8` tester (a model).
+Found by a model.
 
 **Symptom.** `hall,1-11,2.4 GHz`, `north,1..5,900 MHz` and the title `Sub-GHz sites` exited with 2. 0.5.0 read them.
 

@@ -1,6 +1,6 @@
 # Removing the band plan bypassed the guard of its unit
 
-Found by the `tools` tester (a model).
+Found by a model.
 
 **Symptom.** After `band-plan --remove`, a plan with another unit was published without `--force`.
 

@@ -1,6 +1,6 @@
 # A title that named a band was refused beside a wider band
 
-Found by the `clients9` tester (a model).
+Found by a model.
 
 **Symptom.** `Rules for the 700 MHz band` exited with 2 if the plan also had 3300 to 4200 MHz.
 

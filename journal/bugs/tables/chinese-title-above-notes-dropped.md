@@ -1,6 +1,6 @@
 # A Chinese or short title above the notes loses its unit
 
-Found by the `search6` tester (a model). It breaks C11.
+Found by a model. It breaks C11.
 
 **Symptom.** With `所有间隔的单位均为MHz` ("all distances are in MHz") or `Distances: MHz` above the column `notes`, `apply --wait` saves a distance of 2 as two channels and exits with 0. The cells are 50 kHz apart instead of 2 MHz. In the first column, both titles are refused.
 

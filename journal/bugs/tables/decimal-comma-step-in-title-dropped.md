@@ -1,6 +1,6 @@
 # A title's step of `1,250 MHz` was dropped
 
-Found by the `clients9` tester (a model).
+Found by a model.
 
 **Symptom.** A distance of 2 was saved as 2 channels of 250 kHz. `间隔以Hz表示` passed too.
 

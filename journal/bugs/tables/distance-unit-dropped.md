@@ -1,6 +1,6 @@
 # A unit in a header or number format was dropped
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** 2 under `Spacing (MHz) min.` or `间隔(兆赫)`, or with the format `0 [$MHz]`, became two channels.
 

@@ -1,6 +1,6 @@
 # The distance `1.600` kHz became one channel
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** In a table with decimal commas, 1.6 MHz was read as 1.6 kHz and rounded up to 12.5 kHz.
 

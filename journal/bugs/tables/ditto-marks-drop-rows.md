@@ -1,6 +1,6 @@
 # Two ditto marks dropped the row between them
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** A constraint vanished into a note, and the result was `solved`.
 

@@ -1,6 +1,6 @@
 # Duplicate rows with two channels each were merged
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** Two rows of one name with `1,6` and `2,7` became one cell.
 

@@ -1,6 +1,6 @@
 # `3,500 MHz` or `HZ` in a title made a table unreadable
 
-Found by the `tools7` tester (a model).
+Found by a model.
 
 **Symptom.** `Rules for the 3,500 MHz band` and `HZ-01 sites` exited with 2. 0.5.0 read them.
 

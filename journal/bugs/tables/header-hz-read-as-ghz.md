@@ -1,6 +1,6 @@
 # The header `SpacingHz` was read as GHz
 
-Found by the `clients5` tester (a model).
+Found by a model.
 
 **Symptom.** A distance of 25 kHz became millions of channels.
 

@@ -1,6 +1,6 @@
 # The multiplier in a header was dropped
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** The value 3 under `Spacing (x 200 kHz)` became 3 kHz. A unit that did not end the header, as in `kHz spacing`, was dropped too.
 

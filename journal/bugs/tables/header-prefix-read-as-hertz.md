@@ -1,6 +1,6 @@
 # A header's MHz was read as Hz, or dropped
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** 2 under `间隔(兆Hz)` or `MHzSpacing` was saved as 1 or 2 channels instead of 160, and the result was `solved`.
 

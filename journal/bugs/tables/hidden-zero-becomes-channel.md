@@ -1,6 +1,6 @@
 # A hidden zero became channel 0
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** A formula on an empty field, shown blank or as a dash, added channel 0 to a cell.
 

@@ -1,6 +1,6 @@
 # The last epoch before a new unit had the new frequencies
 
-Found by the `tools7` tester (a model).
+Found by a model.
 
 **Symptom.** `export --epoch N` still changed for the epoch that was the latest when the plan was replaced.
 

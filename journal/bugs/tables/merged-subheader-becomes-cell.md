@@ -1,6 +1,6 @@
 # The second row of a merged header was saved as a cell
 
-Found by the `clients8` tester (a model).
+Found by a model.
 
 **Symptom.** A header of two rows, whose second numbered the channel columns, added a cell named `cell`.
 

@@ -1,6 +1,6 @@
 # A multiplier or an unconverted unit above the header was dropped
 
-Found by the `clients7` tester (a model).
+Found by a model.
 
 **Symptom.** With `x 200 kHz` above `distance`, or the title `Unit: MHz`, 4 was saved as 4 channels. A redundant unit was refused.
 

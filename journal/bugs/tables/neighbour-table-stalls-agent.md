@@ -1,6 +1,6 @@
 # A neighbour's table stalled an agent
 
-Found by the `privacy` tester (a model).
+Found by a model.
 
 **Symptom.** An `allowed` constraint of 300,000 rows on a cell of 4,096 channels stopped the agent of that cell for about 30 s. So did 50,000 separations.
 

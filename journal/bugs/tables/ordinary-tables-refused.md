@@ -1,6 +1,6 @@
 # The checks for misread tables refused ordinary ones
 
-Found by the `clients3` tester (a model).
+Found by a model.
 
 **Symptom.** The note `900 MHz` after channel numbers, the cell `MAR-01` and the title `Cells,2` were refused. 0.5.0 read them rightly.
 

@@ -1,6 +1,6 @@
 # A past epoch had the frequencies of a later band plan
 
-Found by the `clients8` tester (a model).
+Found by a model.
 
 **Symptom.** After a plan with another origin, `export --epoch 1` gave 450.0125 MHz for a cell that had been told 409.0125 MHz. `get --epoch`, `diff` and the retunings did the same.
 

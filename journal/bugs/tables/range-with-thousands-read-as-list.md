@@ -1,6 +1,6 @@
 # `0-1,023` became three channels
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** It was saved as 0, 1 and 23.
 

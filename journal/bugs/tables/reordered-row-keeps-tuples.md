@@ -1,6 +1,6 @@
 # A row that swapped a rule's cells kept its tuples or direction
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** The rule's meaning was reversed without a message.
 

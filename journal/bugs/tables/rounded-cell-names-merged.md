@@ -1,6 +1,6 @@
 # Names that a spreadsheet rounded became one cell
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** Three cells named `4.60001E+14` were saved as one cell with three channels.
 

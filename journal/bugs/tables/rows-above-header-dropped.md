@@ -1,6 +1,6 @@
 # Entries above the header were dropped
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** A table that was sorted with its header lost two of three constraints, and was `solved`.
 

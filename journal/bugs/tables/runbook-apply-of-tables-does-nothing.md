@@ -1,6 +1,6 @@
 # `apply` of unchanged tables succeeded after a lossy restore
 
-Found by the `tools` tester (a model).
+Found by a model.
 
 **Symptom.** It printed "No change" and exited with 0, and the agent stayed without channels.
 

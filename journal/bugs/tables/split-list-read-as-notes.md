@@ -1,6 +1,6 @@
 # An unquoted list lost its last item to the next column
 
-Found by the `files` tester (a model).
+Found by a model.
 
 **Symptom.** `1 1; 2 2` in a semicolon table lost the forbidden pair (2, 2), and the operator was `solved` on it. A second frequency became an operator with standing consent.
 

@@ -1,6 +1,6 @@
 # Subtotal rows became cells
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** `Grand Count` was saved as a cell.
 

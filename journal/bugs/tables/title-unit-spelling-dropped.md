@@ -1,6 +1,6 @@
 # A unit in a title was dropped again in other spellings
 
-Found by the `search6` tester (a model).
+Found by a model.
 
 **Symptom.** Below a title with `Mc/s`, Japanese or Russian, or "All distances in MHz" above the notes, 2 MHz was saved as 2 channels.
 

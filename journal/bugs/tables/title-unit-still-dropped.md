@@ -1,6 +1,6 @@
 # A unit in a title was dropped in four layouts
 
-Found by the `tools5` tester (a model).
+Found by a model.
 
 **Symptom.** 2 was saved as 2 channels below "steps of 200 kHz", below a long title, in the first column, and beside an ignored column with a unit.
 

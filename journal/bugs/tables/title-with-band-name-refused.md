@@ -1,6 +1,6 @@
 # A title with "Hz" in a name was refused
 
-Found by the `tools5` tester (a model).
+Found by a model.
 
 **Symptom.** `GSM900MHz channel plan` and `HZ-Telecom sites` exited with 2. 0.5.0 read them.
 

@@ -1,6 +1,6 @@
 # A title's step was dropped unless it said "steps of"
 
-Found by the `tools6` tester (a model).
+Found by a model.
 
 **Symptom.** Below `Distance unit: 25 kHz`, a distance of 4 was saved as 4 channels of 12.5 kHz.
 

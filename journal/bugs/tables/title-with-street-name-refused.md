@@ -1,6 +1,6 @@
 # A name or a band in a Russian or Japanese title was refused
 
-Found by the `tools6` tester (a model).
+Found by a model.
 
 **Symptom.** `Сеть 400 МГц`, Herzen Street, and `Sites by C/S` exited with 2. 0.5.0 read them.
 

@@ -1,6 +1,6 @@
 # A row of units above the header was dropped
 
-Found by the `clients6` tester (a model).
+Found by a model.
 
 **Symptom.** 2 MHz was saved as 2 channels.
 

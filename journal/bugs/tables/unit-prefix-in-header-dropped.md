@@ -1,6 +1,6 @@
 # `kilo-hertz` in a header was read as Hz
 
-Found by the `clients4` tester (a model).
+Found by a model.
 
 **Symptom.** A separation of 100 kHz became one channel.
 

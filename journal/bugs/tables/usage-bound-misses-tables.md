@@ -1,6 +1,6 @@
 # A usage bound misses tables between cells with different lists
 
-Found by the `search4` tester (a model).
+Found by a model.
 
 **Symptom.** Seven cells that `forbidden` tables keep apart were still `pending` after 60 s under a `max_distinct` of 6, as on 0.5.0 (B6, P6). With equivalent separations they were refuted in 0.1 s.
 

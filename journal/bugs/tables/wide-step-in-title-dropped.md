@@ -1,6 +1,6 @@
 # A title's step above 25 MHz was dropped
 
-Found by the `tools7` tester (a model).
+Found by a model.
 
 **Symptom.** Under a plan of 5 MHz, a distance of 2 below `Distance unit: 40 MHz` was saved as 10 MHz.
 

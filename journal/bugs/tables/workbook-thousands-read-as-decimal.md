@@ -1,6 +1,6 @@
 # A workbook's 1600 was read as 1.6
 
-Found by the `clients2` tester (a model).
+Found by a model.
 
 **Symptom.** Under `--comma decimal`, a distance in the format `#,##0` became one channel.
 
