@@ -5,6 +5,7 @@ import pytest
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.wire.control import Vote
 from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
+from tests.support.losses import find_result
 
 OFFSET = {"type": "offset", "distance": 10, "direction": "below"}
 CONTRADICTION_THROUGH_F = {
@@ -183,3 +184,21 @@ def test_epoch_that_verifies_a_copied_end_has_the_same_result_after_a_crash():
     cooperative.stop_agent("a")
     cooperative.start_agent("a")
     assert cooperative.agents["a"].agent.get_result(expected.epoch) == expected
+
+
+def test_backup_from_before_a_copied_end_gives_no_other_result_for_the_epoch_that_verified_it():
+    cooperative = Cooperative(create_document("f", [1], "a"), create_document("a", [5], "f"))
+    cooperative.stop_agent("a")
+    freeze(cooperative, "f")
+    cooperative.confirm_document("f", create_document("f", [1]))
+    assert cooperative.wait_for_commit("f", 10)
+    cooperative.lose_disk("f")
+    cooperative.start_agent("a")
+    cooperative.run_for(15)  # The log drops the epochs that a has acknowledged.
+    backup = cooperative.take_backup("a")
+    cooperative.start_agent("f")
+    expected = cooperative.agents["a"].agent.get_result()
+    cooperative.restore_backup("a", backup)
+    cooperative.start_agent("a")
+    assert find_result(cooperative, "a", expected.epoch) in (expected, None)
+    assert cooperative.read_latest("a").status == "solved"

@@ -103,4 +103,5 @@ async def send_signed_request(
                 return Reply(401, {}, _UNPROVED_REFUSAL)
     raise UnverifiedServerError(
         f"the HTTP {response.status} response has no proof of the token, so it is from another program"
+        + " or from a release without this request" * (response.status == 404)
     )

@@ -82,8 +82,8 @@ class StoreRecovery:
         self._tracker.suspect_store(is_contradicted)
         self.open_gap(self._header.applied_epoch + 1)
 
-    def on_foreign_vote(self, epoch: int) -> None:
-        """The log from `epoch` on has a vote that this store lacks. It may have changed only links."""
+    def on_foreign_entry(self, epoch: int) -> None:
+        """The log from `epoch` on has a vote or a link that this store lacks. Only links may have changed."""
         if not self._committed.has_missed_entries:
             self._context.counters["rejoin_count"] += 1
             self._record_disclosure_loss()

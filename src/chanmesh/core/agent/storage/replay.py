@@ -118,7 +118,9 @@ class LogReplayer:
             if header.gap is None and not committed.is_in_force:
                 self._history.bounds.record_removal(entry.epoch)  # The missed epochs may include one.
         if not entry.votes.keys() <= committed.candidates.keys():
-            recovery.on_foreign_vote(header.applied_epoch + 1)
+            recovery.on_foreign_entry(header.applied_epoch + 1)
+        elif entry.verified_links and committed.is_in_force and self._has_foreign_digest(entry):
+            recovery.on_foreign_entry(entry.epoch)
         if not committed.has_missed_entries:
             self._apply_links(entry)
         moves: list[Move] = []
@@ -141,6 +143,11 @@ class LogReplayer:
         if header.gap is None or (committed.is_in_force and is_recorded and not update.is_diverged):
             self._record_result(self._build_result(entry.epoch, tuple(moves), entry.refuted_count))
         committed.close_epoch(entry.epoch)
+
+    def _has_foreign_digest(self, entry: LogEntry) -> bool:
+        """A later disk may have reported it, with a copied end that no log has. It gave other results."""
+        digests, verified = self._committed.link_digests, entry.verified_links.items()
+        return any(digest and digests.get(peer, digest) != digest for peer, digest in verified)
 
     def _apply_links(self, entry: LogEntry) -> None:
         committed = self._committed

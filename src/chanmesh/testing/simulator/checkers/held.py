@@ -35,12 +35,16 @@ def check_held_entries(history: History, epoch: Epoch, result: Result) -> Iterat
 def _list_independent_saves(snapshot: Snapshot, operator: str) -> Iterator[set[str]]:
     """Yield the entries of each save that shares none with another, and each of its acceptances alone."""
     saves, saved = snapshot.pending_saves[operator], snapshot.saved[operator].document
-    counts = Counter(chain(*saves))
-    for keys in saves:
-        if are_acceptances(keys, saved) and all(counts[key] == 1 for key in keys):
+    # The acceptance and the refusal of one constraint count as one entry.
+    merged = [{key.replace("declined.", "accepted.", 1) for key in keys} for keys in saves]
+    counts = Counter(chain(*merged))
+    for keys, entries in zip(saves, merged, strict=True):
+        if any(counts[each] > 1 for each in entries):
+            continue
+        if are_acceptances(keys, saved):
             names = sorted({key.partition(".")[2] for key in keys})
             yield from (keys & {f"accepted.{name}", f"declined.{name}"} for name in names)
-        elif all(counts[key] == 1 for key in keys):
+        else:
             yield keys
 
 
