@@ -32,6 +32,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Checking the promises from outside](decisions/fault-tests.md) | adopted |
 | [The cost of a frame](decisions/frames.md) | adopted |
 | [Workloads that are not planted](decisions/hard-regions.md) | adopted |
+| [A refuted save holds only itself](decisions/held-saves.md) | built |
 | [The runtime around the core](decisions/host-cost.md) | adopted |
 | [Checkers that follow from the clients and the faults](decisions/independent-checkers.md) | built |
 | [Three-transmitter products and a guard distance](decisions/intermodulation.md) | adopted |
@@ -97,11 +98,14 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [What the checkers excused before shared records](reviews/checker-exemptions-before-shared-records.md) | replaced by [the current list](checker-exemptions.md) |
 | [What the checkers excuse, and why](reviews/checker-exemptions.md) | current |
 | [The tests and checkers that changed for 0.6.0](reviews/checker-review-0.6.0.md) | recorded |
+| [The checkers that changed for 0.7.0](reviews/checker-review-0.7.0.md) | current up to ff982f5d, and up to 7300d371 for held saves |
 | [Review of the fault tests, checkers and models of 0.4.0](reviews/checker-review.md) | recorded |
 | [What the fixes of 0.6.0 cost](reviews/cost-of-the-0.6.0-fixes.md) | recorded |
 | [Review of the dependencies' contracts and of the defaults](reviews/dependency-review.md) | recorded |
 | [Design review](reviews/design-review.md) | recorded |
+| [A newcomer's trial of the architecture page](reviews/newcomer-trial.md) | done |
 | [Performance of release 0.2.0](reviews/performance-0.2.0.md) | recorded |
+| [The reproduction scripts against shared records and clearance](reviews/reproduction-scripts.md) | done, with two scripts that have no replacement as strict |
 | [Review of the tests that the recovery redesign deleted or rewrote](reviews/test-review-0.7.0.md) | done |
 | [Old failures that had no test](reviews/untraced-failures.md) | recorded |
 
@@ -209,6 +213,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A removed constraint bound again under its reused name](bugs/consent/removed-constraint-binds-again.md) | fixed |
 | [A restore bound a withdrawn consent again while the replacement was refuted](bugs/consent/repair-binds-withdrawn-consent.md) | partly fixed |
 | [A repeated withdrawal reported success while the consent still bound](bugs/consent/repeated-withdrawal-reports-success.md) | fixed |
+| [A backup of 0.5.0 that resumed unbound the terms that a neighbour had accepted](bugs/consent/resuming-backup-lacks-earlier-terms.md) | fixed |
 | [A returning neighbour undid a withdrawal](bugs/consent/returning-neighbour-undoes-withdrawal.md) | fixed |
 | [A second `apply` undid a withdrawal](bugs/consent/second-apply-revives-withdrawn-consent.md) | fixed |
 | [The seed check reported a withdrawal as a lost acceptance](bugs/consent/seed-check-reports-a-pending-withdrawal.md) | fixed |
@@ -447,6 +452,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A shared cell did not regain its channel](bugs/recovery/lost-disk-retunes-shared-cell.md) | fixed |
 | [An intact store reported a lost revision after its neighbour lost a disk](bugs/recovery/lost-link-shows-false-loss.md) | partly fixed |
 | [A past epoch changes from `incomplete` to `solved`](bugs/recovery/lost-listing-changes-past-epoch.md) | open |
+| [The mirror lacked an acknowledged revision, or the current certificate](bugs/recovery/mirror-lags-behind-acknowledgement.md) | fixed |
 | [After a restore by 0.6.0, a leader of 0.5.0 kept a revoked member in force](bugs/recovery/mixed-restore-keeps-revoked-member.md) | fixed |
 | [An edit stalls a cold solve if an agent is upgraded before the coordinator](bugs/recovery/mixed-versions-stall-cold-solve.md) | fixed |
 | [`unshare` and `revert` failed while the agent still ran 0.5.0](bugs/recovery/new-commands-fail-on-running-old-agent.md) | fixed |
@@ -502,8 +508,10 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [An agent whose key was replaced confirmed a lock](bugs/recovery/replaced-key-acknowledges-lock.md) | fixed |
 | [An agent with a failing disk took a replaced key for a revocation](bugs/recovery/replaced-key-told-revoked-on-full-disk.md) | fixed |
 | [A replacement before the first session skipped the guard](bugs/recovery/replacement-before-session-skips-guard.md) | fixed |
+| [A replacement without the key moved a cell onto an offline neighbour's channel](bugs/recovery/replacement-drops-offline-acceptance.md) | fixed |
 | [A replacement forgot the terms of an older revision that came into force first](bugs/recovery/replacement-forgets-regained-terms.md) | fixed |
 | [A returned registry asked for a replacement again](bugs/recovery/replacement-undated-beside-returned-registry.md) | fixed |
+| [A replacement undid a withdrawal without asking](bugs/recovery/replacement-undoes-withdrawal-of-old-store.md) | fixed |
 | [A restarted agent with a replaced key confirms a lock](bugs/recovery/restarted-replaced-key-acknowledges-lock.md) | open |
 | [One flipped bit in a backup made two neighbours `solved` on one channel](bugs/recovery/restore-accepts-flipped-bit.md) | fixed |
 | [`restore --force` of a truncated backup destroyed a good store](bugs/recovery/restore-accepts-truncated-backup.md) | fixed |
