@@ -1,14 +1,15 @@
 # The reproduction scripts against shared records and clearance
 
-Status: done, with two scripts that have no replacement as strict. The judgements are model-labelled, by a model that wrote neither redesign.
+Status: done, with two scripts that have no replacement as strict. The judgements are model-labelled, by a tester that wrote neither redesign.
 
-Two sets of scripts each showed one bug on real processes: 139 outside this repository, and 170 in `scripts/reproductions/history`. They were
+Two sets of scripts each showed one bug on real processes: 139 in `../shared/bugs`, and 170 in `scripts/reproductions/history`. They were
 run once against the redesigned code, up to nine at a time on three cores. A script that stopped before its check was copied, adapted just enough to reach
 that check, and run again. The two scripts of `search/` that the stress test of 0.6.0 names, and those in `stress/`, were not run.
+The shared scripts outside `search/` were run again after the fixes below, with held saves. The project's own were run only before held saves.
 
 | Set | ok unchanged | Replaced | No replacement as strict |
 | --- | ---: | ---: | ---: |
-| Outside this repository, 137 run | 113 | 22 | 2 |
+| `../shared/bugs`, 137 run | 111 | 24 | 2 |
 
 Of the project's own 170, 135 were ok at once, 2 showed regressions, and 13 were ok after an adaptation. The other 20 expect what the redesign
 refuses or excludes. Only the shared helper that starts `watch` and the one that upgrades were changed for that first run.
@@ -50,7 +51,9 @@ Each adapted copy was ok. The tests are below `tests/`.
 | `clients/watch-goes-back-after-failure` | The same. | Kills `watch` after the failure. | `product/test_watch.py::test_cell_of_a_failed_run_is_listed_until_it_is_confirmed`, `product/test_watch.py::test_restart_goes_straight_to_the_latest_channels` |
 | `clients/history-lost-by-others-refutations` | `watch --exec` needs `--confirm`. A command gets no catch-up. | Expects every change from `watch --after`, and only the latest at the command. | `core/test_verdict_history.py::test_every_epoch_keeps_its_result_through_many_refutations_and_a_restart`, `product/test_feeds.py::test_state_file_resumes_the_printed_changes_across_restarts` |
 | `clients/withdrawal-not-in-force-exits-0` | It waits for the move that a withdrawal now blocks. | Expects the warning, and that the cell stays. | `product/test_write_guards.py::test_withdrawal_behind_a_refuted_revision_exits_with_4`, `core/test_pinned_withdrawals.py::test_change_that_needs_the_cell_is_blocked_until_the_withdrawal_commits` |
-| `core/mirrored-withdrawal-not-reported` | The same. | The same. | `product/test_write_guards.py::test_withdrawal_behind_a_refuted_revision_exits_with_4` |
+| `core/mirrored-withdrawal-not-reported` | The same, and an independent withdrawal now comes into force beside a refuted save. | The same, and the refuted save edits that constraint. | `product/test_write_guards.py::test_withdrawal_behind_a_refuted_revision_exits_with_4` |
+| `core/listing-hides-binding-terms` | An independent acceptance now comes into force beside a refuted save. | The acceptance is part of the refuted save. | `product/test_binding_listings.py::test_both_ends_list_the_terms_that_bind_behind_a_refuted_acceptance` |
+| `core/revert-saves-refuted-deferral` | `BUG`: it expects that an independent save stays out of force beside a refuted one. | Expects only that the refuted constraint is in neither document in force. | `core/test_completion.py::test_document_in_force_lacks_only_the_refuted_deferred_constraint` |
 | `files/validate-false-contradiction` | A bare distance beside frequencies is refused. | The column is `distance (channels)`. | `product/test_validate_without_plan.py::test_assumed_unit_causes_no_contradiction` |
 | `privacy/malformed-what-if-frame-crashes-core` | It announces protocol 5, and an old peer is refused. | Announces protocol 7. | `core/test_malformed_attempts.py::test_frame_with_impossible_initiators_does_not_stop_its_receiver` |
 | `tools/copied-registry-accepts-used-token` | It waits for the deleted file `last-epoch`. Behind that was regression 1. | Does not wait for that file. | `coordinator/test_enrolment.py::test_copied_directory_refuses_a_used_token` |
