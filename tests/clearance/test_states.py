@@ -171,6 +171,36 @@ def test_new_cell_waits_for_a_constraint_that_is_only_saved():
     assert (cooperative.list_refuted(), cooperative.get_cell("a").state) == ("a", "needs_consent")
 
 
+def test_new_cell_waits_for_a_held_acceptance():
+    documents = create_cell_document("a", [2], current=None), create_cell_document("b", [2], differs_from="a")
+    cooperative = RadioCooperative(*documents, a="absent")
+    ((name, constraint),) = documents[1]["constraints"].items()
+    cooperative.patch_document("a", {"accepted": {f"b/{name}": constraint | {"cells": ["x", "b/x"]}}})
+    cooperative.run_for(5)
+    cell = cooperative.get_cell("a")
+    assert (cell.may_transmit, cell.waiting_for) == (False, (Blocker("b", "x", f"b/{name}", "saved_entry"),))
+    cooperative.set_client("a", "whole")
+    cooperative.run_for(5)
+    assert cooperative.get_air().get("a") is None
+    assert cooperative.list_air_violations() == []
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(5)
+    assert cooperative.get_air() == {"a": 2, "b": 3}
+
+
+def test_new_cell_waits_for_a_held_rule():
+    cooperative = RadioCooperative(create_cell_document("a", [7], current=None), a="absent")
+    add_free_cell(cooperative, "a")
+    cooperative.patch_document("a", {"rules": {"r": create_separation("x", "free")}})
+    cooperative.run_for(5)
+    cell = cooperative.get_cell("a")
+    assert (cell.may_transmit, cell.waiting_for) == (False, (Blocker("a", "x", "r", "saved_entry"),))
+    assert cooperative.get_clearance("a").get_status().cells["free"].may_transmit
+    cooperative.patch_document("a", {"rules": {"r": None}})
+    cooperative.run_for(5)
+    assert cooperative.get_cell("a").may_transmit
+
+
 def test_cell_without_consent_releases_an_earlier_target_by_going_off():
     document = create_cell_document("a", [1], differs_from="b", current=None)
     cooperative = RadioCooperative(document, create_cell_document("b", [2]), a="absent")

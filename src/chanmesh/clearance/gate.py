@@ -8,6 +8,7 @@ from chanmesh.clearance.blockers import BlockerTable
 from chanmesh.clearance.groups import Groups, list_couplings
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.rows import Stage
+from chanmesh.clearance.saved_entries import SavedEntries
 from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.model.clearance import Blocker, CellState, CellStatus
 from chanmesh.model.window import Window, parse_window
@@ -31,6 +32,7 @@ class Gate:
         self._view = view
         self._cells = cells
         self._blockers = blockers
+        self._saved_entries = SavedEntries()
         self._wall_clock = wall_clock
         self._change_count = -1
         self.stale: dict[str, set[int] | None] = {}
@@ -49,6 +51,8 @@ class Gate:
             removed = (each for row in cells.rows.values() for each in row.couplings)
             couplings = chain(list_couplings(cells.state.document), removed)
             self.groups = Groups(targets, self.stale, couplings, cells.header.mode == "whole")
+        if any(row.is_new for row in cells.rows.values()):
+            self._saved_entries.compare_documents(cells.state.document, self._view.saved_document)
         self._openings, wall_time, boundary = {}, self._wall_clock(), inf
         for cell in self.stale:  # A cell that is off may start at any time.
             if (window := get_window(self._view, cells, cell)) is None or cells.rows[cell].is_forced:
@@ -75,8 +79,15 @@ class Gate:
     def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:
         if self._has_withdrawn_target(cell):
             return {self._view.operator: {Blocker(self._view.operator, cell, "", "band_plan")}}
-        is_exempt = self._cells.rows[cell].is_forced or cell not in self._cells.state.targets
-        return {} if is_exempt else self._blockers.by_cell.get(cell, {})
+        row = self._cells.rows[cell]
+        if row.is_forced or cell not in self._cells.state.targets:
+            return {}
+        blockers = self._blockers.by_cell.get(cell, {})
+        if not row.is_new or (saved := self._saved_entries.by_cell.get(cell)) is None:
+            return blockers
+        return blockers | {
+            operator: each.union(blockers.get(operator, ())) for operator, each in saved.items()
+        }
 
     def _iterate_blockers(self, cell: str) -> Iterator[Blocker]:
         return chain.from_iterable(self._get_blockers_by_peer(cell).values())
@@ -90,13 +101,13 @@ class Gate:
         return self._view.is_current and self._unready.isdisjoint(self.get_group(cell))
 
     def list_held_cells(self) -> list[str]:
-        """Return the cells that lack consent and claim an old channel. Only going off can release it."""
+        """Return the new cells that may not start and claim an old channel. Only going off releases it."""
         return [
             cell
             for cell in self.stale
             if self._cells.rows[cell].is_new
             and not self._is_occupied(cell)
-            and any(each.cause == "consent" for each in self._iterate_blockers(cell))
+            and any(each.cause in ("consent", "saved_entry") for each in self._iterate_blockers(cell))
         ]
 
     def find_edges(self, group: frozenset[str]) -> frozenset[Edge]:

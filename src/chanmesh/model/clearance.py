@@ -25,10 +25,12 @@ class Blocker(Struct, frozen=True, order=True):
     cell: str
     constraint: str = ""
     """A neighbour's constraint is named "operator/name". Empty for an own cell or an unverified link."""
-    cause: Literal["channel", "no_report", "consent", "own_cell", "band_plan"] = "channel"
+    cause: Literal["channel", "no_report", "consent", "saved_entry", "own_cell", "band_plan"] = "channel"
     """channel: `cell` may still be on a conflicting channel.
     no_report: `operator` has not said which channels `cell` may be on.
     consent: `constraint` is unbound, and the waiting cell has never been on the air.
+    saved_entry: `constraint` is a saved rule or acceptance that is not in force, and names the waiting cell,
+        which has never been on the air.
     own_cell: both cells must retune in one run, and `cell` is not ready.
     band_plan: `cell` is the waiting cell itself, and the band plan lacks its target.
     """

@@ -24,6 +24,7 @@ _BLOCKER_FORMATS = {
     "channel": "{0.operator}/{0.cell}",
     "no_report": "a report from {0.operator}",
     "consent": "consent of {0.operator} to {0.constraint}",
+    "saved_entry": "{0.constraint} to come into force",
     "own_cell": "your cell {0.cell}",
     "band_plan": "a target inside the band plan",
 }

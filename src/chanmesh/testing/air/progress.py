@@ -54,16 +54,30 @@ def _is_on_cycle(start: Cell, possible: Channels, whole: set[str], timeline: Tim
     return False
 
 
-def _find_unbound_cells(log: AirLog, relations: EpochRelations, time: float) -> set[Cell]:
-    """Return the cells on which the document in force, or that saved at `time`, has an unbound constraint."""
+def _find_unbound_cells(log: AirLog, timeline: Timeline, index: int, time: float) -> set[Cell]:
+    """Return the cells of the relations that epoch `index` does not enforce.
+
+    Those are the unbound constraints in force, and the constraints, rules and acceptances saved at `time`.
+    """
+    relations = timeline.relations[index]
     bound = {key for key, each in relations.constraints.items() if each.removed_at is None}
-    return relations.unbound_cells.union(
-        (operator, constraint["cells"][0])
-        for operator, saves in log.saves.items()
-        for document in [document for saved_at, document in saves if saved_at <= time][-1:]
-        for name, constraint in document.get("constraints", {}).items()
-        if (operator, name, get_terms(constraint)) not in bound
-    )
+    cells = set(relations.unbound_cells)
+    for operator, saves in log.saves.items():
+        saved = next((document for saved_at, document in reversed(saves) if saved_at <= time), {})
+        in_force = timeline.epochs[index].documents.get(operator, {})
+        cells.update(
+            (operator, constraint["cells"][0])
+            for name, constraint in saved.get("constraints", {}).items()
+            if (operator, name, get_terms(constraint)) not in bound
+        )
+        cells.update(
+            (operator, cell)
+            for section in ("rules", "accepted")
+            for name, entry in saved.get(section, {}).items()
+            if in_force.get(section, {}).get(name) != entry
+            for cell in entry["cells"]
+        )
+    return cells
 
 
 def _find_renamed_cells(timeline: Timeline) -> set[Cell]:
@@ -146,7 +160,7 @@ class StopChecker:
             cell not in timeline.epochs[index].targets
             or (
                 cell not in self._confirmed
-                and cell in _find_unbound_cells(self._log, timeline.relations[index], order.time)
+                and cell in _find_unbound_cells(self._log, timeline, index, order.time)
             )
             or _is_on_cycle(cell, possible, whole, timeline, index)
             for index in range(timeline.get_index(order.epoch), timeline.get_index_at(order.time) + 1)
@@ -155,7 +169,7 @@ class StopChecker:
 
 def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
     """Return the cells that lack consent, and that their agents' stores have never seen on the air."""
-    held = _find_unbound_cells(log, timeline.relations[-1], inf)
+    held = _find_unbound_cells(log, timeline, -1, inf)
     loss_times = {operator: time for time, operator in sorted(log.losses)}
     renamed = _find_renamed_cells(timeline)
     for event in log.events:

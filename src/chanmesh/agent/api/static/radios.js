@@ -12,6 +12,7 @@ const BLOCKER_TEXTS = {
   channel: ({ operator, cell }) => `${operator}/${cell}`,
   no_report: ({ operator }) => `a report from ${operator}`,
   consent: ({ operator, constraint }) => `consent of ${operator} to ${constraint}`,
+  saved_entry: ({ constraint }) => `${constraint} to come into force`,
   own_cell: ({ cell }) => `your cell ${cell}`,
   band_plan: () => "a target inside the band plan",
 };
@@ -80,7 +81,8 @@ function createOnAir(cell, plan) {
   if (cell.state === "unknown") return createText("unknown", "value");
   // A failed run may have moved the radio.
   const channels = new Set([cell.on_air, ...(cell.state === "failed" ? cell.claims : [])]);
-  return [...channels].map((channel) => formatPosition(channel, plan)).join(" or ");
+  const values = [...channels].map((channel) => createText(formatPosition(channel, plan), "value"));
+  return createElement("span", "", ...values.flatMap((value) => [" or ", value]).slice(1));
 }
 
 function createState(cell) {
