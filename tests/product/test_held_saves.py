@@ -102,6 +102,7 @@ def test_locked_cell_keeps_no_other_cell_on_a_withdrawn_channel(live, shared_wit
     poll_until(lambda: hub.get_result().channels == {"H02": 4, "H06": 11, "H17": 12})
     output = hub.run_command("get --wait", exit_code=3 if shared_with else 5)
     assert "Still on a channel that the band plan has withdrawn: H02." in output
+    assert "chanmesh revert" not in output
     hub.run_command("unlock H02 --wait")
     poll_until(lambda: hub.get_result().assignment == {"H02": 10, "H06": 11, "H17": 12})
 

@@ -171,7 +171,7 @@ async def print_pending_protections(client: AgentClient) -> bool:
     for sentence in status.pending_protections:
         print_line(sentence, is_error=True)
     if status.pending_protections and status.state in ("refuted", "blocked", "cancelled"):
-        remedy = "Correct it, or run `chanmesh revert` and repeat the withdrawal."
+        remedy = "Correct it, or run `chanmesh revert` and repeat the decisions that you still need."
         print_line(f"Revision {status.saved_revision} is {status.state}. {remedy}", is_error=True)
     return bool(status.pending_protections)
 

@@ -103,7 +103,8 @@ def _describe_verdict(result: Result) -> str:
     summary = f"Epoch {result.epoch}, revision {result.revision}: {result.status}."
     if result.status == "unsatisfiable":
         changes = "held changes" if result.held else "change"
-        undo = f", or `chanmesh revert` to withdraw the {changes}" if result.in_force else ""
+        can_revert = result.in_force and (result.held or result.in_force.revision != result.revision)
+        undo = f", or `chanmesh revert` to withdraw the {changes}" if can_revert else ""
         return f"{summary} Run `chanmesh explain` to see why{undo}."
     if result.held and result.refuted_count:
         return f"{summary} There is no room for what you accepted; `chanmesh explain` shows why."

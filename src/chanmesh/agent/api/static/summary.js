@@ -89,6 +89,7 @@ export function renderSummary({ status, result, radios, isStale }, session) {
   const verdict = result?.status ?? (status.last_known ? "unconfirmed" : "unknown");
   const assigned = result?.held ? status.solved_revision : result?.revision;
   const revisionInForce = result?.assignment ? assigned : result?.in_force?.revision;
+  const canRevert = result?.held || (result?.in_force && result.in_force.revision !== status.saved_revision);
   const meaning = AGENT_STATES[status.state].replaceAll("`", "");
   const notes = isStale
     ? ["No channels are shown, because they may have changed. The rest of this page may be out of date."]
@@ -103,6 +104,6 @@ export function renderSummary({ status, result, radios, isStale }, session) {
       isStale ? ["Agent", "no answer"] : ["Agent", status.state, "", meaning],
     ]),
     ...notes.filter(Boolean).map((note) => createNote(note, "warning")),
-    (result?.in_force || result?.held) && createRevertButton(session, status),
+    canRevert && createRevertButton(session, status),
   );
 }
