@@ -42,6 +42,20 @@ def operators(live):
     return alder, birch
 
 
+def test_short_cell_name_is_not_wrapped_beside_long_states(browser, operators):
+    alder, _ = operators
+    alder.run_command("add cell harbour --channels 36048 --wait")
+    open_page(browser, alder)
+    wait_for_text(browser, "#radios", "harbour")
+    for width in (900, 1200):
+        set_width(browser, width)
+        line_count = browser.execute_script("""
+            const range = document.createRange();
+            range.selectNodeContents(document.querySelector("#radios td"));
+            return range.getClientRects().length""")
+        assert (line_count, find_clipped_texts(browser)) == (1, [])
+
+
 def test_cell_can_be_confirmed_once_its_neighbour_has_left_the_channel(browser, operators):
     alder, birch = operators
     open_page(browser, alder)
