@@ -53,6 +53,14 @@ class Proof:
                 del self.snapshots[next(iter(self.snapshots))]
 
 
+def _is_in_index(proof: Proof, index: DeclarationIndex | None) -> bool:
+    if index is None:
+        return False
+    if index not in proof.containment:
+        proof.containment[index] = proof.core.is_contained_in(index)
+    return proof.containment[index]
+
+
 class Auditor:
     def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
         self._context = context
@@ -185,15 +193,17 @@ class Auditor:
         committed, candidates = self._context.committed, self._context.committed.candidates.values()
         pending = (*(each.revision for each in candidates), *self._attempts.list_revisions())
         revisions = dict.fromkeys((self._base_revision, *pending, self._context.revisions.saved))
+        reported = self._list_reported()
+        indexes = {each: self._find_index(each) for each in revisions} if reported else {}
         return tuple(
             ProofReport(
                 proof.attempt.number,
-                tuple(each for each in revisions if self._is_contained(proof, each)),
+                tuple(each for each, index in indexes.items() if _is_in_index(proof, index)),
                 proof.empty_nogood_id is not None,
                 proof.result,
                 committed.restrictions.plan is not None,  # The rules of the core may be about a private cell.
             )
-            for proof in self._list_reported()
+            for proof in reported
         )
 
     def _list_reported(self) -> list[Proof]:
@@ -203,13 +213,11 @@ class Auditor:
         return self._list_proofs_against(self._context.revisions.saved)
 
     def _list_proofs_against(self, revision: Revision) -> list[Proof]:
-        committed = self._context.committed
-        return [
-            proof
-            for proof in self._list_reported()
-            if not (committed.header.state_epoch and self._is_contained(proof, self._base_revision))
-            and self._is_contained(proof, revision)
-        ]
+        if not (reported := self._list_reported()):
+            return []
+        base = self._find_index(self._base_revision) if self._context.committed.header.state_epoch else None
+        index = self._find_index(revision)
+        return [proof for proof in reported if not _is_in_index(proof, base) and _is_in_index(proof, index)]
 
     def is_owned(self, proof: Proof) -> bool:
         return proof in self._list_owned()
@@ -231,6 +239,8 @@ class Auditor:
 
     def _find_index(self, revision: Revision) -> DeclarationIndex | None:
         committed = self._context.committed
+        if not revision.number:
+            return None
         if revision == committed.header.in_force and not committed.is_in_force:
             # Without its private channels, the member can stay only at the recorded part of that revision.
             return committed.find_recorded_index()
@@ -239,11 +249,7 @@ class Auditor:
         return committed.get_index(revision)
 
     def _is_contained(self, proof: Proof, revision: Revision) -> bool:
-        if not revision.number or (index := self._find_index(revision)) is None:
-            return False
-        if index not in proof.containment:
-            proof.containment[index] = proof.core.is_contained_in(index)
-        return proof.containment[index]
+        return _is_in_index(proof, self._find_index(revision))
 
     def list_owned_notices(self) -> list[ProofNotice]:
         """Return the accepted proofs that this operator's saved revision fails alone."""

@@ -15,24 +15,30 @@ from chanmesh.search.interface import BoundConstraint
 from chanmesh.wire.declaration import Declaration
 
 
-def _map_terms(index: DeclarationIndex, peer: str, other: Declaration) -> dict[Hashable, BoundConstraint]:
+def _map_terms(own: Declaration, peer: str, other: Declaration) -> dict[Hashable, BoundConstraint]:
     """The keys have the own cell first, so they do not depend on who declares the terms."""
     return {
         get_terms(each.constraint if each.is_own else mirror_constraint(each.constraint, peer)): each
-        for each in bind_constraints(index.get_declaration(peer), other)
+        for each in bind_constraints(own, other)
     }
 
 
 class Protection(NamedTuple):
-    """The terms on the link to `peer` that the saved revision keeps, each with its constraint in force."""
+    """A link to `peer` whose own declaration the saved revision changes."""
 
     peer: str
-    declaration: Declaration
-    terms: dict[Hashable, BoundConstraint]
+    peer_declaration: Declaration
+    in_force: Declaration
+    saved: Declaration
 
     def list_lost(self, index: DeclarationIndex) -> list[BoundConstraint]:
-        bound = _map_terms(index, self.peer, self.declaration)
-        return [each for key, each in self.terms.items() if key not in bound]
+        """Return the constraints in force whose terms the saved revision keeps, and `index` does not."""
+        if (own := index.get_declaration(self.peer)) in (self.saved, self.in_force):
+            return []
+        old, new, bound = (
+            _map_terms(each, self.peer, self.peer_declaration) for each in (self.in_force, self.saved, own)
+        )
+        return [each for key, each in old.items() if key in new and key not in bound]
 
 
 def iterate_protections(
@@ -40,6 +46,4 @@ def iterate_protections(
 ) -> Iterator[Protection]:
     for peer in filter(links.__contains__, saved.find_changed_peers(in_force)):
         other = links[peer].peer.declaration
-        old, new = (_map_terms(index, peer, other) for index in (in_force, saved))
-        if terms := {key: each for key, each in old.items() if key in new}:
-            yield Protection(peer, other, terms)
+        yield Protection(peer, other, in_force.get_declaration(peer), saved.get_declaration(peer))
