@@ -146,6 +146,32 @@ def test_a_hub_cell_in_a_cluster_releases_its_many_sparse_neighbours_and_invites
     assert solve_blocked_town(0, blocker_count=10) == (10, 10)
 
 
+def test_a_hub_cell_releases_all_its_frozen_edges_with_the_first():
+    instance = build_blocked_town(blocker_count=10, blocker_neighbour_count=0)
+    for _ in range(4):
+        instance.add_cell((70,), [9])  # The hub's cell is at index 9, and never conflicts with channel 70.
+    network = instance.start_network(0, has_current=True)
+    assert assert_central_verdict(network, 60.0) == "solved"
+    assert network.get_total("released_edge_count") == 14
+
+
+def test_a_cluster_ignores_a_neighbour_that_a_separate_region_is_searching():
+    instance = Instance()
+    open_town = instance.add_clique(12, range(11))
+    town = instance.add_clique(12, range(20, 32))
+    blocker = instance.add_cell((31,), town[:2])
+    instance.edges += [(blocker, cell, {"type": "separation", "distance": 22}) for cell in open_town]
+    for cell in town[2:]:
+        instance.domains[cell] = range(20, 31)  # One of the first two cells needs channel 31.
+    options = replace(OPTIONS, regions=replace(OPTIONS.regions, heavy_weight=1e9))
+    network = instance.start_network(0, options, has_current=True)
+    members, plans = record_regions(network)
+    assert network.run(20.0) == "timeout"
+    results = [members[each.region] for each in plans.values() if each.phase is Phase.ADOPT]
+    assert set(town) in results
+    assert network.get_total("released_edge_count") == 0
+
+
 def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
     instance = Instance()
     first, second = instance.add_partite_graph(4, 4), instance.add_partite_graph(4, 4)

@@ -32,11 +32,16 @@ class Boundary:
             for index in heavy_edges
             if index not in self.released_edges
         }
-        for index, count in counts.items():
-            if is_cluster and count > _INVITATION_WAVE_COUNT and not self._has_offline_cell(index):
+        if is_cluster:
+            self.release_edges(index for index, count in counts.items() if count > _INVITATION_WAVE_COUNT)
+        return [cell for index in counts for cell in self._edges[index].neighbours]
+
+    def release_edges(self, edge_indices: Iterable[int]) -> None:
+        """Release those of `edge_indices` that have no cell of an offline operator."""
+        for index in edge_indices:
+            if index not in self.released_edges and not self._has_offline_cell(index):
                 self.released_edges.add(index)
                 self._scope.counters["released_edge_count"] += 1
-        return [cell for index in counts for cell in self._edges[index].neighbours]
 
     def _has_offline_cell(self, edge_index: int) -> bool:
         offline = self._scope.context.offline

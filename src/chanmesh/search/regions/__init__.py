@@ -11,6 +11,7 @@ A *cluster* is a region whose members have many relations with each other, such 
 into other clusters. Instead it may release a frozen edge (`local_search.boundary`), and leave that conflict
 to the other end. A cell does so in at most `max_release_count` results. Its later regions are no clusters:
 they release nothing and grow without that restriction, so one region ends up with all of a contradiction.
+A cluster also ignores its *pending* neighbours, whose candidates a separate region is about to replace.
 
 Regions only add implied nogoods and suggest values. Nothing of them is stored, and any of it may be lost.
 """
