@@ -159,10 +159,10 @@ def test_a_cluster_ignores_a_neighbour_that_a_separate_region_is_searching():
     instance = Instance()
     open_town = instance.add_clique(12, range(11))
     town = instance.add_clique(12, range(20, 32))
-    blocker = instance.add_cell((31,), town[:2])
+    blocker = instance.add_cell((31,), town[:1])
     instance.edges += [(blocker, cell, {"type": "separation", "distance": 22}) for cell in open_town]
-    for cell in town[2:]:
-        instance.domains[cell] = range(20, 31)  # One of the first two cells needs channel 31.
+    for cell in town[1:]:
+        instance.domains[cell] = range(20, 31)  # The first cell therefore needs channel 31.
     options = replace(OPTIONS, regions=replace(OPTIONS.regions, heavy_weight=1e9))
     network = instance.start_network(0, options, has_current=True)
     members, plans = record_regions(network)
