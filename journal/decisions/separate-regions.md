@@ -1,6 +1,6 @@
 # Separate regions, and a boundary that cannot block one
 
-Status: built. Regions stay separate, but crowded networks still miss ten minutes on the 4 to 9 cores that were measured.
+Status: built. Two first nights of 20,000 operators took 51 and 253 s on 32 cores. Linked towns can still merge, and were not run at full size.
 
 This continues [search-regions](search-regions.md) and [on-air-towns](on-air-towns.md).
 
@@ -80,7 +80,7 @@ each two. Runs marked * shared those cores with tests or simulations.
 - **Support without an exception for duplex pairs** slowed `celar-graph03` from 11 to 18 s to 15 to 26 s (simulated, four seeds), because a member whose partner is frozen cannot move.
 - Not built: a split of a region that has merged. A region knows no cut of its graph, and members that are cut off from the root wait three timeouts.
 
-## Results
+## Results of the first rules
 
 Real processes under the reference WAN, on a machine that other work kept busy, partly on the same cores. Each figure is one run, and the matrix verified every solution.
 Seeds 1, 71 and 81 were seen while the rules changed, and 82 to 84 were not. In the rows with 4 cores, both versions ran at the same time.
@@ -135,18 +135,113 @@ Other inputs, in simulated seconds from `tests/support/search_network.py`, which
 `private-sites`, and 92.2% in both versions for `private-tables`. A follower decoded 118 values of `private-graph` against 122. A longer search shows more, so the two slower rows above
 showed about 10% more channels.
 
+## The second set of rules
+
+The first rules beat 0.6.0 on no unseen seed. Below, *0.6.0* is the present code with the regions of 0.6.0, and *prototype* is that with the study's first patch.
+All versions therefore have the same protocol, store and index of watched peers.
+
+### The trace
+
+In `tests/support/search_network.py`, CaDiCaL checked each region with its frozen cells every 5 or 10 simulated seconds, outside the agents.
+
+| Input | Finding under the first rules |
+| --- | --- |
+| `linked-sectors`, seed 83 | At about wave 7, five of seven regions were unsatisfiable. Their frozen neighbours in other towns were members of regions, so those candidates were arbitrary. |
+| `hubs-shadowing`, seed 84 | Two of four towns were unsatisfiable at wave 9. On real processes, two towns had ended only at wave 43, with a released conflict. |
+| District of `firstnight-sectors`, seed 83 | One town was unsatisfiable from wave 3, and the run ended at 52 s after four releases. With rules 1 and 2 below it was solved at wave 6, and left one conflict. |
+| The weights | A tuple's weight is capped in its rate: about 10 at wave 8 and 40 at wave 15, whether or not the region is satisfiable. A threshold of 400 is therefore met only after 30 to 40 waves. |
+| A hub's cell, with a threshold of 40 | It released its edges one channel at a time, and its town was still unsatisfiable at wave 28. |
+
+**Wrong guess: the heaviest frozen tuple, relative to the heaviest inner one, identifies an unsatisfiable region.** At waves 8 to 15 the ranges overlap: 0.4 to 0.85 against 0.3 to 0.9.
+
+### The changes
+
+1. **A cluster ignores its pending neighbours,** as the prototype did. That had failed while backtracking took results apart.
+2. **A cell with under 12 constraints needs no support** if it is retuned or the region is no cluster.
+3. **The threshold starts at 40,** not 400.
+4. **A hub's cell releases all its frozen edges with the first.**
+5. **A neighbour that a cluster has solved is never pending,** and a repair ignores the unsolved ones too.
+
+Simulated without spaces, one run each, on inputs that were used for tuning. The figures are simulated seconds, thousands of frames and CPU seconds.
+Rules 1 and 2 were measured only together, and so were 4 and 5. A dash was not run to its end. These runs did not use the independent checker.
+
+| Version | Three linked `sectors` towns | District of `firstnight-sectors` | `hubs-shadowing` | `linked-sectors` |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | - | 50, 1,305, 192 | - | - |
+| Prototype | 38, 698, 115 | 37, 949, 190 | - | - |
+| First rules | 59, 934, 167 | 52, 1,011, 190 | - | - |
+| With 1 and 2 | 44, 681, 124 | - | - | - |
+| With 1 to 3 | 31, 401, 77 | 34, 750, 121 | Two towns open at 30 s | - |
+| That with a threshold of 8 | - | - | 52, 1,210, 239 | - |
+| **With 1 to 5** | - | 32, 720, 122 | 46, 1,116, 196 | **Undecided at 100 s** |
+| That with a threshold of 15 | - | - | 59, 1,263, 218 | Undecided at 100 s |
+
+In `linked-sectors`, each town had a result by 46 s. Then a cell reached `max_release_count`, and five towns merged.
+
+### What failed in this round
+
+| Variant | Result |
+| --- | --- |
+| `max_release_count` of 4 | `linked-sectors` took 143 s, and was undecided at 150 s with another seed. A contradiction over two clusters took 205, 25 and 155 s. |
+| A tenfold threshold for a cell's second release | That contradiction took 151, 25 and 140 s. |
+| Neither (chosen) | It takes 55, 25 and 64 s, against 55, 23 and 151 s with the first rules, and 20, 30 and over 300 s with 0.6.0. These runs have the test's small lanes and spaces. |
+| For `small-operators`: one wave for each step of the reach; regions for conflicts with members | No change from 10.7 s, in the mean of eight seeds. 0.6.0 took 9.9 s. |
+| The same: no support while a region's mean degree is under 4 | 10.1 s, and 10.5 s if that applies from 8 cells on. That is within the noise, so it was removed. |
+
+### Unseen seeds
+
+Real processes under the reference WAN on a quiet 32-core machine, one run each, verified. The four versions ran at the same time, on 8 cores each.
+In the first row the virtual CPUs waited for their host for 5% of their time.
+
+| Input | 0.6.0 | Prototype | First rules | Now |
+| --- | --- | --- | --- | --- |
+| District of `firstnight-disk`, seed 101 | >140 s | >140 s | >140 s | **>140 s**, with two towns open after 72 and 76 waves |
+| `linked-disk`, 1,000 operators, seed 102 | >140 s | >140 s | >140 s | 99 s, 584 CPU s |
+| `hubs-sectors`, 1,000 operators, seed 103 | >120 s | 112 s, 663 CPU s | >120 s | 101 s, 439 CPU s |
+
+At 20,000 operators on all 32 cores, with the present rules only:
+
+| Input | Seconds | CPU s | Retuned; lower bound | Towns |
+| --- | --- | --- | --- | --- |
+| `firstnight-disk`, seed 104 | 253 | 4,319 | 1,236; 710 | Seven full towns took 9 to 47 waves, and ended by 68 s. Three took 125, 155 and 158 waves. |
+| `firstnight-sectors`, seed 105 | 51 | 934 | 889; 712 | The slowest took 24 waves. |
+
+**The tail of hard towns now decides a first night, and not the number of cores.** Seed 104 used 24 cores in its first 30 s, and 13 to 18 after 60 s, with waves of 1.4 s.
+Whether its three slow regions were satisfiable was not checked. Their spaces logged most of the run's 1.4 million nogoods. The run was not profiled, and no step was made cheaper.
+In a simulated first night, the first 12 s spent 23% in the lanes, 13% in backtracking and 10% in counting, and no function of the search over 3% by itself.
+
+### Other inputs
+
+Simulated and verified, 89 pairs of runs on 20 inputs: public instances, refutations, chains and additions. Relative to 0.6.0, the geometric means with their standard errors are
+1.01 ± 0.02 for the time, 1.05 ± 0.05 for the CPU, and 1.00 ± 0.01 for the channels shown.
+
+| Input | Runs | 0.6.0 | Now | Channels shown |
+| --- | --- | --- | --- | --- |
+| `celar-graph03` | 6 | 14.6 s | **16.4 s** | 0.1% more |
+| `small-operators` | 20 | 11.6 s | **12.2 s** | 1.3% more |
+| `private-sites` as a change | 6 | 12.7 s | 12.6 s | The same |
+| `private-graph` as a change | 6 | 21.9 s | 19.0 s | 0.1% more |
+| Additions to `crowded-sectors` | 6 | 10.3 s | 10.9 s | 0.5% more |
+| The worst others: `GEOM40b` with 33 colours; `cost259-Swisscom` | 3 | 21.4; 16.4 s | 23.2; 17.7 s | 8.5%; 1.1% more |
+
+The first two differences are about one standard error. On another set of four `celar-graph03` runs, 0.6.0 took 20.3 s, and rules 1 and 2 took 15.9 s.
+Five runs of another `small-operators` network, without batched steps, took 17.4 s with 0.6.0 and 19.6 s now. So a cost of a few percent there is not excluded.
+
+Seven of eight rows of `benchmarks.disclosure` are equal in both versions. `private-sites` shows 94.8% against 94.0%, and 92.2% against 92.0% over ten seeds.
+A follower decoded 118 values of `private-graph` against 122.
+
 ### Open
 
-- **A network without towns waits for the reach.** In a graph without geometry every constraint looks like a link between towns, which costs such a solve 2 to 4 s.
-- **The threshold is a poor compromise.** Early, it releases a blocking hub only after about 40 waves. Late, it releases constraints that the town could satisfy, and each
-  one that the result violates costs a neighbour another search. The next step is to bind the released edges again in copies of the first solution, for a few waves.
-- A hub's cell that backtracking retuned before the region started has no support, so it does not join and does not return to its channel.
-- A contradiction that spans two clusters is refuted only after each has been solved about twice. The test's two clusters of 16 cells take 29 simulated seconds.
+- **The merge after two releases is unbounded.** It exists for contradictions over two clusters, but satisfiable linked towns reach it too. A merged region never splits.
+- Two clusters that end within one wave of each other have ignored their common constraints, and one of them is searched again.
+- A release is permanent for its region. Binding the released edges again in copies of the first solution was not built.
+- In a first night, a hub's cell releases its edges in a town that is only hard. The district above retuned 196 cells, against 197 with 0.6.0.
+- Not run: `hubs-` and `linked-` at full size, the large public instances, `excess-` at full size, and withdrawals.
 - Metros with `forbidden` tables and ports with intermodulation rules have no generator, and were not traced.
 
 ## For cheaper frames and the single interface
 
-- **CPU limits every run above.** With 21 towns on 7 processes a wave took 6 s, at the longest tick of 0.4 s, and about 2 CPU seconds for each town. The towns needed 16 to
+- **CPU limits every run of the first rules.** With 21 towns on 7 processes a wave took 6 s, at the longest tick of 0.4 s, and about 2 CPU seconds for each town. The towns needed 16 to
   over 46 waves, against 15 to 28 for most of seven towns with ticks of 0.2 s. Late frames therefore probably cost waves too. Running fewer clusters at a time was not tried.
 - **Two open towns took six cores** in the last 250 s of the full-size run, with waves of 6 s, while their spaces logged 900,000 nogoods. That figure includes 20,000 idle
   agents and their polls, and was not profiled.
