@@ -82,18 +82,20 @@ def _find_unbound_cells(log: AirLog, timeline: Timeline, index: int, time: float
 
 def _find_renamed_cells(timeline: Timeline) -> set[Cell]:
     """Return the cells that an epoch adds with the `current` of one that it removes. They count as new."""
-    renamed = set()
-    for old, new in pairwise(timeline.epochs):
-        currents = {
-            (operator, old.documents[operator]["cells"][name].get("current"))
-            for operator, name in old.targets.keys() - new.targets.keys()
-        }
-        renamed |= {
-            (operator, name)
-            for operator, name in new.targets.keys() - old.targets.keys()
-            if (operator, new.documents[operator]["cells"][name].get("current")) in currents
-        }
+    renamed: set[Cell] = set()
+    for earlier, later in pairwise(timeline.epochs):
+        for operator in earlier.documents.keys() & later.documents.keys():
+            old, new = earlier.documents[operator]["cells"], later.documents[operator]["cells"]
+            currents = {old[name].get("current") for name in old.keys() - new.keys()}
+            added = new.keys() - old.keys()
+            renamed.update((operator, name) for name in added if new[name].get("current") in currents)
     return renamed
+
+
+def _is_removal_confirmed(event: Confirmation, timeline: Timeline) -> bool:
+    return (
+        event.channel is None and event.cell not in timeline.epochs[timeline.get_index(event.epoch)].targets
+    )
 
 
 class StopChecker:
@@ -118,6 +120,8 @@ class StopChecker:
                 yield from self._check_order(event)
             elif isinstance(event, Confirmation):
                 self._reset_cell(event.cell, event.channel, event.epoch)
+                if _is_removal_confirmed(event, self._timeline):
+                    self._confirmed.discard(event.cell)
             elif isinstance(event, Tuning) and not event.epoch:
                 self._reset_cell(event.cell, event.channel, 0)
                 self._confirmed -= renamed & {event.cell}
@@ -168,17 +172,21 @@ class StopChecker:
 
 
 def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
-    """Return the cells that lack consent, and that their agents' stores have never seen on the air."""
-    held = _find_unbound_cells(log, timeline, -1, inf)
+    """Return the cells that lack consent, and that their agents' stores have never seen on the air.
+
+    A removed cell that is confirmed off is new when it is added again.
+    """
     loss_times = {operator: time for time, operator in sorted(log.losses)}
-    renamed = _find_renamed_cells(timeline)
+    renamed, seen = _find_renamed_cells(timeline), set()
     for event in log.events:
         is_initial = isinstance(event, Tuning) and not event.epoch and event.cell not in renamed
         if not isinstance(event, Confirmation | Tuning) or (isinstance(event, Tuning) and not is_initial):
             continue
         if event.channel is not None and event.time > loss_times.get(event.cell[0], -inf):
-            held.discard(event.cell)
-    return held
+            seen.add(event.cell)
+        elif isinstance(event, Confirmation) and _is_removal_confirmed(event, timeline):
+            seen.discard(event.cell)
+    return _find_unbound_cells(log, timeline, -1, inf) - seen
 
 
 def _find_unconfirmed_cells(log: AirLog) -> set[Cell]:
