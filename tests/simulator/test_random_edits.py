@@ -12,6 +12,7 @@ import pytest
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.errors import ChanmeshError
+from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.attempt_recorder import convert_document
 from chanmesh.testing.simulator.checkers.completeness import check_snapshot
@@ -57,7 +58,8 @@ def build_removal(document, cell):
 
 
 class RandomEditRun:
-    def __init__(self, seed):
+    def __init__(self, seed, has_band_plans):
+        self.has_band_plans = has_band_plans
         self.random = random = Random(seed)
         documents = [
             create_document(name, [first, first + 1, first + 2], self.draw_peers(name)) | NO_DECISIONS
@@ -104,9 +106,15 @@ class RandomEditRun:
         if self.random.random() < 0.5:
             self.backups[operator] = cooperative.take_backup(operator)
 
+    def withdraw_channels(self, first, count):
+        cluster, channels = self.cooperative.cluster, frozenset(range(first, first + count))
+        self.cooperative.history.band_plans.append((cluster.scheduler.now, channels))
+        cluster.publish_band_plan(BandPlan(1, (Band(0, first - 1), Band(first + count, 9))))
+
     def run_step(self):
         cooperative, operator = self.cooperative, self.random.choice("aaaabbc")
-        action = self.random.choice(["save"] * 14 + ["stop"] * 3 + ["lose", "lose", "restore", "cold start"])
+        faults = ["stop"] * 3 + ["lose", "lose", "restore", "cold start"]
+        action = self.random.choice(["save"] * 14 + faults + ["band plan"] * self.has_band_plans)
         if not cooperative.agents[operator].is_running:
             cooperative.start_agent(operator)
         elif action == "stop":
@@ -119,6 +127,8 @@ class RandomEditRun:
             cooperative.start_agent(operator)
         elif action == "cold start":
             cooperative.replace_leader(has_continuity=False)
+        elif action == "band plan":
+            self.withdraw_channels(self.random.choice(CHANNELS), self.random.choice([1, 1, 2]))
         else:
             self.save_edit(operator)
 
@@ -135,22 +145,16 @@ class RandomEditRun:
         self.fleet.settle_radios()
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_random_edits_keep_the_promises(seed):
-    run = RandomEditRun(seed)
+@pytest.mark.parametrize("has_band_plans", [False, True])
+@pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), 464}))  # 464 adds a removed cell again.
+def test_random_edits_keep_the_promises(seed, has_band_plans):
+    run = RandomEditRun(seed, has_band_plans)
     cooperative = run.cooperative
     for _ in range(30):
         run.run_step()
         for driver in (each for each in cooperative.agents.values() if each.is_running):
             parse_document(convert_document(driver.agent.document_in_force))  # A variant is a valid document.
     run.heal_cooperative()
-    # The checker of progress does not know every case in which a cell has to wait for consent.
-    excused = tuple(
-        f"P13: no progress: {operator}/{name} is on None"
-        for operator, driver in cooperative.agents.items()
-        for name, cell in driver.clearance.get_status().cells.items()
-        if cell.state == "needs_consent"
-    )
-    assert not [each for each in cooperative.list_violations() if not each.startswith(excused)]
+    assert cooperative.list_violations() == []
     reader = SnapshotReader(cooperative.cluster, cooperative.recorder, cooperative.clients)
     assert not list(check_snapshot(reader.take_snapshot()))
