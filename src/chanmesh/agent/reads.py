@@ -145,9 +145,9 @@ async def _poll_result(
 
 
 def _find_verdict(core: Agent, revision: int) -> Result | None:
-    """Return the latest result if it covers `revision`, and no search for a variant is about to end."""
+    """Return the latest result if it covers `revision`, awaits no new verdict, and no variant is searched."""
     result = core.get_result()
-    if core.is_searching_variant:
+    if core.is_searching_variant or core.is_reopened:
         return None
     if result.status == "pending" and 0 < revision <= result.revision < core.saved_revision:
         result = core.get_result(result.epoch)

@@ -288,7 +288,7 @@ class Agent:
         return result
 
     @property
-    def _is_reopened(self) -> bool:
+    def is_reopened(self) -> bool:
         """Whether a band plan or the end of a refutation requires a new verdict on the covered revision."""
         committed, header = self._committed, self._committed.header
         if committed.is_partial and not header.refuted.number:
@@ -306,7 +306,7 @@ class Agent:
         if not self._is_reported:
             raise UndecidedError("the store or the registry has missed epochs, and they are being compared")
         result = self.history.find_result(self.applied_epoch)
-        if result is not None and result.revision >= self.saved_revision and not self._is_reopened:
+        if result is not None and result.revision >= self.saved_revision and not self.is_reopened:
             return result
         return Result(
             self.operator,
