@@ -282,6 +282,16 @@ def find_contradiction(documents, get_channels, is_certain):
     return {operator for operator, selector in selectors.items() if selector in core}
 
 
+def has_solution_in_plan(document, withdrawn, kept):
+    """Return whether the own rules have a solution in which only `kept` cells are on `withdrawn` channels."""
+
+    def get_channels(_, name, cell):
+        return [each for each in cell["channels"] if each not in withdrawn or each == kept.get(name)]
+
+    own = {document["operator"]: document | {"constraints": {}}}
+    return find_contradiction(own, get_channels, True) is None
+
+
 class HistoryChecker:
     """Strict under ordinary faults. After a loss, it skips what docs/recovery.md excludes."""
 
@@ -509,7 +519,8 @@ class HistoryChecker:
             return not (write["is_forced"] or is_private or write["path"] == "/consent")
         if status == 409:
             return "no revision is in force" in error or (
-                is_lost and ("is frozen" in error or "in force is lost" in error)
+                is_lost
+                and ("is frozen" in error or (write["path"] == "/revert" and "in force is lost" in error))
             )
         if status != 400 or write["path"] == "/revert":
             return False
@@ -685,7 +696,7 @@ class HistoryChecker:
         """A command is told only targets, and no cell that may retune is left out."""
         for operator, events in self.history["watches"].items():
             told, last_epoch = {}, 0
-            for event in events:
+            for index, event in enumerate(events):
                 self.counts["watch_events"] += 1
                 answer = self.table[event["epoch"]].get(operator)
                 started = {cell: new for cell, (_, new) in event["changes"].items() if new is not None}
@@ -696,10 +707,19 @@ class HistoryChecker:
                     continue
                 if event["epoch"] < last_epoch:
                     self.report("C5 watch goes back", f"{event} follows epoch {last_epoch}")
+                if answer and not event["assignment"].items() <= get_state(answer)[1].items():
+                    self.report("P2 watch mixes epochs", f"{event}; expected {answer}")
                 # The status can be later than the event's epoch, which is that of its channels.
-                later = (self.table[epoch].get(operator) for epoch in self.list_epochs(last_epoch, inf))
+                next_epoch = next(
+                    (each["epoch"] for each in events[index:] if each["epoch"] > event["epoch"]), inf
+                )
+                results = (
+                    self.table[epoch].get(operator) for epoch in self.list_epochs(last_epoch, next_epoch)
+                )
                 if event["is_enforced"] and (
-                    event["unenforced"] or all(each and each["status"] != "solved" for each in later)
+                    event["status"] != "solved"
+                    or event["unenforced"]
+                    or all(each and each["status"] != "solved" for each in results)
                 ):
                     self.report("C6 is_enforced", f"{event}; the result is {answer}")
                 last_epoch = event["epoch"]
@@ -1423,8 +1443,16 @@ class HistoryChecker:
                         or (outside != set(answer.get("outside_band_plan", ())) and operator not in refuted)
                     ):
                         self.report("O16 outside_band_plan", f"{context}: {answer}, {member}, {plans[-1:]}")
+                    for name in outside if operator not in refuted else ():
+                        kept = {each: values[each] for each in outside - {name}}
+                        if has_solution_in_plan(document, plans[-1]["withdrawn"], kept):
+                            self.report(
+                                "O16 cell can leave a withdrawn channel", f"{name} {context}: {answer}"
+                            )
                     if "assignment" in answer and member["unbound_count"] != len(answer.get("unbound", ())):
                         self.report("O20 unbound_count", f"{context}: {answer}, {member}")
+                if answer.get("held") and operator not in refuted:
+                    self.report("P6 held without a refutation", f"{context}: {answer}")
                 explanation = checkpoint["/explanation"].get(operator, {})
                 if operator in refuted and not any(
                     map(explanation.get, ("cells", "rules", "constraints", "neighbour_constraints"))
