@@ -51,7 +51,7 @@ and the clients' replies. None is decided from an agent's store.
 
 ## The checker of the air
 
-P13 grants these through the limits in [the clearance page](../../docs/clearance.md#limits). The author of clearance wrote `testing/air`, and it has had no second reader.
+P13 grants these through the limits in [the clearance page](../../docs/clearance.md#limits). The author of clearance wrote `testing/air`, and [a second reader](checker-review-0.7.0.md#second-review) has read it.
 
 | Exemption | Grant |
 | --- | --- |
@@ -81,7 +81,7 @@ P13 grants these through the limits in [the clearance page](../../docs/clearance
 | A history lacks an operator's result for an epoch. | Its revision is bounded by its other results, and `chaos run` takes the one that the leader logged. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. It does not check that member's feed, or `unbound` towards it. |
 | The rest of a refuted revision names a blocker in `waiting_for`. | If that has fixed channels, its held saves are not required to be in force. The list is the agent's own. |
-| Pending saves share an entry, or the variant defers a member. | They need not be in force. Neither they nor any save of an operator that has ever deferred a member is checked for being held whole, because the removal of a deferred entry commits alone. |
+| Pending saves share an entry, or the variant defers a member. | They need not be in force, and saves that share an entry are not checked for being held whole. If an operator has ever deferred a member, a removed constraint or a changed cell may be in force without the rest of its save, because the removal of a deferred entry commits alone. |
 | A held save unbinds a constraint on two cells that the saved revision still constrains. | It may stay held, although the terms may differ. |
 | A held acceptance belongs to a constraint of a refuted declarer. | Its acceptor may list it in `excluded`, although the declarer's saved revision has removed it. |
 | A cell on a withdrawn channel is shared only with unverified neighbours, or a held save locks it there. | It may stay, like a private cell without another channel. |

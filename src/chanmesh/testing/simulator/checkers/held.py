@@ -65,6 +65,12 @@ def _removes_protection(
     return not {cells for cells, _, _ in lost}.isdisjoint(cells for cells, _, _ in collect_bound(saved))
 
 
+def _may_remove_deferred_entry(key: str, saved: JsonObject) -> bool:
+    """Return whether `key` is a constraint that `saved` lacks, or a cell, which can stop being shared."""
+    section, _, name = key.partition(".")
+    return section == "cells" or (section == "constraints" and name not in saved.get("constraints", {}))
+
+
 def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, JsonObject]) -> Iterator[str]:
     """Each independent save and each move into the band plan is in force, unless it has no solution there.
 
@@ -83,8 +89,10 @@ def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, J
         yield f"{operator} is unsatisfiable, although it holds only the acceptances {sorted(entries)}"
 
     # The removal of a deferred entry, which has never bound, comes into force without the rest of its save.
-    for keys in () if operator in snapshot.past_deferrers else _list_independent_saves(snapshot, operator):
+    for keys in _list_independent_saves(snapshot, operator):
         atomic = {key for key in keys if not key.startswith(("accepted.", "declined."))}
+        if operator in snapshot.past_deferrers:
+            atomic -= {key for key in atomic - entries if _may_remove_deferred_entry(key, saved)}
         if atomic & entries and atomic - entries:
             yield f"{operator} holds {sorted(atomic & entries)}, but not the whole save with {sorted(atomic)}"
 
