@@ -1,6 +1,6 @@
 # The checkers that changed for 0.7.0
 
-Status: current up to ff982f5d, and up to 7300d371 for held saves.
+Status: current up to 80fe16b6.
 
 A language model that wrote none of these changes read the diff of each, and asked which fault could now pass. Where it doubted, it seeded a bug into the
 product and ran the checkers. All other verdicts are by reading. It wrote `testing/air` and the simulated radios, which this review therefore leaves out.
@@ -50,3 +50,44 @@ puts nothing into force, so they had to change. They were reviewed before they w
 | Five exemptions have no row. | An acceptor's `excluded` beside a refuted declarer; cells of unverified neighbours as private; `_removes_protection`; a held lock on a withdrawn channel; the extra nightly run after a cancellation |
 
 7300d371 closes the first and the third, and adds the rows. The seeded split is now caught. The second and the fourth remain.
+
+## Second review
+
+These verdicts are model-labelled. Another language model, which wrote none of these changes, reviewed `scripts/promise_check`, `testing/air` and the later commits.
+A verdict without a number is by reading. It did not review the model (bb208fe2), the simulated radios, or the radios of `chaos run`, which produce the input of `testing/air`.
+
+### The promise check
+
+Five of six recorded histories had violations before its rules were relaxed. Each corruption below changes one event or one answer of those histories.
+All six still pass after the corrections. No new history was recorded.
+
+| Commit | Relaxation | Verdict | Corruptions reported, before and after |
+| --- | --- | --- | --- |
+| 2d19942e | The `assignment` of a `watch` event was no longer compared with its epoch. | Too wide, and narrowed. P2 forbids mixed epochs. | 0 and 281 of 281 |
+| 2d19942e | `is_enforced` passed if any later epoch was `solved`. | Too wide, and narrowed. It needs the status `solved`, and such a result between the previous and the next event's epochs. | A false flag: 37 and 238 of 238. With a false status too: 35 and 91 of 192 |
+| 2d19942e | Any private cell could stay on a withdrawn channel, if the result listed it. | Too wide, and narrowed. Its own rules must leave it no other channel. | 0 and 1 of 1 |
+| 4be3bc11 | An `incomplete` result could list `held` without a refutation. | Too wide, and narrowed at checkpoints. The rebuilt variant follows the interface. | 0 and 2 of 2 |
+| b6dd98be | Any write may get the 409 "in force is lost" after a lost disk. | Too wide, and narrowed to `/revert`. Both 409s of a frozen agent are still accepted for the rest of the run. | |
+| 2d19942e | Epochs that an agent missed during an upgrade may be 404. | **No promise, design or exclusion grants it.** It excuses 12 gaps of one history, and `docs/recovery.md` has it as a limit. Only the product can close it. | |
+| 2d19942e | Whole terms may be 404, without an `unverified` listing. | Justified by R3. The checker does not require that those terms began cold. | |
+| 2d19942e | `watch` may skip targets, and may end with waiting cells. | Justified: a skipped target is no claim (A2). No check asks whether a cell had to wait. | |
+| 2d19942e | A pinned cell excuses a blocked change, and the load then relaxes the withdrawing document. | Justified by R6. The oracle skips an epoch with an unknown revision, and none of the six histories has such a change. | |
+| 2d19942e | The load applies no file before the first session, defers offline members when it relaxes a frozen one, and confirms the registry in an upgrade. | Justified: a suspect store saves nothing, frozen neighbours can wait for each other, and the upgrade has that step. | |
+| 2d19942e | The exemptions for 0.5.0 and for an agent that edits a replacement are deleted. | Stricter | |
+
+### The other checkers
+
+| Verdict | Commits | Note |
+| --- | --- | --- |
+| Stricter, or new checks | 2fd74956, a9198a79, 643e7aa3, 44d896ae, 6cd4e532, 426d5eb3, 80fe16b6, c0e5fc9e, 31f367a9 | 31f367a9 also reverts 00638651, which was too wide. |
+| As strict | cef48267, 794d1628, e1139c7c, df90b93d, 5bc3d4bb | 5bc3d4bb requires a cycle where any deadlock was enough. |
+| Looser, and justified by clearance | ffa4d8c3, d9e5553f, 2551224c, 5eb9ba67, 105773fc, fe5e5453, 557d5ec2 | Only ffa4d8c3 exempts a start, for E2 and for removed cells that a lost store forgets. The others exempt a cell that waits or goes off. In 30 seeds with faults, at most 6 of 152 final cells were exempt. |
+| Looser, and justified by held saves | 5e7aecf4, 17a88431, 0d182b1f, 17583765, 7586ad8e, 0f642e0f, c03b0f77, a7a898ea | They follow the units of a save, and P12 for locks. The two gaps under [Held saves](#held-saves) remain, except that a later band plan no longer excuses a move. |
+| Looser, and justified by recovery | 6baa4a9f, 05559dc4, 7daa0f44, ff982f5d | 6baa4a9f needs E2 and a later disk fault, and still compares the channels with the epoch. |
+| Too wide, and narrowed | e021be71 | One deferral turned off the check of whole saves for the rest of the run: in 625 of 2,135 checks of 149 seeds, none of which had a split. It now exempts only removed constraints and changed cells. |
+
+Three weaknesses remain.
+
+- e021be71 also lowered a test's minimum of seeds with a held acceptance from 4 to 1, without a stated reason. Those 60 seeds have 3.
+- The check of progress follows every constraint and every late cell of an operator from a frozen or withdrawn cell, without asking whether their channels conflict.
+- `testing/air` requires consent before a first start only for constraints in force. It lets a cell wait for a saved constraint, rule or acceptance, but does not require that.
