@@ -279,3 +279,18 @@ def test_undone_save_is_no_longer_named_beside_another_held_one():
     }
     assert save_patches(cooperative, "a", {"cells": {"x": {"channels": [1]}}}).held == TYPO_ENTRIES
     cooperative.check_promises()
+
+
+def test_acceptor_is_incomplete_once_the_band_plan_has_the_channel_of_its_kept_cell_again():
+    declarer = create_document("f", [20]) | {"constraints": {"k2": create_separation("x", "j/x", 50)}}
+    acceptor = create_document("j", [10])
+    acceptor["cells"]["stuck"] = {"channels": [1, 6], "locked": 1, "shared_with": ["f"]}
+    cooperative = Cooperative(declarer, acceptor)
+    publish_plan(cooperative, 5)
+    result = save_patches(cooperative, "j", {"accepted": {"f/k2": ACCEPTANCES["f/k2"]}}, NEW_CELL)
+    assert (result.status, result.outside_band_plan) == ("unsatisfiable", ("stuck",))
+    publish_plan(cooperative, 0)
+    result = cooperative.read_latest("j")
+    assert (result.status, result.outside_band_plan, result.excluded) == ("incomplete", (), ("f/k2",))
+    assert list(result.held) == ["accepted.f/k2"]
+    cooperative.check_promises()

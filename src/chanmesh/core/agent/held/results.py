@@ -16,21 +16,21 @@ class HeldReporter:
     def __init__(self, context: AgentContext) -> None:
         self._context = context
         self._known: tuple[object, dict[EntryKey, int], bool] = (None, {}, False)
-        """The revisions of the last call, their held entries, and whether those are only acceptances."""
+        """The cache key of the last call, its held entries, and whether those are only acceptances."""
 
     def add_held_entries(self, entry: Entry) -> Entry:
         """Return `entry`, which is about the state in force, with what that state holds."""
         header = self._context.committed.header
         if not (header.refuted.number or header.in_force.variant):
             return entry
-        if self._known[0] != (key := (header.in_force, header.refuted)):
-            self._known = (key, *self._find_held_entries())
+        if self._known[0] != (key := (header.in_force, header.refuted, entry.outside_band_plan)):
+            self._known = (key, *self._find_held_entries(entry.outside_band_plan))
         _, held, holds_only_acceptances = self._known
         if holds_only_acceptances:
             entry = replace(entry, excluded=tuple(sorted({*entry.excluded, *self._iterate_unaccepted()})))
         return replace(entry, held=held, holds_only_acceptances=holds_only_acceptances)
 
-    def _find_held_entries(self) -> tuple[dict[EntryKey, int], bool]:
+    def _find_held_entries(self, outside_cells: tuple[str, ...]) -> tuple[dict[EntryKey, int], bool]:
         """The result turns both the refuted revision and the one in force into the document in force."""
         header, revisions = self._context.committed.header, self._context.revisions
         variant, in_force = (
@@ -42,7 +42,9 @@ class HeldReporter:
         if refuted is None or in_force is None:
             return held, False
         keys = dict.fromkeys(iterate_changed_entries(in_force, refuted), header.in_force.number)
-        has_other_cause = not keys or header.in_force.deferred or (variant and variant.kept_cells)
+        # A later band plan can contain the channels of `kept_cells` again, while the variant stays in force.
+        has_held_move = variant is not None and not set(variant.kept_cells).isdisjoint(outside_cells)
+        has_other_cause = not keys or header.in_force.deferred or has_held_move
         return dict(sorted((keys | held).items())), not has_other_cause and are_acceptances(keys, refuted)
 
     def _iterate_unaccepted(self) -> Iterator[str]:
