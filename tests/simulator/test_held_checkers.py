@@ -58,3 +58,7 @@ def test_checker_catches_a_seeded_bug(seed_bug, expected_violation, monkeypatch)
     seed_bug(monkeypatch)
     violations = (each for seed in range(1, 301) for each in run_seed(seed, has_held_saves=True).violations)
     assert any(re.search(expected_violation, violation) for violation in violations)
+
+
+def test_held_constraint_on_a_deferred_member_does_not_count_as_in_force():
+    assert run_seed(21, has_faults=True, has_held_saves=True).violations == []

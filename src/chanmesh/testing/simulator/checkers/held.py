@@ -88,13 +88,16 @@ def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, J
     ):
         yield f"{operator} is unsatisfiable, although it holds only the acceptances {sorted(entries)}"
 
+    # `revision.document` lacks the entries for deferred members. `check_held_entries` verifies `result.held`.
+    deferred_entries = list_changed_entries(saved, remove_neighbours(saved, revision.deferred))
+    held = entries | (deferred_entries & result.held.keys())
     # The removal of a deferred entry, which has never bound, comes into force without the rest of its save.
     for keys in _list_independent_saves(snapshot, operator):
         atomic = {key for key in keys if not key.startswith(("accepted.", "declined."))}
         if operator in snapshot.past_deferrers:
-            atomic -= {key for key in atomic - entries if _may_remove_deferred_entry(key, saved)}
-        if atomic & entries and atomic - entries:
-            yield f"{operator} holds {sorted(atomic & entries)}, but not the whole save with {sorted(atomic)}"
+            atomic -= {key for key in atomic - held if _may_remove_deferred_entry(key, saved)}
+        if atomic & held and atomic - held:
+            yield f"{operator} holds {sorted(atomic & held)}, but not the whole save with {sorted(atomic)}"
 
     def is_satisfiable(document: JsonObject, kept: Mapping[str, int]) -> bool:
         cells = document["cells"]
