@@ -4,6 +4,7 @@ import pytest
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.agent.held import variants
+from chanmesh.testing.simulator.seeds import run_seed
 from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 from tests.support.losses import REGISTRY_FAULTS, damage_registry, damage_store, start_agents
 
@@ -120,3 +121,7 @@ def test_withdrawal_stays_pending_at_a_store_that_lacks_the_variant_in_force(mon
     assert cooperative.read_latest("b").status == "solved"
     assert cooperative.agents["a"].agent.editor.list_pending_withdrawals()
     cooperative.check_promises()
+
+
+def test_store_finds_a_variant_of_a_revision_before_the_saved_one():
+    assert run_seed(3508, has_faults=True, has_held_saves=True).violations == []

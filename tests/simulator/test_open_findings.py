@@ -6,7 +6,8 @@ from chanmesh.testing.simulator.seeds import run_seed
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="`restore_variant` derives only variants of the saved revision"
+    strict=True, raises=AssertionError, reason="`is_readmitted` counts a stale link as a readmission"
 )
-def test_save_gets_a_verdict_beside_a_restored_store_that_lacks_its_variant():
-    assert run_seed(3508, has_faults=True, has_held_saves=True).violations == []
+def test_link_to_a_removed_member_is_dropped_after_two_registry_losses():
+    outcome = run_seed(120, has_faults=True, has_losses=True, has_radios=True, has_held_saves=True)
+    assert outcome.violations == []

@@ -123,3 +123,22 @@ class PendingSaves:
             pending = {key for key in keys if find_entry(in_force, key) != find_entry(saved, key)}
             units += _split_acceptances(number, pending, in_force, saved)
         return units
+
+    def list_revision_units(self, in_force: Document, revision: Revision) -> list[Unit]:
+        """Return the units of a stored `revision`. If a later one is saved, no row changes."""
+        if revision == self._revisions.saved:
+            return self.list_units(in_force)
+        document = self._revisions.find_document(revision)
+        assert document is not None
+        changed = set(iterate_changed_entries(in_force, document))
+        saves = _merge_saves(sorted(row for row in self._saves.items() if row[0] <= revision.number))
+        remaining = changed.difference(*saves.values())
+        # `list_units` may have merged the row of an earlier save into that of a later one.
+        for number, keys in sorted(row for row in self._saves.items() if row[0] > revision.number):
+            saves[number] = remaining.intersection(keys)
+            remaining -= saves[number]
+        return [
+            unit
+            for number, keys in [*saves.items(), (revision.number, remaining)]
+            for unit in _split_acceptances(number, changed.intersection(keys), in_force, document)
+        ]

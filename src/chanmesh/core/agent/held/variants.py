@@ -102,13 +102,18 @@ def restore_variant(context: AgentContext, revision: Revision, recorded_channels
     that revision, or of a later one that was pending when the store was copied.
     """
     revisions, first = context.revisions, context.committed.header.in_force.number
-    if not revision.variant or revisions.find_variant(revision) or revision.whole != revisions.saved:
+    if not revision.variant or revisions.find_variant(revision):
         return
-    stored = {each.number: each for each in revisions.list_stored() if each.number >= first}
+    # Another copy of the store may have given the numbers after `revision` to other documents.
+    stored = {
+        each.number: each for each in revisions.list_stored() if first <= each.number <= revision.number
+    }
+    if stored.get(revision.number) != revision.whole:
+        return
     rows = revisions.variants.items()
     variants = [replace(stored[row.number], variant=key) for key, row in rows if row.number in stored]
-    for source in [*variants, *(each for each in stored.values() if each != revisions.saved)]:
-        if (keys := _find_held_keys(context, revision.variant, source)) is not None:
+    for source in [*variants, *(each for each in stored.values() if each != revision.whole)]:
+        if (keys := _find_held_keys(context, revision, source)) is not None:
             kept_cells = context.committed.restrictions.find_withdrawn(recorded_channels)
             variant = build_variant(context, revision.whole, keys, source, kept_cells)
             revisions.variants.put(revision.variant, variant)
@@ -116,14 +121,14 @@ def restore_variant(context: AgentContext, revision: Revision, recorded_channels
             return
 
 
-def _find_held_keys(context: AgentContext, number: int, source: Revision) -> list[EntryKey] | None:
-    """Return the pending entries whose versions in `source` give the checksum of the variant `number`."""
+def _find_held_keys(context: AgentContext, revision: Revision, source: Revision) -> list[EntryKey] | None:
+    """Return the pending entries whose versions in `source` give the checksum of `revision.variant`."""
     base, earlier = context.revisions.find_document(source), context.revisions.find_variant(source)
     assert base is not None
-    numbers = earlier.held if earlier else {}
+    number, numbers = revision.variant, earlier.held if earlier else {}
     hashes = {
         unit: _hash_entries((key, numbers.get(key, source.number)) for key in unit.keys)
-        for unit in context.pending_saves.list_units(base)
+        for unit in context.pending_saves.list_revision_units(base, revision.whole)
     }
     subsets = chain.from_iterable(combinations(hashes, size) for size in range(len(hashes) + 1))
     for units in islice(subsets, MAX_TRIED_SUBSET_COUNT):
