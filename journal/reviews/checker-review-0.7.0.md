@@ -88,6 +88,7 @@ All six still pass after the corrections. No new history was recorded.
 
 Three weaknesses remain.
 
-- e021be71 also lowered a test's minimum of seeds with a held acceptance from 4 to 1, without a stated reason. Those 60 seeds have 3.
+- e021be71 also lowered a test's minimum of seeds with a held acceptance from 4 to 1, without a stated reason. Those 60 seeds have 3. The minimum is 4 again, over those seeds and 60 more.
+- 6ade5ff6 corrects a false report of ba4251be. A third reader found it exact: an entry for a deferred member counts as held only if the result names it, which another check verifies.
 - The check of progress follows every constraint and every late cell of an operator from a frozen or withdrawn cell, without asking whether their channels conflict.
 - `testing/air` requires consent before a first start only for constraints in force. It lets a cell wait for a saved constraint, rule or acceptance, but does not require that.
