@@ -232,3 +232,17 @@ def test_complete_backup_beside_a_restored_registry_gives_no_result_until_it_is_
     assert cooperative.read_latest("a").assignment == {"x": 3 - channel}
     assert cooperative.read_statuses() == {"solved"}
     cooperative.check_promises()
+
+
+def test_save_from_before_the_first_epoch_reveals_a_lost_disk_to_the_next_leader():
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [2]), is_solved=False)
+    assert cooperative.read_latest("a").saved_revision == 1
+    cooperative.lose_disk("a")
+    cooperative.replace_leader()
+    cooperative.start_agent("a")
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(60)
+    assert cooperative.is_frozen("a")
+    cooperative.confirm_document("a")
+    assert cooperative.wait_for_commit("a", 30)
+    cooperative.check_promises()

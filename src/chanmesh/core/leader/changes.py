@@ -75,8 +75,7 @@ class ChangeTable:
         saved_at = change.saved_at if change else self._wall_clock()
         self.pending[operator] = PendingChange(revision, saved_at, epoch or self._registry.next_epoch)
         self._dropped.remove(operator)
-        if not self._registry.header.is_held:
-            self._stored.put(operator, self.pending[operator])
+        self._stored.put(operator, self.pending[operator])
 
     def on_committed(self, operator: str, revision: Revision) -> None:
         if not (saved := self.get_saved(operator)).is_newer_than(revision):
