@@ -98,7 +98,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [What the checkers excused before shared records](reviews/checker-exemptions-before-shared-records.md) | replaced by [the current list](checker-exemptions.md) |
 | [What the checkers excuse, and why](reviews/checker-exemptions.md) | current |
 | [The tests and checkers that changed for 0.6.0](reviews/checker-review-0.6.0.md) | recorded |
-| [The checkers that changed for 0.7.0](reviews/checker-review-0.7.0.md) | current up to ff982f5d, and up to 7300d371 for held saves |
+| [The checkers that changed for 0.7.0](reviews/checker-review-0.7.0.md) | current up to 80fe16b6 |
 | [Review of the fault tests, checkers and models of 0.4.0](reviews/checker-review.md) | recorded |
 | [What the fixes of 0.6.0 cost](reviews/cost-of-the-0.6.0-fixes.md) | recorded |
 | [Review of the dependencies' contracts and of the defaults](reviews/dependency-review.md) | recorded |
