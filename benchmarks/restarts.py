@@ -89,7 +89,7 @@ async def measure_solves(
 @click.option("--source", help="The agents' `src` directory.")
 @click.option("--hosts", default=LOOPBACK_HOST, help="Comma-separated. Start the same command on each.")
 @click.option("--host-index", type=click.IntRange(0), default=0, help="This host's index in --hosts.")
-@click.option("--port", type=click.IntRange(1, 65_000), default=7400, help="The first port, with --hosts.")
+@click.option("--port", type=click.IntRange(1, 65_535), default=7400, help="The first port, with --hosts.")
 def main(
     kind: str,
     operator_count: int,

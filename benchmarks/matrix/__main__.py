@@ -140,7 +140,7 @@ def print_tables(cases: Sequence[rows.Case], records: Sequence[Report]) -> bool:
 @click.option("--source", "sources", multiple=True, help="The agents' `src` directory. Several alternate.")
 @click.option("--hosts", default=LOOPBACK_HOST, help="Comma-separated. Start the same command on each.")
 @click.option("--host-index", type=click.IntRange(0), default=0, help="This host's index in --hosts.")
-@click.option("--port", type=click.IntRange(1, 65_000), default=7400, help="The first port, with --hosts.")
+@click.option("--port", type=click.IntRange(1, 65_535), default=7400, help="The first port, with --hosts.")
 @click.option("--shard", type=(int, int), default=(0, 1), metavar="INDEX COUNT", help="Every COUNT-th run.")
 @click.option("--shared-dir", "shared_directory", type=DIRECTORY, default=DATA_DIRECTORY.parent)
 @click.option("--cache-dir", "cache_directory", type=DIRECTORY, default=Path("build/benchmarks/cache"))

@@ -68,6 +68,6 @@ The numbers are those of the classification that preceded the design. Names omit
 | 93 | separate | model: `decimal_comma_below_the_vhf_band_is_refused_without_a_band_plan` | Passes |
 | 112 | separate | simulator: `terms_outlast_two_losses_while_the_neighbour_is_offline` | Passes |
 | 45 | separate | recovery: `contradiction_through_a_frozen_cell_is_refuted_and_stays_so_after_the_replacement` | Passes |
-| 47 | separate | The same name | **Still an expected failure.** It is a delay. |
+| 47 | separate | The same name | Passes since held saves were added. |
 | 13 | unrelated | The same name | Passes |
 | 14, 22-24, 48, 62, 101-111 | unrelated | The same name | Still expected failures |
