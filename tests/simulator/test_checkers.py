@@ -9,10 +9,10 @@ from chanmesh.core.agent import Agent
 from chanmesh.core.agent.attempt.search_run import SearchRun
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.storage.history import History
-from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.nightly import NightlyRun
+from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.seeds import run_seed
 from chanmesh.wire.control import LinkVote
 from tests.support.cooperative import search_with_wider_separations, wrap_method
@@ -41,13 +41,16 @@ def keep_every_proof(monkeypatch):
 
 
 def acknowledge_without_sync(monkeypatch):
-    save = RevisionLog.save
+    """A driver syncs for each waiting save, whatever the core requires, so the bug is in the driver."""
 
-    def save_without_sync(self, *arguments):
-        save(self, *arguments)
-        self._transaction.needs_sync = False
+    def acknowledge_at_once(apply_output, self, generation, output, saves):
+        if saves and generation == self.generation:
+            output.needs_sync = False
+            for acknowledge in saves:
+                acknowledge()
+        apply_output(self, generation, output, [])
 
-    monkeypatch.setattr(RevisionLog, "save", save_without_sync)
+    wrap_method(AgentDriver, "_apply_output", acknowledge_at_once)(monkeypatch)
 
 
 def ignore_refutations(monkeypatch):
