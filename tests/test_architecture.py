@@ -112,12 +112,17 @@ SEARCH_LAYERS = (
     {"assignment", "cliques", "keyring", "outbox"},
     {"disclosure", "local_solver"},
     {"scope"},
-    {"abt", "counting", "local_search", "spaces", "stall"},
-    {"regions"},
+    {"abt", "counting", "stall"},
+    {"hard_regions"},
     {"scheduler"},
     {"engine"},
 )
 """The parts of `search`, lowest first. Each imports only from earlier layers."""
+HARD_REGION_LAYERS = (
+    {"local_search", "spaces"},
+    {"regions"},
+)
+"""The parts of `search.hard_regions`, ordered like `SEARCH_LAYERS`."""
 UNRESTRICTED = {
     "cli",
     "__main__",
@@ -184,14 +189,22 @@ def test_package_imports_only_lower_layers(package, imports):
     assert violations == []
 
 
-def test_search_imports_only_lower_layers(imports):
-    layer_indexes = {part: index for index, layer in enumerate(SEARCH_LAYERS) for part in layer}
+@pytest.mark.parametrize(
+    ("package", "layers", "known_edge"),
+    [
+        ("search", SEARCH_LAYERS, ("engine", "scheduler")),
+        ("search.hard_regions", HARD_REGION_LAYERS, ("regions", "local_search")),
+    ],
+)
+def test_search_imports_only_lower_layers(package, layers, known_edge, imports):
+    layer_indexes = {part: index for index, layer in enumerate(layers) for part in layer}
+    depth = len(package.split("."))
     edges = {
-        (module.split(".")[1], name.split(".")[2])
+        (module.split(".")[depth], name.split(".")[depth + 1])
         for module, name in imports
-        if is_within(module, ["search"]) and is_within(name, ["chanmesh.search"])
+        if is_within(module, [package]) and is_within(name, [f"chanmesh.{package}"])
     }
-    assert ("engine", "scheduler") in edges
+    assert known_edge in edges
     violations = [
         (source, target)
         for source, target in sorted(edges)

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.options import AgentOptions
-from chanmesh.search.spaces.variable_table import VariableTable
+from chanmesh.search.hard_regions.spaces.variable_table import VariableTable
 from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
 from tests.support.search_network import EAGER_SPACES
 from tests.support.search_scenarios import build_mycielski_graph

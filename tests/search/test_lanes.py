@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from chanmesh.search.local_search.lanes import Lanes, MoveRules
-from chanmesh.search.local_search.population import Population
-from chanmesh.search.local_search.selection import (
+from chanmesh.search.hard_regions.local_search.lanes import Lanes, MoveRules
+from chanmesh.search.hard_regions.local_search.population import Population
+from chanmesh.search.hard_regions.local_search.selection import (
     decode_integers,
     encode_integers,
     find_best_lane,

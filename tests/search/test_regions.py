@@ -14,7 +14,7 @@ from msgspec.structs import replace as replace_fields
 
 from chanmesh.model.rules import MaxDistinct
 from chanmesh.search.engine import SearchEngine
-from chanmesh.search.local_search.population import Population
+from chanmesh.search.hard_regions.local_search.population import Population
 from chanmesh.search.options import LaneOptions, RegionOptions
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Phase, Probe

@@ -8,9 +8,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from chanmesh.search.hard_regions.regions.planner import Planner
+from chanmesh.search.hard_regions.regions.region import Region
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions
-from chanmesh.search.regions.planner import Planner
-from chanmesh.search.regions.region import Region
 from chanmesh.testing.workloads.contradictions import add_contradiction
 from chanmesh.testing.workloads.generate import generate_workload
 from chanmesh.wire.search.regions import Echo, Phase, Plan

@@ -13,8 +13,8 @@ from msgspec import Struct
 
 from chanmesh.core.agent.link import sealing
 from chanmesh.search.engine import SearchEngine
+from chanmesh.search.hard_regions.spaces.variable import Variable
 from chanmesh.search.sealing import LiteralCipher, derive_cell_alias, hash_cell_name
-from chanmesh.search.spaces.variable import Variable
 from chanmesh.testing.simulator.recorder import Recorder, decode_message
 from chanmesh.wire.clearance import ClearanceMessage
 from chanmesh.wire.control import AgentMessage, LeaderMessage

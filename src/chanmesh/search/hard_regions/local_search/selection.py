@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from chanmesh.search.local_search.lanes import Indices
+from chanmesh.search.hard_regions.local_search.lanes import Indices
 from chanmesh.search.options import LaneOptions
 
 

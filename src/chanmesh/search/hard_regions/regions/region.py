@@ -6,13 +6,13 @@ from random import Random
 
 from msgspec.structs import replace
 
-from chanmesh.search.local_search.edges import CellId
-from chanmesh.search.local_search.population import Population
+from chanmesh.search.hard_regions.local_search.edges import CellId
+from chanmesh.search.hard_regions.local_search.population import Population
+from chanmesh.search.hard_regions.regions.planner import Planner
+from chanmesh.search.hard_regions.regions.wave import Wave
+from chanmesh.search.hard_regions.spaces.search import SpaceSearch
 from chanmesh.search.problem import Cell, Peer
-from chanmesh.search.regions.planner import Planner
-from chanmesh.search.regions.wave import Wave
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.search import SpaceSearch
 from chanmesh.search.ticker import Ticker
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe, Reach

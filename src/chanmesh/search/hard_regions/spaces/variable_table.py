@@ -8,10 +8,10 @@ from collections.abc import Iterable
 
 from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
+from chanmesh.search.hard_regions.spaces.region_cell import RegionCell
+from chanmesh.search.hard_regions.spaces.variable import Literal, Variable
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.region_cell import RegionCell
-from chanmesh.search.spaces.variable import Literal, Variable
 from chanmesh.wire.fields import Codebook, SealedTerm, decode_bitmap, decode_coded_token, encode_bitmap
 from chanmesh.wire.search.spaces import (
     MAX_ACTIVITY,

@@ -5,8 +5,8 @@ from itertools import islice, repeat
 
 import numpy as np
 
-from chanmesh.search.local_search.edges import LaneEdge
-from chanmesh.search.local_search.lanes import Lanes, Rows
+from chanmesh.search.hard_regions.local_search.edges import LaneEdge
+from chanmesh.search.hard_regions.local_search.lanes import Lanes, Rows
 from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell
 from chanmesh.wire.search.local_search import LaneValues

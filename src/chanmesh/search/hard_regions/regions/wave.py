@@ -14,7 +14,7 @@ from operator import and_
 
 from msgspec.structs import replace
 
-from chanmesh.search.local_search.selection import sum_integers
+from chanmesh.search.hard_regions.local_search.selection import sum_integers
 from chanmesh.search.options import RegionOptions
 from chanmesh.search.problem import Peer
 from chanmesh.wire.search.regions import MAX_DURATION_S, MAX_TOTAL, Echo, Plan, Probe

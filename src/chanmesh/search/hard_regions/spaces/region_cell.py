@@ -10,11 +10,11 @@ from itertools import compress
 from math import sqrt
 from random import Random
 
+from chanmesh.search.hard_regions.spaces.reasons import Reason, Relation, choose_reasons, resolve_reasons
+from chanmesh.search.hard_regions.spaces.variable import Literal, Variable
 from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell, iterate_bits
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.reasons import Reason, Relation, choose_reasons, resolve_reasons
-from chanmesh.search.spaces.variable import Literal, Variable
 from chanmesh.wire.fields import MAX_CODE_COUNT, Codebook
 from chanmesh.wire.search.spaces import MAX_ACTIVITY
 

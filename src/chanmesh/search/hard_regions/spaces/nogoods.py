@@ -3,12 +3,12 @@
 from collections.abc import Collection, Iterable, Sequence
 
 from chanmesh.errors import PeerProtocolError
+from chanmesh.search.hard_regions.spaces.reasons import Reason
+from chanmesh.search.hard_regions.spaces.region_cell import RegionCell
+from chanmesh.search.hard_regions.spaces.variable import Literal
+from chanmesh.search.hard_regions.spaces.variable_table import VariableTable
 from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.reasons import Reason
-from chanmesh.search.spaces.region_cell import RegionCell
-from chanmesh.search.spaces.variable import Literal
-from chanmesh.search.spaces.variable_table import VariableTable
 from chanmesh.wire.fields import Nogood
 from chanmesh.wire.search.spaces import SpaceNogoods
 

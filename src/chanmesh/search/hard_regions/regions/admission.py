@@ -11,12 +11,12 @@ finds a solution. The reach of a cluster stays at `Reach.SUPPORTED`: it releases
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 
-from chanmesh.search.local_search.edges import CellId
-from chanmesh.search.local_search.pairs import find_pair
+from chanmesh.search.hard_regions.local_search.edges import CellId
+from chanmesh.search.hard_regions.local_search.pairs import find_pair
+from chanmesh.search.hard_regions.regions.neighbours import NeighbourRegions
+from chanmesh.search.hard_regions.regions.region import Region
 from chanmesh.search.options import SPARSE_ARC_COUNT
 from chanmesh.search.problem import Cell
-from chanmesh.search.regions.neighbours import NeighbourRegions
-from chanmesh.search.regions.region import Region
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search.regions import Plan, Reach
 

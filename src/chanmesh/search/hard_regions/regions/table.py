@@ -4,13 +4,13 @@ from collections.abc import Callable, Iterable
 from math import inf
 from random import Random
 
-from chanmesh.search.local_search.cell_lanes import estimate_lane_work
+from chanmesh.search.hard_regions.local_search.cell_lanes import estimate_lane_work
+from chanmesh.search.hard_regions.regions.admission import Admission
+from chanmesh.search.hard_regions.regions.joining import list_joining_cells
+from chanmesh.search.hard_regions.regions.neighbours import NeighbourRegions
+from chanmesh.search.hard_regions.regions.region import Region
 from chanmesh.search.options import MAX_STEP_WORK
 from chanmesh.search.problem import Cell, Peer
-from chanmesh.search.regions.admission import Admission
-from chanmesh.search.regions.joining import list_joining_cells
-from chanmesh.search.regions.neighbours import NeighbourRegions
-from chanmesh.search.regions.region import Region
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.fields import MAX_CODE_COUNT
 from chanmesh.wire.search import RegionItem

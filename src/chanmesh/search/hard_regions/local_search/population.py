@@ -4,11 +4,15 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from chanmesh.search.local_search.cell_lanes import CellLanes
-from chanmesh.search.local_search.edges import CellId
-from chanmesh.search.local_search.lanes import Indices
-from chanmesh.search.local_search.pairs import find_pair
-from chanmesh.search.local_search.selection import count_imported_lanes, decode_integers, encode_integers
+from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes
+from chanmesh.search.hard_regions.local_search.edges import CellId
+from chanmesh.search.hard_regions.local_search.lanes import Indices
+from chanmesh.search.hard_regions.local_search.pairs import find_pair
+from chanmesh.search.hard_regions.local_search.selection import (
+    count_imported_lanes,
+    decode_integers,
+    encode_integers,
+)
 from chanmesh.search.options import MAX_STEP_WORK
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from chanmesh.search.local_search.lanes import Indices
+from chanmesh.search.hard_regions.local_search.lanes import Indices
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search.local_search import MAX_LANE_CHANNEL_COUNT, LaneValues

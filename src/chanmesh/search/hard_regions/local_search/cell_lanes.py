@@ -4,12 +4,19 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from chanmesh.search.local_search.boundary import Boundary
-from chanmesh.search.local_search.edges import CellId, list_edges
-from chanmesh.search.local_search.lanes import FREE_ROW, Costs, Indices, Lanes, MoveRules, Partner
-from chanmesh.search.local_search.pairs import find_pair
-from chanmesh.search.local_search.row_cache import RowCache
-from chanmesh.search.local_search.shown_channels import ShownChannels
+from chanmesh.search.hard_regions.local_search.boundary import Boundary
+from chanmesh.search.hard_regions.local_search.edges import CellId, list_edges
+from chanmesh.search.hard_regions.local_search.lanes import (
+    FREE_ROW,
+    Costs,
+    Indices,
+    Lanes,
+    MoveRules,
+    Partner,
+)
+from chanmesh.search.hard_regions.local_search.pairs import find_pair
+from chanmesh.search.hard_regions.local_search.row_cache import RowCache
+from chanmesh.search.hard_regions.local_search.shown_channels import ShownChannels
 from chanmesh.search.options import MAX_TABLE_SIZE
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope

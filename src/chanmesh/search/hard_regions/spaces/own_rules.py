@@ -5,11 +5,11 @@ A violation becomes a reason over member cells alone, so a private cell never ha
 
 from collections.abc import Mapping
 
+from chanmesh.search.hard_regions.spaces.reasons import Reason
+from chanmesh.search.hard_regions.spaces.region_cell import RegionCell
 from chanmesh.search.options import MAX_CACHE_SIZE, MAX_WIDENING_CALL_COUNT
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.reasons import Reason
-from chanmesh.search.spaces.region_cell import RegionCell
 
 
 def _exclude_others(masks: Mapping[Cell, int]) -> int:

@@ -7,12 +7,12 @@ whose refutation is one of the whole problem. The lanes fit a solved space to th
 from collections.abc import Container, Iterable, Mapping
 from random import Random
 
+from chanmesh.search.hard_regions.spaces.nogoods import NogoodRouter
+from chanmesh.search.hard_regions.spaces.own_rules import OwnRules
+from chanmesh.search.hard_regions.spaces.region_cell import RegionCell
+from chanmesh.search.hard_regions.spaces.variable_table import VariableTable
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.nogoods import NogoodRouter
-from chanmesh.search.spaces.own_rules import OwnRules
-from chanmesh.search.spaces.region_cell import RegionCell
-from chanmesh.search.spaces.variable_table import VariableTable
 from chanmesh.wire.fields import HANDLE_BYTES
 from chanmesh.wire.search.spaces import SpaceItem, SpaceNogoods, SpaceValues
 

@@ -3,9 +3,9 @@
 from collections.abc import Callable, Sequence
 from operator import attrgetter
 
+from chanmesh.search.hard_regions.spaces.variable import Literal, Variable
 from chanmesh.search.priority import UNCONDITIONAL_RANK
 from chanmesh.search.problem import Peer
-from chanmesh.search.spaces.variable import Literal, Variable
 from chanmesh.wire.fields import Nogood
 
 _get_rank = attrgetter("rank")

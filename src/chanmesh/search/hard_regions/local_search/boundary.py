@@ -7,7 +7,7 @@ cluster *releases* the edge: the lanes ignore it, and a later search repairs it 
 
 from collections.abc import Iterable, Sequence
 
-from chanmesh.search.local_search.edges import CellId, LaneEdge
+from chanmesh.search.hard_regions.local_search.edges import CellId, LaneEdge
 from chanmesh.search.scope import AttemptScope
 
 _INVITATION_WAVE_COUNT = 2

@@ -5,7 +5,7 @@ from statistics import median
 
 from msgspec.structs import replace
 
-from chanmesh.search.local_search.selection import find_best_lane, select_lanes
+from chanmesh.search.hard_regions.local_search.selection import find_best_lane, select_lanes
 from chanmesh.search.problem import iterate_bits
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import round_interval

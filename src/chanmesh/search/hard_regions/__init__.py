@@ -1,0 +1,1 @@
+"""The searches that run in regions where backtracking alone is slow."""
