@@ -74,7 +74,11 @@ def list_cases() -> list[Case]:
     return [
         *(Case(Row("cold", 1.25 * time_s, time_s / 2), kind) for kind, time_s in BASELINE_S.items()),
         *(case for family in ("onair", "firstnight") for case in list_family(on_air, family)),
-        *(case for family in ("country", "hubs", "linked", "city") for case in list_family(nothing, family)),
+        *(
+            case
+            for family in ("country", "hubs", "linked", "city", "metro", "port")
+            for case in list_family(nothing, family)
+        ),
         *(
             case._replace(is_district=True)
             for family in ("firstnight", "hubs", "linked")
@@ -94,7 +98,7 @@ def list_cases() -> list[Case]:
         *list_family(Row("current", 10, 5, retuning_factor=0), "town", "current"),
         *list_family(private, "private", spans=(12,)),
         *list_family(private, "private", "change", spans=(20,)),
-        *list_family(Row("excess", 600, 120), "excess", "change"),
+        *list_family(Row("excess", 600, 60), "excess", "change"),
         Case(planted, "loose"),
         *(Case(planted, kind) for kind in CONTRADICTION_KINDS),
         *(Case(public, each.name, is_alone=True) for each in easy),

@@ -12,7 +12,7 @@ from chanmesh.errors import InputError
 from chanmesh.model.document import Document
 from chanmesh.testing.workloads.central import flatten_documents, solve_centrally
 from chanmesh.testing.workloads.changes import apply_changes
-from chanmesh.testing.workloads.regions import country, kinds, links, towns
+from chanmesh.testing.workloads.regions import country, kinds, links, metros, ports, towns
 from chanmesh.testing.workloads.regions.cache import Area, GrowthCache
 
 
@@ -22,6 +22,8 @@ def use_small_towns(monkeypatch):
     monkeypatch.setattr(towns, "CITY_SIZES", range(40, 60))
     monkeypatch.setattr(towns, "TOWN_CONFLICT_LIMIT", 2000)
     monkeypatch.setattr(towns, "FULL_REJECTION_COUNT", 10)
+    monkeypatch.setattr(metros, "SITE_COUNT", 15)
+    monkeypatch.setattr(ports, "MAST_COUNT", 5)
 
 
 @pytest.mark.parametrize("kind", kinds.REGION_KINDS)
@@ -184,3 +186,13 @@ def test_cached_area_equals_the_grown_one_and_is_not_grown_again(tmp_path, monke
     assert [growth.build_region() for growth in GrowthCache(tmp_path, 2).grow_areas(areas)] == expected
     monkeypatch.delattr(towns, "_grow_area")
     assert [growth.build_region() for growth in GrowthCache(tmp_path).grow_areas(areas)] == expected
+
+
+@pytest.mark.parametrize("model", kinds.SITE_MODELS)
+def test_on_air_metro_or_port_is_the_same_network_with_conflicts_inside_its_area(model):
+    documents = kinds.generate_embedding(f"onair-{model}", None, seed=1).workload.documents
+    problem = flatten_documents(documents)
+    assert problem == flatten_documents(kinds.generate_embedding(model, None, seed=1).workload.documents)
+    assert list_conflicting_cells(documents)
+    types = {relation.definition["type"] for relation in problem.relations}
+    assert types == {"forbidden"} if model.startswith("metro-") else types >= {"offset", "intermodulation"}

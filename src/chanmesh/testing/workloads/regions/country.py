@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from chanmesh.model.rules import Forbidden
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.network import Network, Workload, set_current_channels
-from chanmesh.testing.workloads.regions import towns
-from chanmesh.testing.workloads.regions.cache import Area, GrowthCache
+from chanmesh.testing.workloads.regions import admission, towns
+from chanmesh.testing.workloads.regions.admission import HUB_SHARES
+from chanmesh.testing.workloads.regions.cache import SITE_MODELS, Area, GrowthCache
 from chanmesh.testing.workloads.regions.embedding import (
     NO_CHANNEL,
     Embedding,
@@ -25,8 +26,6 @@ OPERATORS_PER_FULL_TOWN = 2_000
 OPEN_TOWNS_PER_FULL_TOWN = 3
 LINKED_TOWNS_PER_FULL_TOWN = 7
 CORRIDOR_CELLS_PER_FULL_TOWN = 150
-HUB_SHARES = (0.06, 0.04, 0.02)
-"""The fraction of each region's cells that each of the largest hubs owns."""
 CONFLICT_FRACTION = 0.015
 ADDITIONS_PER_TOWN = 3
 CROWDED_TOWN_RATIO = 1.2
@@ -101,6 +100,25 @@ def generate_linked_towns(options: CountryOptions) -> Embedding:
     placement = _place_with_hubs([each.build_region() for each in options.cache.grow_areas(areas)], options)
     add_region_links(placement)
     return Embedding(_build_workload(placement, None), [])
+
+
+def generate_site_country(options: CountryOptions) -> Embedding:
+    """Return metros or ports, with hub cells in and between them, without current channels."""
+    return Embedding(_build_workload(_place_site_country(options), None), [])
+
+
+def generate_on_air_site_country(options: CountryOptions) -> Embedding:
+    """Return the network of `generate_site_country`, with current channels of which some conflict."""
+    return _build_on_air_embedding(_place_site_country(options))
+
+
+def _place_site_country(options: CountryOptions) -> Placement:
+    numbers = range(options.count_towns(SITE_MODELS[options.model].regions_per_full_town))
+    areas = [Area(admission.grow_region, options.model, options.seed, number) for number in numbers]
+    random = Random(f"country/{options.seed}")
+    placement = place_regions(options.cache.grow_areas(areas), options.operator_count, random)
+    add_hub_links(placement)
+    return placement
 
 
 def _build_on_air_embedding(placement: Placement) -> Embedding:

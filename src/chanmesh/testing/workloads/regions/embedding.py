@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from chanmesh.errors import InputError
-from chanmesh.model.rules import Allowed, Forbidden, Separation
+from chanmesh.model.rules import Allowed, Forbidden, Offset, Rule, Separation
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.network import PlantedNetwork, Workload
 from chanmesh.testing.workloads.regions.region import Hub, Region, Step
@@ -104,9 +104,7 @@ def _add_region(
                 tied_operators.add(operator)
     for members, rule in random.sample(region.relations, len(region.relations)):
         if random.random() < 0.5:
-            members = members[::-1]
-            if isinstance(rule, Allowed | Forbidden):
-                rule = replace(rule, tuples=tuple(sorted(row[::-1] for row in rule.tuples)))
+            members, rule = members[::-1], _reverse_rule(rule)
         network.add_relation([cells[cell] for cell in members], rule)
     placement.steps.append(
         [
@@ -118,6 +116,15 @@ def _add_region(
             for step in region.steps
         ]
     )
+
+
+def _reverse_rule(rule: Rule) -> Rule:
+    """Return the rule that is equivalent to `rule` on its cells in reverse order."""
+    if isinstance(rule, Allowed | Forbidden):
+        return replace(rule, tuples=tuple(sorted(row[::-1] for row in rule.tuples)))
+    if isinstance(rule, Offset) and rule.direction != "either":
+        return replace(rule, direction="below" if rule.direction == "above" else "above")
+    return rule
 
 
 def extract_changes(network: PlantedNetwork, schedule: list[tuple[float, Step]]) -> Embedding:

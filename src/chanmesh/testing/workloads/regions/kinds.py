@@ -5,7 +5,7 @@ from random import Random
 
 from chanmesh.errors import InputError
 from chanmesh.testing.workloads.regions import chains, country, irregular, overfull, towns
-from chanmesh.testing.workloads.regions.cache import Area, GrowthCache
+from chanmesh.testing.workloads.regions.cache import SITE_MODELS, Area, GrowthCache
 from chanmesh.testing.workloads.regions.embedding import Embedding, embed_regions
 from chanmesh.testing.workloads.regions.propagation import MODELS
 from chanmesh.testing.workloads.regions.region import Region
@@ -51,13 +51,23 @@ SIZED_KINDS: dict[str, tuple[Callable[[int, Random], Region], range]] = {
     "chain-tables": (chains.build_table_chain, CHAIN_SPANS),
     "chain-corridor": (chains.build_corridor_chain, CHAIN_SPANS),
 }
+SITE_KINDS = {
+    f"{prefix}{model}": (generate, model)
+    for prefix, generate in (
+        ("", country.generate_site_country),
+        ("onair-", country.generate_on_air_site_country),
+    )
+    for model in SITE_MODELS
+}
 REGION_KINDS = (
     *(f"{family}-{model}" for family in (*GROWN_FAMILIES, *COUNTRY_FAMILIES) for model in MODELS),
+    *SITE_KINDS,
     *SIZED_KINDS,
 )
 HELD_OUT_KINDS = frozenset(
     (
         *(kind for kind in REGION_KINDS if kind.endswith(("-shadowing", "-buildings"))),
+        *(kind for kind in SITE_KINDS if kind.endswith(("metro-carriers", "port-tables"))),
         *("overfull-sites", "overfull-distances", "overfull-plans", "overfull-subset"),
         *("private-tables", "private-sites", "ring-duplexers", "chain-tables", "chain-corridor"),
     )
@@ -103,9 +113,11 @@ def generate_embedding(
     if span is not None and kind not in SIZED_KINDS:
         raise InputError(f"span: {span} does not apply to kind {kind!r}")
     family, _, model = kind.partition("-")
-    if family in COUNTRY_FAMILIES:
-        options = country.CountryOptions(model, operator_count, seed, region_count, rate, cache)
-        return COUNTRY_FAMILIES[family](options)
+    generate_country, model = SITE_KINDS.get(kind) or (COUNTRY_FAMILIES.get(family), model)
+    if generate_country is not None:
+        return generate_country(
+            country.CountryOptions(model, operator_count, seed, region_count, rate, cache)
+        )
     if region_count is None:
         is_single = kind in SIZED_KINDS or is_contradictory(kind)
         region_count = 1 if is_single else max(1, (operator_count or 0) // country.OPERATORS_PER_FULL_TOWN)
