@@ -113,3 +113,8 @@ def test_replacement_lists_the_terms_of_an_older_revision_that_comes_into_force_
 
 def test_replacement_before_the_report_is_answered_revives_no_terms_of_the_old_disk():
     assert run_seed(12132000468, has_faults=True, has_losses=True).violations == []
+
+
+def test_link_to_a_removed_member_is_dropped_after_two_registry_losses():
+    outcome = run_seed(120, has_faults=True, has_losses=True, has_radios=True, has_held_saves=True)
+    assert outcome.violations == []

@@ -149,7 +149,7 @@ class StoreRecovery:
         header, kind, frozen = self._header, self._report_kind, self._tracker.frozen
         if header.gap is None or not self._is_checked:
             return None
-        summary, stamp_epoch = None, 0
+        summary, stamp_epoch, links = None, 0, self._committed.links
         if kind is ReportKind.HELD:
             summary = self._committed.summarize_state(has_rows=header.stamp != self._registry_stamp)
         elif kind is ReportKind.ADOPTED and (adoption := self._tracker.adoption) is not None:
@@ -165,6 +165,7 @@ class StoreRecovery:
             header.gap.has_missed_entries,
             stamp_epoch,
             frozen.lost_revision_epoch if frozen and not frozen.replacement else 0,
+            {peer: epoch for peer in self._committed.link_digests if (epoch := links[peer].peer_epoch)},
         )
 
     def build_upload(self) -> StateSummary | None:

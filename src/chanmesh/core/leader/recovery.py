@@ -289,7 +289,7 @@ class RegistryRecovery:
         is_held = report.kind is ReportKind.HELD and self._has_same_state(operator, report)
         registry.update_record(operator, is_lost=not (is_held or registry.is_absent(operator)))
         if is_held and sync.link_report is not None and not was_certain:
-            self._record_links(operator, sync.link_report.digests | sync.link_digests, report.held_epoch)
+            self._record_links(operator, sync.link_report.digests | sync.link_digests, report)
         self._due += self._awaited.pop(operator, ())
         return True
 
@@ -321,7 +321,7 @@ class RegistryRecovery:
         stamp_epoch = record.stamp_epoch if summary.stamp == record.stamp else stamp_epoch
         registry.set_in_force(operator, state_epoch, summary, stamp_epoch or registry.next_epoch)
 
-    def _record_links(self, operator: str, digests: Mapping[str, bytes], held_epoch: int) -> None:
+    def _record_links(self, operator: str, digests: Mapping[str, bytes], report: Report) -> None:
         """Tell the registry, and each peer whose state is lost, that `operator` holds a link to that peer."""
         registry = self._registry
         for peer in filterfalse(registry.is_certain, digests):
@@ -329,7 +329,8 @@ class RegistryRecovery:
                 registry.open_entry(peer).possible_links[operator] = True
         for peer in [name for name, digest in digests.items() if digest and not registry.is_in_force(name)]:
             was_certain = registry.is_certain(peer)
-            if record_linked_member(registry, peer, held_epoch):
+            # A link that is not verified may have outlasted the removal of `peer` by any number of epochs.
+            if record_linked_member(registry, peer, report.link_epochs.get(peer, report.held_epoch)):
                 self._sessions.republish((peer,))
                 if was_certain:
                     self._start_listings(peer)

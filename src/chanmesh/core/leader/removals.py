@@ -2,7 +2,7 @@
 
 A copy may be outdated by a readmission that is lost too, and a reset cannot be undone. A copy therefore
 announces none. The name counts as absent for as long as the removal is current, and each neighbour's link is
-dropped when that neighbour reports it, unless the neighbour held the link in a lost epoch after the removal.
+dropped when that neighbour reports it, unless a lost epoch after the removal wrote or verified that link.
 """
 
 from chanmesh.core.leader.registry_state import RegistryState
@@ -25,12 +25,12 @@ def is_removed_state(registry: RegistryState, operator: str, state_epoch: int) -
 
 
 def is_readmitted(registry: RegistryState, operator: str, linked_epoch: int) -> bool:
-    """Return whether a link that a neighbour held in the lost `linked_epoch` follows the last removal."""
+    """Return whether a link that was valid in the lost `linked_epoch` follows the last removal."""
     return linked_epoch >= max(registry.removal_epochs.get(operator, 0), 1)
 
 
 def record_linked_member(registry: RegistryState, operator: str, held_epoch: int) -> bool:
-    """A neighbour held a link to `operator` in `held_epoch`, so a lost history may have had it in force.
+    """A link to `operator` was valid in `held_epoch`, so a lost history may have had it in force.
 
     Return whether that wrote an uncertain record, which reserves the name and protects its channels.
     """
