@@ -478,3 +478,19 @@ def test_copy_from_before_a_withdrawal_leaves_no_link_unverified():
     if cooperative.list_refuted() != "a":
         pytest.fail("the replacement of a is not refuted")
     assert cooperative.read_latest("b").unverified == ()
+
+
+def test_blocked_replacement_stays_blocked_during_its_periodic_retries():
+    cooperative = create_pair()
+    for operator in "ab":
+        cooperative.lose_disk(operator, has_key=False)
+    start_agents(cooperative, "ab")
+    cooperative.confirm_document("a")
+    agent, statuses = cooperative.agents["a"].agent, set()
+    assert cooperative.run_until(lambda: agent.get_status().state == "blocked", 30)
+    retry_count = agent.counters["blocked_count"]
+    cooperative.run_until(lambda: statuses.add(((each := agent.get_status()).state, each.waiting_for)), 200)
+    assert agent.counters["blocked_count"] > retry_count + 2
+    assert statuses == {("blocked", ("b",))}
+    cooperative.confirm_document("b")
+    assert cooperative.wait_for_commit("a", 30)

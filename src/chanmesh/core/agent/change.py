@@ -58,6 +58,8 @@ class _Change:
     relaxed_yield_count: int = 0
     relaxed_block_count: int = 0
     """The relaxed attempts beside a proof that have ended blocked."""
+    is_blocked: bool = False
+    """The last attempt ended blocked, and none of `waiting_for` has become reachable since."""
 
 
 def _get_pause_end(attempt: AttemptState, now: float) -> float:
@@ -105,11 +107,17 @@ class ChangeScheduler:
         return self._verdict or self._change.state
 
     @property
+    def shown_state(self) -> ChangeState:
+        """The state for the operator, which stays `blocked` during the periodic retries."""
+        is_retried = self.state in (_QUEUED, _SEARCHING) and self._change.is_blocked
+        return _BLOCKED if is_retried else self.state
+
+    @property
     def waiting_for(self) -> tuple[str, ...]:
         """The operators that block the saved revision or, if that is refuted, the rest of it."""
         if self.state is _REFUTED:
             return self._repair_blockers if self._variant else ()
-        return self._change.waiting_for[:MAX_WAITING_FOR_COUNT] if self.state is _BLOCKED else ()
+        return self._change.waiting_for[:MAX_WAITING_FOR_COUNT] if self.shown_state is _BLOCKED else ()
 
     @property
     def is_searching_variant(self) -> bool:
@@ -134,7 +142,7 @@ class ChangeScheduler:
             change = self._change
             blockers = set(change.joint_blockers).union(*(notice.waiting_for for notice in owned))
             change.waiting_for = tuple(sorted(blockers - {self._context.operator}))
-            change.state, change.retry_at = _QUEUED, -inf
+            change.state, change.retry_at, change.is_blocked = _QUEUED, -inf, False
         elif self._cancelled == saved:
             self._change.state, self._change.retry_at = _CANCELLED, inf
 
@@ -181,6 +189,7 @@ class ChangeScheduler:
             # The second try asks the initiator for its links. Only a timeout lengthens the timeouts further.
             has_timed_out = now - attempt.started_at >= self._context.options.peer_timeout_s
             change.retry_count = min(max(change.retry_count + has_timed_out, 1), MAX_RETRY_COUNT)
+            change.is_blocked = bool(closure.waiting_for)
             if closure.waiting_for:
                 change.block_count += 1
                 change.state, change.waiting_for = _BLOCKED, closure.waiting_for
@@ -207,6 +216,7 @@ class ChangeScheduler:
         peers, committed = self._context.peers, self._context.committed
         if peer not in peers.unreachable or peers.is_absent(peer) or peers.is_stateless(peer):
             if peer in self.waiting_for:
+                self._change.is_blocked &= peer in peers.unreachable and not peers.is_absent(peer)
                 self._advance_retry(now + _PRESENCE_DELAY_S)
             if peers.presence.get(peer) is Presence.RECOVERING:  # The search needs its recorded end.
                 self._change.relax_at = max(self._change.relax_at, now + _REPAIR_DELAY_S)

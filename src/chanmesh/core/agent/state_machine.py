@@ -383,7 +383,7 @@ class Agent:
             return "unavailable"
         if not self.session.is_answered:
             return "connecting"
-        state = self._change.state
+        state = self._change.shown_state
         return "idle" if state is ChangeState.COMMITTED else cast(AgentState, state.value)
 
     # Stepping
