@@ -120,3 +120,18 @@ def test_refuted_removal_ends_no_accepted_terms(in_force_distance, new_distance)
     constraints = {"k": create_separation("x", "b/x", new_distance)}
     commit_patch(cooperative, "a", {"cells": dict.fromkeys("pq"), "rules": None, "constraints": constraints})
     assert_earlier_distance(cooperative, 3)
+
+
+@pytest.mark.parametrize("store_fault", ["lost", "lost with its key", "restored"])
+def test_terms_end_with_a_replacement_whose_commit_the_next_save_has_not_seen(store_fault):
+    cooperative = create_acceptance()
+    backup = cooperative.take_backup("a")
+    commit_patch(cooperative, "a", {"cells": {"x": {"channels": [1, 9]}}})
+    damage_store(cooperative, "a", store_fault, backup)
+    start_agents(cooperative, "a")
+    cooperative.confirm_document("a", cooperative.documents["a"] | {"constraints": {}})
+    epoch_count = len(cooperative.history.epochs)
+    assert cooperative.run_until(lambda: len(cooperative.history.epochs) > epoch_count, 5)
+    assert cooperative.is_frozen("a")
+    declare_distances(cooperative, [2])
+    assert_earlier_distance(cooperative, None)

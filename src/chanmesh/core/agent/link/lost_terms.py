@@ -80,6 +80,8 @@ class LostTerms:
         is_replacement = self._committed.tracker.frozen is not None
         if not (is_replacement or self._deferred):
             return
+        if is_replacement:  # A later replacement has adopted the terms of the record that this one ends.
+            self._committed.superseded.discard_ended_entries(revision)
         index, rows = self._committed.get_index(revision.completed), dict(self._deferred)
         self._deferred.remove(*rows.keys() - set(revision.deferred))
         for peer in revision.deferred:

@@ -133,6 +133,24 @@ class SupersededLog:
             self._store_row(peer, changes)
         return bool(changes)
 
+    def discard_ended_entries(self, revision: Revision) -> None:
+        """Remove from all later revisions the entries of the constraints that `revision` lacks."""
+        document = self._revisions.find_document(revision.completed)
+        assert document is not None
+        later = [number for number in self._revisions.rows.documents if number > revision.number]
+        for peer in list(self._rows) if later else ():
+            old = {number: self._get_peer_entries(peer, number) for number in later}
+            if (
+                new := {number: select_declared(each, document, peer) for number, each in old.items()}
+            ) != old:
+                self._store_row(peer, new)
+                self._cache = {number: each for number, each in self._cache.items() if number not in new}
+        for number in [each for each in self._removals if each > revision.number]:
+            histories = self._removals[number].items()
+            self._removals.put(
+                number, {name: each for name, each in histories if name in document.constraints}
+            )
+
     def _limit_entries(self, peer: str, entries: Entries) -> Entries:
         """Keep the accepted terms, each constraint's previous ones, and those of every stored revision."""
         link = self._links.get(peer)
