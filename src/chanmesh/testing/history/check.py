@@ -55,7 +55,23 @@ def _create_refutation_checker(history: HistoryIndex, solver_timeout_s: float) -
 
 
 def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIMEOUT_S) -> HistoryReport:
+    """Each lost disk may have taken the earlier terms of its pending saves, if that explains the history.
+
+    Those terms survive in the record once their save is in force. No client can tell whether a save that it
+    never read in force got that far before the disk was lost.
+    """
     history = HistoryIndex(list(events))
+    report = _check_index(history, solver_timeout_s)
+    logs = HistoryIndex(history.events, history.logs.keys()).logs if report.violations else {}
+    term_losers: list[str] = []
+    for operator in (name for name, log in logs.items() if log.versions != history.logs[name].versions):
+        other = _check_index(HistoryIndex(history.events, [*term_losers, operator]), solver_timeout_s)
+        if len(other.violations) < len(report.violations):
+            report, term_losers = other, [*term_losers, operator]
+    return report
+
+
+def _check_index(history: HistoryIndex, solver_timeout_s: float) -> HistoryReport:
     refutations = _create_refutation_checker(history, solver_timeout_s)
     violations = [
         *reads.check_durability(history),
@@ -86,7 +102,7 @@ def check_deferrals(history: HistoryIndex, solver_timeout_s: float) -> Iterator[
             history.counts["deferral_count"] += 1
             decisions = (each for each in history.events[index:] if isinstance(each, Decision))
             late = [each for each in decisions if each.at <= event.at]  # The leaders' logs are read last.
-            earlier = HistoryIndex([*history.events[:index], *late])
+            earlier = HistoryIndex([*history.events[:index], *late], history.term_losers)
             list(earlier.collect_reports())  # The whole history has reported these violations.
             yield from check_deferral(earlier, _create_refutation_checker(earlier, solver_timeout_s), event)
 

@@ -22,7 +22,18 @@ class Version(NamedTuple):
 class DocumentLog:
     """A revision number names several versions only if a disk was lost between them."""
 
-    def __init__(self, initial: Initial, writes: Sequence[Write], loss_times: Sequence[float]) -> None:
+    def __init__(
+        self,
+        initial: Initial,
+        writes: Sequence[Write],
+        loss_times: Sequence[float],
+        states: Sequence[tuple[float, JsonObject]] | None = None,
+    ) -> None:
+        """`states` has the time and the state in force of each read, in the order of their epochs.
+
+        With it, a replacement after a lost disk continues only the terms that were read in force.
+        """
+        self._states = states
         self.operator: str = initial.document["operator"]
         self.violations: list[Violation] = []
         self.versions = [
@@ -54,7 +65,8 @@ class DocumentLog:
         has_lost_disk = self.has_lost_disk(previous.invoked_at, first.invoked_at)
         if first.method == "PATCH" and (has_lost_disk or not self._is_base_known):
             raise InputError(f"write {first.key!r} of {self.operator!r} patches a document that is not known")
-        document = (add_history if first.method == "PUT" else patch_revision)(previous.document, first.body)
+        base = self._find_last_in_force(first.invoked_at) if has_lost_disk else previous
+        document = (add_history if first.method == "PUT" else patch_revision)(base.document, first.body)
         is_number_known = self._is_base_known and not has_lost_disk
         revision, self._is_base_known = previous.revision + 1, bool(acknowledged)
         if acknowledged:
@@ -79,6 +91,13 @@ class DocumentLog:
             if not self.has_lost_disk(first.invoked_at, acknowledged[0].completed_at):
                 self._floors.append((acknowledged[0].completed_at, revision))
         self.versions.append(Version(revision, document, first.invoked_at))
+
+    def _find_last_in_force(self, until: float) -> Version:
+        if self._states is None:
+            return self.versions[-1]
+        states = ((at, state) for at, state in reversed(self._states) if at <= until)
+        versions = (self.find_variant(state["revision"], state["held"], at) for at, state in states)
+        return next(filter(None, versions), self.versions[0])
 
     def _report(self, message: str) -> None:
         self.violations.append(Violation("P4", f"{self.operator}: {message}"))

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
 from typing import NamedTuple
@@ -53,7 +53,9 @@ def _are_consistent(first: JsonObject, second: JsonObject) -> bool:
 
 
 class HistoryIndex:
-    def __init__(self, events: list[Event]) -> None:
+    def __init__(self, events: list[Event], term_losers: Collection[str] = ()) -> None:
+        """A lost disk of one of `term_losers` takes the earlier terms that no read has shown in force."""
+        self.term_losers = term_losers
         self.counts: Counter[str] = Counter()
         self.convergence_s: float | None = None
         self.events = events
@@ -95,8 +97,17 @@ class HistoryIndex:
             (each.epoch for each in events if isinstance(each, QuietNightly)), default=math.inf
         )
         self.reads.sort(key=lambda entry: entry[0].completed_at)
+        states: dict[str, list[tuple[float, JsonObject]]] = defaultdict(list)
+        for read, result in sorted(self.reads, key=lambda each: each[1]["epoch"]) if term_losers else ():
+            if not any(check_fields(result)) and (state := get_in_force(result)):
+                states[read.operator].append((read.completed_at, state))
         self.logs = {
-            operator: DocumentLog(document, writes[operator], loss_times[operator])
+            operator: DocumentLog(
+                document,
+                writes[operator],
+                loss_times[operator],
+                states[operator] if operator in term_losers else None,
+            )
             for operator, document in documents.items()
         }
 
