@@ -73,8 +73,8 @@ def test_promises_hold_when_disks_and_registries_are_lost_together():
 def test_promises_hold_while_refuted_documents_are_edited():
     summary = run_seeds(range(1, 121), has_faults=True, has_losses=True, has_held_saves=True)
     assert summary.failures == {}
-    assert summary.seed_counts["checked.variant_count"] > 20
-    assert summary.seed_counts["checked.held_acceptance_count"] > 3
+    assert summary.seed_counts["checked.variant_count"] > 40
+    assert summary.seed_counts["checked.held_acceptance_count"] > 7
 
 
 @pytest.mark.parametrize("flags", [[], ["--faults"], ["--losses"], ["--held"]])
