@@ -27,6 +27,7 @@ from tests.support.losses import (
     confirm_frozen_members,
     create_request,
     find_result,
+    restart_agent,
     start_agents,
 )
 from tests.support.old_stores import stop_agents, upgrade_store
@@ -210,13 +211,12 @@ def test_backup_gives_its_channels_for_no_epoch_whose_vote_it_lacks(has_implied_
     assert find_result(cooperative, "a", moved.epoch) is None
 
 
-@pytest.mark.parametrize("has_rejoined", [False, True])
-def test_acceptance_that_0_3_0_kept_for_a_lost_disk_becomes_a_request_again(has_rejoined):
-    """0.3.0 dropped the link, so the constraint did not bind before the upgrade either."""
+def upgrade_beside_held_consent(rejoin_epoch):
+    """Under 0.3.0, a has lost its acceptance of b/a, and b holds it since the reset in epoch 1."""
     cooperative = create_request()
     stop_agents(cooperative)
     held = encode((1, [("a", GRANTS["accepted"]["accepted"]["b/a"])]))
-    added = {"a": {"consent/rejoin-epoch": encode(int(has_rejoined))}, "b": {"consent/held/a": held}}
+    added = {"a": {"consent/rejoin-epoch": encode(rejoin_epoch)}, "b": {"consent/held/a": held}}
     for operator, driver in cooperative.agents.items():
         rows = {key: row for key, row in driver.store.rows.items() if not key.startswith(("link/", "stamp/"))}
         rows |= {key: encode(decode(row)[:10]) for key, row in rows.items() if key.startswith("history/")}
@@ -224,6 +224,22 @@ def test_acceptance_that_0_3_0_kept_for_a_lost_disk_becomes_a_request_again(has_
         rows |= convert_store(SimulatedStore(rows))
         driver.store = SimulatedStore({key: row for key, row in rows.items() if row is not None})
     start_agents(cooperative, "ab")
+    return cooperative
+
+
+def test_acceptance_that_0_3_0_kept_for_a_lost_disk_returns_once():
+    cooperative = upgrade_beside_held_consent(rejoin_epoch=1)
+    assert cooperative.read_statuses() == {"solved"}
+    assert list(cooperative.agents["a"].agent.document.accepted) == ["b/a"]
+    cooperative.clients.save_document(FLEXIBLE_DOCUMENT)
+    restart_agent(cooperative, "a")
+    cooperative.run_for(30)
+    assert cooperative.read_latest("b").unbound == ("a",)
+
+
+@pytest.mark.parametrize("rejoin_epoch", [0, 2], ids=["no rejoin", "another reset"])
+def test_acceptance_that_0_3_0_kept_for_another_disk_becomes_a_request_again(rejoin_epoch):
+    cooperative = upgrade_beside_held_consent(rejoin_epoch)
     result = cooperative.read_latest("b")
     assert (result.status, result.unbound) == ("incomplete", ("a",))
     assert [each.name for each in cooperative.agents["a"].agent.get_status().consent_requests] == ["a"]

@@ -1,5 +1,7 @@
 """Finishes the conversion of a store, as far as that needs the registry's log."""
 
+from typing import Any
+
 from msgspec import Struct
 
 from chanmesh.core.agent import Agent
@@ -8,12 +10,14 @@ from chanmesh.core.agent.link.state import Link, LinkEnd, derive_key
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.sealing import open_content
 from chanmesh.errors import PeerProtocolError
+from chanmesh.migration import returned_consent
 from chanmesh.migration.consent import add_implied_consent, merge_consent
 from chanmesh.migration.declarations import convert_declaration, has_outdated_mark, read_entries
 from chanmesh.model.document import Document
 from chanmesh.wire.control import LogEntry, Update
 from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.fields import Channel
+from chanmesh.wire.peer import CopyMessage, CopyRequest
 
 CONVERSION_KEY = "conversion"
 
@@ -35,6 +39,12 @@ class _ConvertingReplayer(LogReplayer):
 
     old_ends: dict[str, Declaration] | None = None
     """While it is not None, it collects the neighbours' declarations from those of format 1."""
+
+    def _drop_link(self, peer: str, epoch: int) -> None:
+        if self.old_ends is not None:  # The reset may be that of a member that rejoined under 0.3.0.
+            accepted = self._committed.links[peer].peer.declaration.accepted
+            returned_consent.hold_consent(self._context.transaction, peer, epoch, accepted)
+        super()._drop_link(peer, epoch)
 
     def _open_end(self, link: Link, sealed: bytes, peer: str, entry: LogEntry) -> LinkEnd:
         try:
@@ -58,6 +68,29 @@ class ConvertingAgent(Agent):
     """An agent whose store or log may come from an earlier release."""
 
     replayer_type = _ConvertingReplayer
+
+    def __init__(self, *arguments: Any, **keywords: Any) -> None:
+        super().__init__(*arguments, **keywords)
+        self._requester = returned_consent.ConsentRequester.load(self._context, self.save_document)
+
+    def _exchange_copies(self, now: float) -> float:
+        marked: list[tuple[str, CopyMessage]] = []
+        for key, message in list(self._copy_messages.items()):
+            if message.record_stamp == returned_consent.MARKER:
+                marked.append((key[0], self._copy_messages.pop(key)))
+        retry_at = super()._exchange_copies(now)
+        for peer, message in marked:
+            if isinstance(message, CopyRequest):
+                self._context.output.peer_messages.append(
+                    (peer, returned_consent.build_reply(self._context, peer))
+                )
+        if self._requester is not None and self._requester.try_end_recovery():
+            self._requester = None
+        if self._requester is not None and self._is_reported and self._is_available:
+            retry_at = min(retry_at, self._requester.send_requests(now))
+            for peer, message in marked:
+                self._requester.receive_reply(peer, message)
+        return retry_at
 
     def _apply_update(self, update: Update, now: float) -> None:
         context, replayer, header = self._context, self._replayer, self._committed.header

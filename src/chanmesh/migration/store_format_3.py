@@ -43,6 +43,7 @@ from chanmesh.migration.declarations import (
 )
 from chanmesh.migration.formats import convert_attempt_id
 from chanmesh.migration.history import convert_history
+from chanmesh.migration.returned_consent import await_consent
 from chanmesh.wire.control import NO_REVISION, Revision
 
 _CURRENT, UNREPORTED, _LOST = range(3)
@@ -50,7 +51,8 @@ _CURRENT, UNREPORTED, _LOST = range(3)
 _PENDING_COPY_CHECKS = (1, 2)
 """The values of its field `copy_check` for a backup, and for a replacement without a confirmation."""
 _DROPPED_PREFIXES = (
-    *("consent/", "decision/", "earlier_end/", "held_end/", "lacks_ancestry", "last_replacement"),
+    *("consent/rejoin-epoch", "consent/restored/"),
+    *("decision/", "earlier_end/", "held_end/", "lacks_ancestry", "last_replacement"),
     *("lost_state_neighbours", "metadata/", "outdated_copy/", "removed_channel/", "restored_state"),
     *("skipped_after/", "unbound_peer/", "unconfirmed_key/", "uncopied/", "unlinked/", "unlisted/"),
     *("unshared_peer/", "unverified_removal/", "upgrade_key_delivery"),
@@ -71,6 +73,7 @@ class _Format3Header(Struct):
     lost_revision: int = 0
     has_implied_consent: bool = False
     awaits_consent: bool = False
+    restored_consent: tuple[str, ...] | None = None
     copy_check: int = 0
     is_removed: bool = False
 
@@ -153,6 +156,10 @@ def _convert_header(transaction: Transaction, old: _Format3Header, links: dict[s
         gap = Gap(b"converted", held_epoch, has_missed_entries=True)
     if lacks_revision or lacks_state:
         transaction.put(STATE_KEY, (Suspect(lacks_revision=lacks_revision),))
+    elif old.awaits_consent:
+        restored = (peer for peer, _ in transaction.load_all("consent/restored/", bool))
+        reset_epoch = transaction.load("consent/rejoin-epoch", int) or 0
+        await_consent(transaction, reset_epoch, (*links, *restored, *(old.restored_consent or ())))
     if old.unconfirmed:
         transaction.put(LISTING_KEY, Listing(deferrers=old.unconfirmed))
     state = (old.cluster_id, old.applied_epoch, old.state_epoch, old.in_force, old.values)
