@@ -18,7 +18,7 @@ from chanmesh.search.hard_regions.local_search.selection import (
     sum_integers,
 )
 from chanmesh.search.options import LaneOptions, SearchOptions
-from chanmesh.wire.search import SearchItem
+from chanmesh.wire.search import DatagramItem, SearchItem
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
 from tests.support.random_instances import DIFFERENT, build_documents
@@ -122,11 +122,12 @@ def answer_lane_value(network, channel, **plan_fields):
     """Return the receiver's lane value 3 s after the sender has invited it with the lane value `channel`."""
     engine, channels = network.engines["receiver"], ()
     probe = Probe(Plan(7, 1, bytes(4), **plan_fields), ("c1",), ("c0",))
-    engine.receive("sender", (), [probe, LaneValues(7, "c1", (channel,))])
+    engine.receive("sender", (), [probe])
     for _ in range(30):
         network.now += 0.1
-        for _, _, item in engine.step(network.now).items:
-            channels = item.channels if isinstance(item, LaneValues) else channels
+        for _, (item,) in engine.step(network.now).datagrams:
+            channels = item.channels
+        engine.receive_datagram("sender", LaneValues(7, "c1", (channel,)))
     return channels
 
 
@@ -165,7 +166,7 @@ def test_a_locked_cell_keeps_its_channel_in_every_lane():
 )
 def test_a_malformed_item_is_refused_while_it_is_decoded(fields):
     with pytest.raises(msgspec.ValidationError, match="expected"):
-        msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=SearchItem)
+        msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=SearchItem | DatagramItem)
 
 
 def test_items_that_disagree_on_waves_and_lane_counts_leave_the_candidate_intact():
@@ -182,7 +183,10 @@ def test_items_that_disagree_on_waves_and_lane_counts_leave_the_candidate_intact
             Probe(plan, *names, random.random() < 0.5),
             Echo(region, wave, row, row, random.randint(1, 9)),
         ]
-        engine.receive("sender", (), [random.choice(items)])
+        if isinstance(item := random.choice(items), LaneValues):
+            engine.receive_datagram("sender", item)
+        else:
+            engine.receive("sender", (), [item])
         engine.step(index / 10)
     assert engine.counters["region_join_count"] > 0
     assert engine.values == {"c0": 3}

@@ -112,21 +112,20 @@ def test_lane_values_reach_only_neighbours_and_are_reported():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one item can show several new channels")
 def test_lane_values_grow_one_channel_at_a_time(monkeypatch):
     received, new_counts = defaultdict(set), []
-    set_view, receive = SearchEngine.set_view, SearchEngine.receive
+    set_view, receive = SearchEngine.set_view, SearchEngine.receive_datagram
 
     def record_view(engine, sender, view):
         for cell, channel in (view or {}).items():
             received[engine, sender, cell].add(channel)
         set_view(engine, sender, view)
 
-    def record_lane_values(engine, sender, priority, items):
-        for item in (each for each in items if isinstance(each, LaneValues)):
-            new_counts.append(len(set(item.channels) - received[engine, sender, item.cell]))
-            received[engine, sender, item.cell].update(item.channels)
-        receive(engine, sender, priority, items)
+    def record_lane_values(engine, sender, item):
+        new_counts.append(len(set(item.channels) - received[engine, sender, item.cell]))
+        received[engine, sender, item.cell].update(item.channels)
+        receive(engine, sender, item)
 
     monkeypatch.setattr(SearchEngine, "set_view", record_view)
-    monkeypatch.setattr(SearchEngine, "receive", record_lane_values)
+    monkeypatch.setattr(SearchEngine, "receive_datagram", record_lane_values)
     solve_by_region(build_documents(*build_queen_graph()))
     assert max(new_counts) == 1
 

@@ -15,7 +15,7 @@ from chanmesh.search.options import LaneOptions, SearchOptions
 from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
 from chanmesh.testing.workloads.generate import generate_workload
 from chanmesh.wire.fields import Nogood, decode_coded_token
-from chanmesh.wire.search import SearchItem
+from chanmesh.wire.search import DatagramItem, SearchItem
 from chanmesh.wire.search.regions import Plan, Probe
 from chanmesh.wire.search.spaces import (
     FollowedCell,
@@ -45,7 +45,7 @@ INVITATION = Probe(Plan(7, 1, bytes(4), round_number=1), ("c1",), ("c0",))
 
 
 def pass_through_encoding(sender, receiver, items):
-    return msgspec.msgpack.decode(msgspec.msgpack.encode(items), type=list[SearchItem])
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(items), type=list[SearchItem | DatagramItem])
 
 
 @pytest.mark.parametrize("build_instance", [build_near_clique, build_cycle])

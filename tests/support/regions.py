@@ -3,7 +3,7 @@
 from itertools import combinations
 
 from chanmesh.search.options import SchedulerOptions, SearchOptions, SpaceOptions
-from chanmesh.wire.search import RegionItem
+from chanmesh.wire.search import DatagramItem, RegionItem
 from chanmesh.wire.search.regions import Probe
 from tests.support.random_instances import (
     DIFFERENT,
@@ -38,7 +38,9 @@ def record_items(network):
 
     def record_frame(sender, receiver, items):
         records.extend(
-            (network.now, sender, receiver, each) for each in items if isinstance(each, RegionItem)
+            (network.now, sender, receiver, each)
+            for each in items
+            if isinstance(each, RegionItem | DatagramItem)
         )
         return items
 

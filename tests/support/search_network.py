@@ -12,6 +12,7 @@ from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import AttemptContext
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
+from chanmesh.wire.search import DatagramItem
 
 ATTEMPT_TAG = b"attempt"
 HOP_S = 0.05
@@ -66,6 +67,8 @@ class SearchNetwork:
         self._arrivals = {}
         self._step_times = {}
         self._is_batching = {}
+        self._tick_times = {}
+        self._has_input = set()
         self._published = {}
         self._inconsistent = set(self.sharings)
         self._value_frame_count = 0
@@ -183,6 +186,21 @@ class SearchNetwork:
         elif self._step_times.get(operator, float("inf")) <= at:
             del self._step_times[operator]
             self._step_engine(operator)
+        elif self._tick_times.get(operator, float("inf")) <= at:
+            del self._tick_times[operator]
+            output = None if operator in self._has_input else self.engines[operator].run_tick(self.now)
+            if output is None:
+                self._step_engine(operator)
+            else:
+                self._schedule_tick(operator, output.tick_at)
+                self._send_output(operator, output, {})
+
+    def _schedule_tick(self, operator, at):
+        if at is None:
+            self._tick_times.pop(operator, None)
+        elif at != self._tick_times.get(operator):
+            self._tick_times[operator] = at
+            heapq.heappush(self._events, (at + 1e-9, next(self._sequence), operator, None))
 
     def _deliver_frame(self, operator, sender, priority, view, items):
         engine = self.engines.get(operator) or self._join_attempt(operator)
@@ -194,7 +212,14 @@ class SearchNetwork:
             self._value_frame_count -= 1
             self._inconsistent.add(operator)
             engine.set_view(sender, view)
-        engine.receive(sender, priority, items)
+        reliable_items = [item for item in items if not isinstance(item, DatagramItem)]
+        for item in items:
+            if isinstance(item, DatagramItem):
+                engine.receive_datagram(sender, item)
+        if items and not reliable_items and view is None:
+            return
+        engine.receive(sender, priority, reliable_items)
+        self._has_input.add(operator)
         if not self._is_batching.get(operator):
             self.schedule_step(operator)
 
@@ -214,7 +239,9 @@ class SearchNetwork:
         self._is_batching[operator] = output.is_batching
         if output.wake_at is not None:
             self.schedule_step(operator, output.wake_at)
-        items, moved_peers = {}, {}
+        self._has_input.discard(operator)
+        self._schedule_tick(operator, output.tick_at)
+        moved_peers = {}
         previous, values = self._published[operator], engine.values
         if values is not None and values is not previous:
             self._published[operator] = values
@@ -224,7 +251,15 @@ class SearchNetwork:
                     output.disclosed += [(peer, cell, (values[cell],)) for peer in peers]
         for peer, cell, channels in output.disclosed:
             self.shown[operator, peer, cell].update(channels)
-        for receiver, _, item in output.items:
+        self._send_output(operator, output, moved_peers)
+
+    def _send_output(self, operator, output, moved_peers):
+        """The items of a datagram travel behind the reliable ones, in the same frame."""
+        sharing, values, items = self.sharings[operator], self.engines[operator].values, {}
+        datagram_items = [
+            (peer, None, item) for peers, each in output.datagrams for peer in peers for item in each
+        ]
+        for receiver, _, item in output.items + datagram_items:
             items.setdefault(receiver, []).append(item)
             self.item_receivers.add(receiver)
             self.item_counts[type(item).__name__] += 1

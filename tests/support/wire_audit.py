@@ -61,7 +61,7 @@ CONTENTS = {
         Content.INTERVALS: "BlockClaim",
         Content.LITERALS: "Nogood",
         Content.METADATA: """
-            AttemptId Declaration EndOrigin LinkHandshake
+            AttemptId Datagram Declaration EndOrigin LinkHandshake
             NonceMessage TraceReply TraceRequest UsedConstraint
             Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
@@ -156,6 +156,7 @@ class WireAudit:
         self.reset()
         for owner, name, observe in (
             (SearchEngine, "step", self._observe_step),
+            (SearchEngine, "run_tick", self._observe_step),
             (Variable, "set_values", self._observe_spaces),
             (Recorder, "__init__", self._observe_recorder),
             (ScriptedNetwork, "send", self._observe_send),
@@ -214,7 +215,7 @@ class WireAudit:
         """A cell holds its candidate value, and those that a lane or a space has."""
         document = engine._problem.document
         audiences, values = self._get_audiences(document), list((engine.values or {}).items())
-        for _, _, item in output.items:
+        for item in (item for _, items in (output.datagrams if output else ()) for item in items):
             if type(item).__name__ == "LaneValues" and item.channels:
                 values += [(item.cell, item.channels[index]) for index in set(item.indices or b"\0")]
         values += [(cell, each) for owner, cell, each in self._space_values if owner == document.operator]

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import os
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
@@ -110,6 +110,9 @@ class Host:
 
     def send_peer(self, sender: str, receiver: str, payload: bytes) -> None:
         self._mesh.send(sender, receiver, payload)
+
+    def send_datagram(self, sender: str, receivers: Sequence[str], payload: bytes) -> None:
+        self._mesh.send_datagram(sender, receivers, payload)
 
     def send_control(self, operator: str, message: AgentMessage) -> None:
         self._control.send(operator, message)

@@ -11,7 +11,7 @@ import logging
 import random
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
@@ -27,7 +27,7 @@ from chanmesh.clearance import Clearance
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.history import History
-from chanmesh.core.io import AgentOutput, is_batched
+from chanmesh.core.io import DATAGRAM_PREFIX, AgentOutput, is_batched
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError, UndecidedError
 from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
@@ -36,7 +36,7 @@ from chanmesh.migration.store import convert_store
 from chanmesh.model.result import InForce
 from chanmesh.wire.clearance import ClearanceMessage
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence, Sync
-from chanmesh.wire.peer import PeerMessage
+from chanmesh.wire.peer import Datagram, PeerMessage
 
 logger = logging.getLogger(__name__)
 
@@ -60,11 +60,15 @@ MAX_STAGED_BYTES = 4 << 20
 RESTART_BACKOFF = Backoff(0.05, 5.0)
 
 _peer_decoder = msgspec.msgpack.Decoder(PeerMessage | ClearanceMessage)
+_decode_datagram = msgspec.msgpack.Decoder(Datagram).decode
+_DECODING_ERRORS = (msgspec.DecodeError, ChanmeshError, ValueError, RecursionError)
 _encoder = msgspec.msgpack.Encoder()
 
 
 class Transport(Protocol):
     def send_peer(self, sender: str, receiver: str, payload: bytes) -> None: ...
+
+    def send_datagram(self, sender: str, receivers: Sequence[str], payload: bytes) -> None: ...
 
     def send_control(self, operator: str, message: AgentMessage) -> None: ...
 
@@ -97,6 +101,7 @@ class AgentRunner:
         self._store = store
         self._runtime = runtime
         self._step_job = Job(self._step)
+        self._tick_job = Job(self._run_ticks)
         self._receive_job = Job(partial(self._step, may_search=False))
         self._lazy_commit_job = Job(self._commit_lazy_writes, is_background=True)
         self._vote_job = Job(self._step_with_vote, is_background=True)
@@ -150,6 +155,9 @@ class AgentRunner:
 
     def receive_peer(self, sender: str, payload: bytes) -> None:
         """`sender` is authenticated. The core retransmits whatever a full inbox drops."""
+        if payload.startswith(DATAGRAM_PREFIX):
+            self._receive_datagram(sender, payload)
+            return
         if len(self.inbox) >= MAX_INBOX_MESSAGE_COUNT or self._inbox_bytes >= MAX_INBOX_BYTES:
             self._runtime.metrics["inbox_dropped_message_count"] += 1
             return
@@ -160,6 +168,19 @@ class AgentRunner:
             self._runtime.scheduler.enqueue(self._receive_job, is_urgent=True)
         elif not (self._batched_attempts and is_batched(payload, self._batched_attempts)):
             self._runtime.scheduler.enqueue(self._step_job)
+
+    def _receive_datagram(self, sender: str, payload: bytes) -> None:
+        self._runtime.metrics["received_message_count"] += 1
+        try:
+            datagram = _decode_datagram(payload)
+        except _DECODING_ERRORS:
+            self._runtime.metrics["malformed_message_count"] += 1
+            return
+        if self.core is not None:
+            try:
+                self.core.receive_datagram(sender, datagram)
+            except Exception as error:
+                self._handle_failure(error)
 
     def receive_control(self, message: LeaderMessage) -> None:
         self._notify_core(lambda core: core.receive_control(message), is_urgent=True)
@@ -294,6 +315,30 @@ class AgentRunner:
         self._step()
         self._is_vote_granted = False
 
+    def _run_ticks(self) -> None:
+        """Held frames need a step, and during a commit a datagram could overtake its disclosure record."""
+        if self.core is None or self.inbox or self._is_committing:
+            self._step()
+            return
+        now = time.monotonic()
+        try:
+            output = self.core.run_ticks(now)
+            self._send_datagrams(output.datagrams)
+        except Exception as error:
+            self._handle_failure(error)
+            return
+        self._runtime.metrics["tick_count"] += 1
+        if output.needs_step:
+            self._step()
+        else:
+            self._schedule_job(self._tick_job, output.tick_at, now)
+
+    def _schedule_job(self, job: Job, due_at: float | None, now: float) -> None:
+        if due_at is not None and due_at <= now:
+            self._runtime.scheduler.enqueue(job)
+        else:
+            self._runtime.scheduler.set_timer(job, due_at)
+
     def _step(self, may_search: bool = True) -> None:
         if self._is_closed:
             return
@@ -325,10 +370,8 @@ class AgentRunner:
             self._drain_deadline = now + (1 + DRAIN_FACTOR) * (time.monotonic() - now)
         if self.inbox:
             runtime.scheduler.enqueue(self._receive_job, is_urgent=True)
-        if output.wake_at is not None and output.wake_at <= now:
-            runtime.scheduler.enqueue(self._step_job)
-        else:
-            runtime.scheduler.set_timer(self._step_job, output.wake_at)
+        self._schedule_job(self._step_job, output.wake_at, now)
+        self._schedule_job(self._tick_job, output.tick_at, now)
         if not self._is_committing:
             self._publish_progress(core)
 
@@ -356,7 +399,7 @@ class AgentRunner:
             self._inbox_bytes -= len(payload)
             try:
                 message = _peer_decoder.decode(payload)
-            except (msgspec.DecodeError, ChanmeshError, ValueError, RecursionError):
+            except _DECODING_ERRORS:
                 self._runtime.metrics["malformed_message_count"] += 1
                 continue
             if isinstance(message, ClearanceMessage):
@@ -376,8 +419,9 @@ class AgentRunner:
             if self.core is not core:
                 return  # The core failed on a presence report, which discarded this output.
         output.delays_peer_messages |= bool(output.disclosure_writes)
-        peer_messages = [] if output.delays_peer_messages else output.peer_messages
-        self._send_messages(peer_messages, output.control_messages)
+        if not output.delays_peer_messages:
+            self._send_peer_output(output)
+        self._send_messages([], output.control_messages)
         needs_sync = output.needs_sync or self._sync_waiters or store.staged_bytes > MAX_STAGED_BYTES
         if output.delays_peer_messages or (needs_sync and store.has_staged_writes):
             self._committing_waiters, self._sync_waiters = self._sync_waiters, []
@@ -390,6 +434,14 @@ class AgentRunner:
         if not self._lazy_commit_deadline and (store.has_staged_writes or store.has_pending_deletions):
             self._lazy_commit_deadline = now + MAX_LAZY_COMMIT_DELAY_S
             self._schedule_lazy_commit(now)
+
+    def _send_peer_output(self, output: AgentOutput) -> None:
+        self._send_messages(output.peer_messages, [])
+        self._send_datagrams(output.datagrams)
+
+    def _send_datagrams(self, datagrams: Iterable[tuple[Sequence[str], Datagram]]) -> None:
+        for receivers, datagram in datagrams:
+            self._runtime.transport.send_datagram(self.operator, receivers, _encoder.encode(datagram))
 
     def _send_messages(
         self, peer: Iterable[tuple[str, PeerMessage | ClearanceMessage]], control: list[AgentMessage]
@@ -452,8 +504,9 @@ class AgentRunner:
             if self.core is not None:
                 self._failure_count = 0
                 self._record_durable_state(self.core)
-                peer_messages = output.peer_messages if output.delays_peer_messages else []
-                self._send_messages(peer_messages, output.synced_control_messages)
+                if output.delays_peer_messages:
+                    self._send_peer_output(output)
+                self._send_messages([], output.synced_control_messages)
                 self._publish_progress(self.core)
         except Exception as error:
             self._sync_waiters += waiters

@@ -5,18 +5,24 @@ A driver feeds events, calls `step` once for all of them, and carries out the ou
 object and builds a new one from the store, exactly as after a crash. A driver gives a client the result of
 an epoch only once the writes that applied it are durable, because the registry can be lost too.
 
+Datagrams and ticks need no step. A driver passes each datagram to `Agent.receive_datagram` at any time.
+At `tick_at` it calls `Agent.run_ticks`, or steps instead if a write is in flight or it holds frames.
+
 An overloaded driver has three hints, which affect only timing: `step(now, has_backlog=True)`, for a finite
 time, the fields of `Agent.load`, and the constructor's `request_vote`, the only call into the driver.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
 from typing import Protocol
 
 from msgspec import DecodeError, Struct
-from msgspec.msgpack import Decoder
+from msgspec.msgpack import Decoder, encode
 
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
-from chanmesh.wire.peer import AttemptId, PeerMessage
+from chanmesh.wire.peer import AttemptId, Datagram, PeerMessage
+
+DATAGRAM_PREFIX = encode(Datagram(0, 0, 0, ()))[:2]
+"""The array header and the tag, with which an encoded datagram starts."""
 
 
 def format_number(number: int) -> str:
@@ -48,14 +54,25 @@ class AgentOutput(Struct, gc=False):
     delays_peer_messages: bool = False
     """With `needs_sync`: `peer_messages` wait for it too."""
     peer_messages: list[tuple[str, PeerMessage]] = []
+    datagrams: list[tuple[Sequence[str], Datagram]] = []
+    """(receivers, datagram). They leave after `peer_messages`, and wait for the same writes."""
     control_messages: list[AgentMessage] = []
     synced_control_messages: list[AgentMessage] = []
     watched: list[str] = []
     """New neighbours: the driver resolves them and reports their presence from now on."""
     wake_at: float | None = None
     """When to step again without an event. It replaces the previous timer."""
+    tick_at: float | None = None
+    """When to call `Agent.run_ticks`. It replaces the previous time."""
     batched_attempts: list[int] = []
-    """The attempts whose peer messages need no step before `wake_at`. See `is_batched`."""
+    """The attempts whose peer messages need no step before `wake_at` or `tick_at`. See `is_batched`."""
+
+
+class TickOutput(Struct, gc=False):
+    datagrams: list[tuple[Sequence[str], Datagram]] = []
+    """They may leave at once."""
+    tick_at: float | None = None
+    needs_step: bool = False
 
 
 class _PeerMessageStart(Struct, array_like=True, gc=False):

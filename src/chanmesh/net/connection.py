@@ -32,6 +32,8 @@ CertificateCheck = Callable[[bytes], object]
 _MAX_UNREAD_FRAMES = 65536
 _MAX_UNANSWERED_BYTES = 1024
 """More input without any output gets a `PONG`, because the sender's ping may be queued behind its frames."""
+_MAX_DATAGRAM_BACKLOG_BYTES = 256 << 10
+"""A datagram would wait behind this many bytes that the socket has refused, and be outdated on arrival."""
 _UNCONNECTED = asyncio.Transport()
 
 
@@ -151,9 +153,14 @@ class Connection(asyncio.Protocol):
         return self._options.max_frame_bytes
 
     @property
+    def backlog_bytes(self) -> int:
+        """What the socket has refused so far."""
+        return 0 if self.is_closed else self._transport.get_write_buffer_size()
+
+    @property
     def buffered_bytes(self) -> int:
         """What `send` has accepted and the socket has not."""
-        return 0 if self.is_closed else self._unsent_bytes + self._transport.get_write_buffer_size()
+        return 0 if self.is_closed else self._unsent_bytes + self.backlog_bytes
 
     @property
     def peer_certificate(self) -> bytes:
@@ -195,6 +202,16 @@ class Connection(asyncio.Protocol):
         if self._is_congested or self.close_reason is not None:
             self._has_dropped = True
             return False
+        self._has_sent = True
+        self._queue_write(len(frame), frame)
+        return True
+
+    def send_datagram(self, frame: bytes) -> bool:
+        """Queue `frame` unless the socket has a backlog. Return False if it was dropped."""
+        if not self._unsent or self._unsent_bytes > _MAX_DATAGRAM_BACKLOG_BYTES:
+            self.flush()
+            if self.is_closed or self._transport.get_write_buffer_size() > _MAX_DATAGRAM_BACKLOG_BYTES:
+                return False
         self._has_sent = True
         self._queue_write(len(frame), frame)
         return True

@@ -82,6 +82,10 @@ class PeerHost:
         self._has_lost_frames = True
         self._environment.metrics["peer_dropped_message_count"] += 1
 
+    def send_datagram(self, frame: bytes) -> None:
+        if self.connection is None or not self.connection.send_datagram(frame):
+            self._environment.metrics["dropped_datagram_count"] += 1
+
     def set_address(self, address: str) -> None:
         if address != self.address:
             self.address, self._connector.failure_count = address, 0

@@ -12,7 +12,7 @@ from chanmesh.search.priority import compute_weight
 from chanmesh.search.problem import LocalProblem, Peer
 from chanmesh.search.scheduler import Scheduler
 from chanmesh.search.scope import AttemptScope
-from chanmesh.wire.search import SearchItem
+from chanmesh.wire.search import DatagramItem, SearchItem
 
 _COUNTER_NAMES = (
     "adoption_count",
@@ -125,6 +125,10 @@ class SearchEngine:
             raise PeerProtocolError(f"the sender of a frame is {peer}, the receiver itself")
         self._attempt.receive_frame(self._attempt.scope.learn_priority(peer, priority), items)
 
+    def receive_datagram(self, peer: str, item: DatagramItem) -> None:
+        if self._attempt is not None:
+            self._attempt.receive_datagram(peer, item)
+
     def reset_peer(self, peer: str) -> None:
         if self._attempt is not None:
             self._attempt.reset_peer(self._attempt.scope.learn_priority(peer, ()))
@@ -142,3 +146,9 @@ class SearchEngine:
             elif channels != self.values:
                 self.values = channels
         return self._attempt.scope.outbox.take_output()
+
+    def run_tick(self, now: float) -> SearchOutput | None:
+        if self._attempt is None or self._attempt.scope.is_refuted:
+            return None
+        self._attempt.run_tick(now)
+        return self._attempt.scope.outbox.take_tick_output()

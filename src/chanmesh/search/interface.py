@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 
 from chanmesh.model.document import Document
 from chanmesh.model.rules import Constraint
-from chanmesh.wire.search import SearchItem
+from chanmesh.wire.search import DatagramItem, SearchItem
 
 Priority = tuple[int, ...]
 
@@ -73,15 +73,22 @@ class SearchOutput:
     with candidate values at least as new as the item. An item that the receiver has acknowledged is
     redelivered after its restart only if `Search.reset_peer` sends it again.
     """
+    datagrams: list[tuple[Sequence[str], tuple[DatagramItem, ...]]] = field(default_factory=list)
+    """(receivers, items). A datagram may be lost or duplicated, and may overtake `items`.
+
+    A receiver takes it only if the two agents have exchanged a frame in the attempt.
+    """
     writes: dict[str, bytes | None] = field(default_factory=dict)
     """Rows of this attempt. None deletes. A restart may lose them."""
     disclosed: list[tuple[str, str, tuple[int, ...]]] = field(default_factory=list)
-    """(peer, own cell, channels) that `items` show a neighbour beyond `Search.values`."""
+    """(peer, own cell, channels) that `items` and `datagrams` show a neighbour beyond `Search.values`."""
     refutation: Refutation | None = None
     wake_at: float | None = None
     """When to step again without new input. `now` continues a bounded slice of local solving."""
+    tick_at: float | None = None
+    """When to call `Search.run_tick`, or `Search.step` in its place."""
     is_batching: bool = False
-    """Input needs no step before `wake_at`, which is a tick. That saves a step for each frame."""
+    """Input needs no step before the next tick, at `wake_at` or `tick_at`. That saves steps."""
     needs_retry: bool = False
     """A nogood has shown that an operator in `AttemptContext.offline` searches with other agents."""
     assumed_peers: tuple[str, ...] = ()
@@ -131,6 +138,9 @@ class Search(Protocol):
         Raises PeerProtocolError on a malformed priority or item.
         """
 
+    def receive_datagram(self, peer: str, item: DatagramItem) -> None:
+        """Keep `item` for the next tick, in place of an older one. No step follows, and nothing is raised."""
+
     def reset_peer(self, peer: str) -> None:
         """`peer` restarted and may have lost any of its rows. Send again what it needs.
 
@@ -139,3 +149,9 @@ class Search(Protocol):
 
     def step(self, now: float) -> SearchOutput:
         """Decide once on everything received since the last step."""
+
+    def run_tick(self, now: float) -> SearchOutput | None:
+        """Run only the ticks that are due. Return an output that has only `datagrams` and `tick_at`.
+
+        With None, the ticks have more to deliver. The caller must then step, which returns all their output.
+        """

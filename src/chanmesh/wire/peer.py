@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from chanmesh.model.rules import Constraint
 from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.fields import Channel, Codebook, Counter, NogoodId, OperatorNames
-from chanmesh.wire.search import Nogood, SearchItem
+from chanmesh.wire.search import DatagramItem, Nogood, SearchItem
 
 MAX_YIELD_COUNT = 32
 DIGEST_MODULUS = 1 << 128
@@ -107,6 +107,16 @@ class Frame(Struct, array_like=True, tag=0, gc=False):
     """The highest `sequence` that the sender has discarded. Above `ack`, it asks for a retransmission."""
 
 
+class Datagram(Struct, frozen=True, array_like=True, tag=6, gc=False):
+    """Search items that only replace older ones. It is never acknowledged, retransmitted or queued."""
+
+    attempt_number: Counter
+    incarnation: Counter
+    sequence: Counter
+    """The receiver drops a datagram whose `(incarnation, sequence)` is below that of an earlier one."""
+    items: tuple[DatagramItem, ...]
+
+
 class UsedConstraint(Struct, frozen=True, array_like=True, gc=False):
     name: str
     is_own: bool
@@ -176,4 +186,4 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
 
 CopyMessage = CopyRequest | CopyReply
 AuditMessage = TraceRequest | TraceReply | NonceMessage
-PeerMessage = Frame | AuditMessage | CopyMessage
+PeerMessage = Frame | Datagram | AuditMessage | CopyMessage

@@ -33,7 +33,7 @@ from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.rows import HEADER_KEY
 from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
 from chanmesh.core.consent.declarations import DeclarationIndex
-from chanmesh.core.io import AgentOutput, StoreReader
+from chanmesh.core.io import AgentOutput, StoreReader, TickOutput
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.core.recovery.draft import Draft
 from chanmesh.core.recovery.states import StoreState
@@ -55,7 +55,15 @@ from chanmesh.wire.control import (
     Revision,
     Update,
 )
-from chanmesh.wire.peer import AuditMessage, CopyMessage, Frame, LinkHandshake, PeerMessage, TraceRequest
+from chanmesh.wire.peer import (
+    AuditMessage,
+    CopyMessage,
+    Datagram,
+    Frame,
+    LinkHandshake,
+    PeerMessage,
+    TraceRequest,
+)
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
 MAX_WAITING_MESSAGE_BYTES = 32 << 20
@@ -122,6 +130,9 @@ class Agent:
         self._updates.append(message)
 
     def receive_peer(self, sender: str, message: PeerMessage, encoded_bytes: int = 0) -> None:
+        if isinstance(message, Datagram):
+            self.receive_datagram(sender, message)
+            return
         if not isinstance(message, Frame) or message.attempt.number not in self.attempts.open:
             self._context.has_event = True
         if isinstance(message, CopyMessage):
@@ -131,6 +142,11 @@ class Agent:
             if total_bytes <= MAX_WAITING_MESSAGE_BYTES:
                 self._message_bytes = total_bytes
                 self._messages.append((sender, message))
+
+    def receive_datagram(self, sender: str, datagram: Datagram) -> None:
+        """It needs no step, and may come while a write is in flight."""
+        if (state := self.attempts.open.get(datagram.attempt_number)) is not None:
+            state.receive_datagram(sender, datagram)
 
     def set_presence(self, peer: str, presence: Presence) -> None:
         self._context.peers.pending[peer] = presence
@@ -436,6 +452,10 @@ class Agent:
         context.output = AgentOutput()
         return output
 
+    def run_ticks(self, now: float) -> TickOutput:
+        """Run the searches' ticks that are due, and no other part. They write nothing."""
+        return self.attempts.run_ticks(now)
+
     def _handle_events(self, now: float) -> bool:
         """Return whether attempts may run."""
         attempts, self._context.has_event = self.attempts, False
@@ -578,7 +598,7 @@ class Agent:
                     self.attempts.deliver_frame(sender, message, now)
             elif isinstance(message, AuditMessage):
                 self._auditor.receive_message(sender, message, now)
-            else:
+            elif isinstance(message, CopyMessage):
                 self._copier.receive_message(sender, message)
         except PeerProtocolError:
             self.counters["bad_message_count"] += 1

@@ -94,7 +94,7 @@ class Circuit(asyncio.Transport):
         """All circuits to a relay share the buffer of one connection, which has its own limit."""
 
     def get_write_buffer_size(self) -> int:
-        return 0
+        return self._connection.backlog_bytes
 
     def _deliver_input(self) -> None:
         protocol = self._protocol

@@ -1,7 +1,7 @@
 """Drives one `Agent` as `core/io.py` prescribes, over a simulated disk, network and control session."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from random import Random
 from time import perf_counter
 from typing import TYPE_CHECKING
@@ -12,7 +12,7 @@ from chanmesh.backoff import Backoff
 from chanmesh.clearance import Clearance
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.editing import Edit
-from chanmesh.core.io import AgentOutput, is_batched
+from chanmesh.core.io import DATAGRAM_PREFIX, AgentOutput, is_batched
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CHANGE_KINDS
 from chanmesh.model.document import Document
@@ -22,7 +22,7 @@ from chanmesh.testing.simulator.process import Process
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.clearance import ClearanceMessage
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
-from chanmesh.wire.peer import PeerMessage
+from chanmesh.wire.peer import Datagram, PeerMessage
 
 if TYPE_CHECKING:
     from chanmesh.testing.simulator.cluster import Cluster
@@ -30,10 +30,13 @@ if TYPE_CHECKING:
 
 _encode = msgpack.Encoder().encode
 _decode_peer_message = msgpack.Decoder(PeerMessage | ClearanceMessage).decode
+_decode_datagram = msgpack.Decoder(Datagram).decode
 _decode_leader_message = msgpack.Decoder(LeaderMessage).decode
 
 _RECONNECT_INTERVAL_S = 0.5
 _LAZY_COMMIT_DELAY_S = 3.0
+_TICK_SLACK_S = 1e-9
+"""Without it, rounding can leave the local clock just before the tick."""
 _RESTART_BACKOFF = Backoff(0.05, 5.0)
 
 
@@ -62,6 +65,7 @@ class AgentDriver(Process):
         self._watched: dict[str, None] = {}
         self._is_vote_granted = self._needs_sync = False
         self._batched_attempts: list[int] = []
+        self._tick_at: float | None = None
         self._failed_write_count = 0
         self._inbox: list[tuple[str, bytes]] = []
         self._saves: list[Callable[[], None]] = []
@@ -101,6 +105,7 @@ class AgentDriver(Process):
     def _discard_agent(self, random: Random) -> int:
         self._earlier_counters.update(self.agent.counters)
         self._halt()
+        self._tick_at = None
         self._watched, self._inbox, self._saves, self._step_callbacks = {}, [], [], []
         return self.store.lose_unsynced(random)
 
@@ -235,7 +240,12 @@ class AgentDriver(Process):
     # Steps
 
     def deliver(self, sender: str, payload: bytes) -> None:
-        if self.is_running:
+        if self.is_running and sender != COORDINATOR and payload.startswith(DATAGRAM_PREFIX):
+            started_at = perf_counter()
+            self.agent.receive_datagram(sender, _decode_datagram(payload))
+            self.cpu_s += perf_counter() - started_at
+            self.received_count += 1
+        elif self.is_running:
             self._inbox.append((sender, payload))
             if sender == COORDINATOR or not is_batched(payload, self._batched_attempts):
                 self.request_step()
@@ -250,6 +260,33 @@ class AgentDriver(Process):
     def _grant_vote(self) -> None:
         self._is_vote_granted = True
         self.request_step()
+
+    def _set_tick_timer(self, tick_at: float | None) -> None:
+        if tick_at is not None and tick_at != self._tick_at:
+            delay_s = max(tick_at - self.read_clock(), 0.0) / self._clock_rate
+            self.scheduler.call_later(delay_s + _TICK_SLACK_S, self._run_ticks, self.generation, tick_at)
+        self._tick_at = tick_at
+
+    def _run_ticks(self, generation: int, tick_at: float) -> None:
+        if generation != self.generation or tick_at != self._tick_at:
+            return
+        self._tick_at = None
+        if self._is_busy or self.pause_count or self._inbox:
+            self.request_step()
+            return
+        started_at = perf_counter()
+        output = self.agent.run_ticks(self.read_clock())
+        cpu_s = perf_counter() - started_at
+        self.cpu_s += cpu_s
+        self._set_tick_timer(output.tick_at)
+        self._is_busy, self._needs_step = True, output.needs_step
+        delay_s = cpu_s if self.cluster.timing.charges_cpu else 0.0
+        self.scheduler.call_later(delay_s, self._finish_ticks, generation, output.datagrams)
+
+    def _finish_ticks(self, generation: int, datagrams: list[tuple[Sequence[str], Datagram]]) -> None:
+        if generation == self.generation:
+            self._send_datagrams(datagrams)
+            self._run_step(generation)
 
     def _step(self) -> None:
         agent, cluster = self.agent, self.cluster
@@ -275,6 +312,7 @@ class AgentDriver(Process):
         if self._inbox:
             self.request_step()
         self._set_timer(output.wake_at)
+        self._set_tick_timer(output.tick_at)
         self._batched_attempts = output.batched_attempts
         if output.watched:
             self._watched.update(dict.fromkeys(output.watched))
@@ -294,6 +332,7 @@ class AgentDriver(Process):
         if generation != self.generation:
             return
         self._send([] if output.delays_peer_messages else output.peer_messages, output.control_messages)
+        self._send_datagrams([] if output.delays_peer_messages else output.datagrams)
         self._run_step_callbacks()
         timing = self.cluster.timing
         if output.needs_sync or self._needs_sync or saves:
@@ -328,8 +367,12 @@ class AgentDriver(Process):
         self._send(
             output.peer_messages if output.delays_peer_messages else [], output.synced_control_messages
         )
+        self._send_datagrams(output.datagrams if output.delays_peer_messages else [])
         for on_saved in saves:
             on_saved()
+
+    def _send_datagrams(self, datagrams: Iterable[tuple[Sequence[str], Datagram]]) -> None:
+        self._send([(peer, datagram) for receivers, datagram in datagrams for peer in receivers], [])
 
     def _send(
         self,

@@ -22,7 +22,7 @@ from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.declaration import Declaration
-from chanmesh.wire.peer import Frame, TraceReply
+from chanmesh.wire.peer import Datagram, Frame, TraceReply
 from chanmesh.wire.search import Backtrack, Nogood
 from chanmesh.wire.search.counting import CountingReply
 
@@ -70,6 +70,8 @@ class DisclosureDecoder(Observer):
         if isinstance(message, TraceReply):
             for nogood in message.nogoods:
                 self._decode_nogood(receiver, message.attempt.tag, nogood)
+        for values in message.items if isinstance(message, Datagram) else ():
+            self._add_channels((sender, values.cell, receiver), values.channels, type(values).__name__)
         if not isinstance(message, Frame):
             return
         if message.handshake is not None and message.handshake.declaration is not None:

@@ -7,7 +7,8 @@ from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Probe
 from chanmesh.wire.search.spaces import SpaceItem
 
-__all__ = ["Backtrack", "Nogood", "NogoodId", "RegionItem", "SealedLiteral", "SearchItem"]
+__all__ = ["Backtrack", "DatagramItem", "Nogood", "NogoodId", "RegionItem", "SealedLiteral", "SearchItem"]
 
-RegionItem = LaneValues | SpaceItem | Probe | Echo
+DatagramItem = LaneValues
+RegionItem = SpaceItem | Probe | Echo
 SearchItem = BacktrackingItem | Divergence | CountingItem | RegionItem

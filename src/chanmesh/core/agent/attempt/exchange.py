@@ -1,6 +1,6 @@
 """The frames of one attempt: a reliable stream to each peer, which carries link state and search items."""
 
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from math import inf
 
 from msgspec import field
@@ -11,8 +11,8 @@ from chanmesh.core.agent.attempt.stream import ReliableStream
 from chanmesh.core.agent.link.state import map_values
 from chanmesh.core.options import scale_offline_timeout, scale_timeout
 from chanmesh.search.interface import Priority
-from chanmesh.wire.peer import Frame, LinkHandshake, PeerMessage
-from chanmesh.wire.search import SearchItem
+from chanmesh.wire.peer import Datagram, Frame, LinkHandshake, PeerMessage
+from chanmesh.wire.search import DatagramItem, SearchItem
 
 # Stream keys of the link state. They cannot equal a key that the search chooses.
 _HANDSHAKE, _VALUES = _LINK_KEYS = object(), object()
@@ -27,6 +27,8 @@ class PeerSession(ReliableStream, eq=False, gc=False):
     has_replied: bool = False
     is_paced: bool = False
     """The last frame asked the peer to pace its frames."""
+    datagram_version: tuple[int, int] = (0, 0)
+    """The incarnation and the sequence number of the peer's newest datagram."""
 
 
 class Exchange:
@@ -42,6 +44,7 @@ class Exchange:
         self._is_announcement_deferred = overlay.attempt.initiators == (overlay.context.operator,)
         """While a change fits the committed links, their other ends hear of it only through the registry."""
         self._started_at = now
+        self._datagram_sequence = 0
         self._leader_number = overlay.context.leader_number
 
     def get_ack_delay_s(self, now: float) -> float:
@@ -80,6 +83,26 @@ class Exchange:
         session.enqueue(key, item)
         session.has_items = True
         self.outgoing[peer] = None
+
+    def build_datagrams(
+        self, contents: Iterable[tuple[Sequence[str], tuple[DatagramItem, ...]]]
+    ) -> list[tuple[Sequence[str], Datagram]]:
+        """The datagrams of one step or tick share a sequence number, so that none replaces another."""
+        self._datagram_sequence += 1
+        header = (self._attempt.number, self._incarnation, self._datagram_sequence)
+        datagrams = [(receivers, Datagram(*header, items)) for receivers, items in contents]
+        counters, datagram_count = self._context.counters, sum([len(receivers) for receivers, _ in datagrams])
+        counters["datagram_count"] += datagram_count
+        counters["message_count"] += datagram_count
+        return datagrams
+
+    def accept_datagram(self, peer: str, datagram: Datagram) -> bool:
+        """Return whether `peer` takes part in the attempt, and no newer datagram has arrived from it."""
+        session, version = self.sessions.get(peer), (datagram.incarnation, datagram.sequence)
+        if session is None or version < session.datagram_version or version[0] < session.peer_incarnation:
+            return False
+        session.datagram_version = version
+        return peer not in self._overlay.fixed
 
     def discard_items(self) -> None:
         """Never send or retransmit the search items that no peer has acknowledged."""

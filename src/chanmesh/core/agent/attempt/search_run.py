@@ -36,7 +36,7 @@ class SearchRun:
 
     def __post_init__(self) -> None:
         self.search = self._adapter.search
-        self.wake_at = -inf
+        self.wake_at, self.tick_at = -inf, inf
         self.is_batching = False
         self.assumed_peers: set[str] = set()
         """The peers that were unreachable at the start, and that a nogood or a long local solve assumes."""
@@ -166,6 +166,7 @@ class SearchRun:
         """Return None if neither the output nor the new values may be sent."""
         output = self.search.step(now)
         self.wake_at = inf if output.wake_at is None else output.wake_at
+        self.tick_at = inf if output.tick_at is None else output.tick_at
         self.is_batching = output.is_batching
         self._unwritten.update(output.writes)
         self._has_unwritten_derivation |= any(key.startswith(LOG_PREFIX) for key in output.writes)
@@ -188,6 +189,14 @@ class SearchRun:
                 self._context.disclosure.add_channel(peer, cell, channel)
         return output
 
+    def run_tick(self, now: float) -> SearchOutput | None:
+        """Return None if a step must follow. Only a step charges the budget of a what-if."""
+        output = None if self._attempt.kind is AttemptKind.WHAT_IF else self.search.run_tick(now)
+        if output is None:
+            self.wake_at = now
+        self.tick_at = inf if output is None or output.tick_at is None else output.tick_at
+        return output
+
     def _try_charge_budget(self, output: SearchOutput) -> bool:
         """Charge what a step shows the asker of a what-if to that operator's durable budget."""
         context, index, (asker, *_) = self._context, self._overlay.index, self._attempt.initiators
@@ -197,7 +206,8 @@ class SearchRun:
         values = self.search.values or committed
         shown = [(cell, values[cell]) for cell in cells if values.get(cell) != committed.get(cell)]
         shown += [(cell, each) for peer, cell, row in output.disclosed if peer == asker for each in row]
-        items = [item for peer, _, item in output.items if peer == asker]
+        items: list[object] = [item for peer, _, item in output.items if peer == asker]
+        items += [item for peers, datagram in output.datagrams if asker in peers for item in datagram]
         answer_count = sum(not isinstance(item, PriorityUpdate) for item in items) + bool(output.refutation)
         wall_time = context.wall_clock() or 0.0
         previous = encode(budget := context.disclosure.load_budget(asker, wall_time))

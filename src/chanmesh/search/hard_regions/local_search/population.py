@@ -107,10 +107,12 @@ class Population:
         self.send_values(member.cell, receivers)
 
     def send_values(self, cell: Cell, receivers: Iterable[Peer]) -> None:
-        item, key = self._values[self._scope.operator, cell.name], ("lanes", cell.name)
+        item, names = self._values[self._scope.operator, cell.name], []
         for peer in receivers:
             self.cells[cell].shown.report_item(peer, item)
-            self._scope.outbox.send_item(peer, key, item)
+            names.append(peer.name)
+        if names:
+            self._scope.outbox.send_datagram(names, item)
 
     def restart_lanes(self) -> None:
         """A cell takes only channels that it has held. The next `enter_wave` sends them."""

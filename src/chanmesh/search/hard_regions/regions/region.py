@@ -50,6 +50,8 @@ class Region:
         self.needs_merge = False
         """Whether `Admission.needs_merge` was true of an own cell when it joined."""
         self.is_over = False
+        self.datagrams: dict[CellId, LaneValues] = {}
+        """The newest values of each neighbouring cell since the last tick."""
         self.result: Mapping[Cell, int] = {}
         """Once it `is_over`: the values for the candidate, if any."""
         self._is_changing = self._has_new_links = True
@@ -156,12 +158,15 @@ class Region:
             self._enter_wave(probe.plan, sender, now)
         wave.record_probe(sender, probe, now)
 
-    def receive_item(self, sender: Peer, item: Echo | LaneValues) -> None:
-        if isinstance(item, LaneValues):
-            if (link := self._wave.links.get(sender)) is not None and item.cell in link.cells:
-                self.lanes.store_values((sender.name, item.cell), item)
-        else:
-            self._wave.echoes[sender] = item
+    def receive_echo(self, sender: Peer, echo: Echo) -> None:
+        self._wave.echoes[sender] = echo
+
+    def apply_datagrams(self) -> None:
+        peers, links = self._scope.problem.peers, self._wave.links
+        for (sender, cell), item in self.datagrams.items():
+            if sender in peers and (link := links.get(peers[sender])) is not None and cell in link.cells:
+                self.lanes.store_values((sender, cell), item)
+        self.datagrams.clear()
 
     def run_searches(self) -> list[Cell]:
         """Run a tick of the lanes and the spaces. Return the own cells that are to join."""

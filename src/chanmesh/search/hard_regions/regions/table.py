@@ -14,7 +14,6 @@ from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.fields import MAX_CODE_COUNT
 from chanmesh.wire.search import RegionItem
-from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
 
 _MAX_LONG_LIST_WORK = 2**15
@@ -39,7 +38,7 @@ class RegionTable:
         """The domain under which each member joined."""
         self._left_waves: dict[int, float] = {}
         """For each region that has ended or timed out here: the last wave whose probes invite nobody."""
-        self._inboxes: dict[int, list[tuple[Peer, Probe | LaneValues | Echo]]] = {}
+        self._inboxes: dict[int, list[tuple[Peer, Probe | Echo]]] = {}
         """By region: the items that await its next tick."""
 
     def start_region(self, cell: Cell, now: float) -> None:
@@ -82,7 +81,7 @@ class RegionTable:
 
     def receive_item(self, sender: Peer, item: RegionItem) -> None:
         """Raises PeerProtocolError on a malformed item."""
-        if isinstance(item, LaneValues | Probe | Echo):
+        if isinstance(item, Probe | Echo):
             self._inboxes.setdefault(item.region, []).append((sender, item))
         elif (region := self.regions.get(item.region)) is not None:
             region.spaces.receive_item(sender, item)
@@ -111,7 +110,8 @@ class RegionTable:
         if (region := self.regions.get(number)) is not None:
             for sender, item in items:
                 if not isinstance(item, Probe):
-                    region.receive_item(sender, item)
+                    region.receive_echo(sender, item)
+            region.apply_datagrams()
 
     def _receive_probe(self, sender: Peer, probe: Probe, now: float) -> None:
         plan = probe.plan
