@@ -5,6 +5,7 @@ import dataclasses
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from chanmesh.core.agent.storage import disclosure
 from chanmesh.wire.control import Closure, Outcome
 from chanmesh.wire.peer import AttemptId
 from tests.support.cooperative import create_pair, create_star
@@ -41,3 +42,21 @@ def test_yield_count_stays_decodable():
         agent._change.on_attempt_closed(state, Closure(state.id.number, Outcome.YIELDED), 0.0)
         state.id = replace(state.id, yield_count=agent._change._yield_count)
     assert msgpack.decode(msgpack.encode(state.id), type=AttemptId).yield_count == 32
+
+
+def test_disclosure_counts_are_kept_only_for_the_latest_removed_cells(monkeypatch):
+    monkeypatch.setattr(disclosure, "KEPT_REMOVED_CELL_COUNT", 10)
+    monkeypatch.setattr(disclosure, "_PRUNE_INTERVAL_CELL_COUNT", 5)
+    cooperative = create_pair()
+    driver = cooperative.agents["b"]
+    for channels in ([3], [2, 3]):
+        cooperative.set_channels("b", channels)
+        assert cooperative.wait_for_commit("b", 1)
+    for index in range(60):
+        cells = {f"site{index - 1}": None, f"site{index}": {"channels": [5], "shared_with": ["a"]}}
+        cooperative.patch_document("b", {"cells": cells})
+        assert cooperative.wait_for_commit("b", 1)
+    assert 10 < sum(key.startswith("disclosure/") for key in driver.store.rows) < 20
+    cooperative.patch_document("b", {"cells": {"site50": {"channels": [5]}}})
+    assert cooperative.wait_for_commit("b", 1)
+    assert driver.agent.get_disclosure() == {"x": {"a": 2}, "site50": {"a": 1}, "site59": {"a": 1}}

@@ -16,7 +16,7 @@ from chanmesh.core.leader.sessions import MemberSession
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.control import Sync, Vote
-from chanmesh.wire.peer import Frame, NonceMessage, TraceReply, TraceRequest
+from chanmesh.wire.peer import Frame, NonceMessage, Ping, TraceReply, TraceRequest
 from tests.support.cooperative import (
     CONTRADICTION,
     LEADER,
@@ -29,7 +29,7 @@ from tests.support.cooperative import (
 
 def save_during_a_partition(cooperative, patches, duration_s=20, is_joint=True):
     """Both attempts time out, so the leader opens a joint one."""
-    holds = [cooperative.hold_messages(*pair, Frame) for pair in ("ab", "ba")]
+    holds = [cooperative.hold_messages(*pair, Frame | Ping) for pair in ("ab", "ba")]
     for operator, patch in patches.items():
         cooperative.patch_document(operator, patch)
     cooperative.run_for(duration_s)

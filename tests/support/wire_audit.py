@@ -62,7 +62,7 @@ CONTENTS = {
         Content.LITERALS: "Nogood",
         Content.METADATA: """
             AttemptId Datagram Declaration EndOrigin LinkHandshake
-            NonceMessage TraceReply TraceRequest UsedConstraint
+            NonceMessage Ping TraceReply TraceRequest UsedConstraint
             Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
             ClaimAck ClaimRequest CycleAnswer CycleProbe CycleWave

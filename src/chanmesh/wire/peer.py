@@ -184,6 +184,12 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     """As in `CopyRequest`."""
 
 
+class Ping(Struct, frozen=True, array_like=True, tag=7, gc=False):
+    """Asks a peer that has timed out for a reply, which it sends once it can take part in attempts."""
+
+    is_reply: bool = False
+
+
 CopyMessage = CopyRequest | CopyReply
 AuditMessage = TraceRequest | TraceReply | NonceMessage
-PeerMessage = Frame | Datagram | AuditMessage | CopyMessage
+PeerMessage = Frame | Datagram | AuditMessage | CopyMessage | Ping

@@ -32,6 +32,8 @@ from chanmesh.wire.peer import AttemptKind
 _CANCELLED_KEY = "cancelled"
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
+_EARLY_RETRY_BACKOFF = Backoff(0.2, 60.0)
+"""Bounds the retries of a blocked change whose cause may have ended, in case that it has not."""
 _REPAIR_DELAY_S = 1.0
 """Lets the leader compare the link's digests first, which needs no attempt."""
 _PRESENCE_DELAY_S = 0.2
@@ -50,6 +52,9 @@ class _Change:
     waiting_for: tuple[str, ...] = ()
     joint_blockers: tuple[str, ...] = ()
     retry_at: float = -inf
+    early_retry_at: float = inf
+    """While it is blocked: the earliest retry after an event that may have ended the cause."""
+    early_retry_count: int = 0
     relax_at: float = -inf
     yielded_at: float = -inf
     abort_count: int = 0
@@ -195,6 +200,10 @@ class ChangeScheduler:
                 change.state, change.waiting_for = _BLOCKED, closure.waiting_for
                 due_at = now + _BLOCKED_BACKOFF.get_delay_s(change.block_count)
                 change.retry_at = max(due_at, self._watch_blockers(attempt, closure, now))
+                due_at = now + _EARLY_RETRY_BACKOFF.get_delay_s(change.early_retry_count + 1)
+                change.early_retry_at = max(due_at, _get_pause_end(attempt, now))
+                if not self._context.peers.unreachable.keys() >= set(closure.waiting_for):
+                    self._retry_early()  # No event follows for a blocker that is reachable already.
             else:
                 change.retry_at = now + _RETRY_BACKOFF.get_delay_s(change.abort_count)
                 change.abort_count += outcome is Outcome.ABORTED
@@ -223,6 +232,17 @@ class ChangeScheduler:
             awaited = (committed.unverified, self._repair_blockers, committed.header.in_force.deferred)
             if any(peer in each for each in awaited) or not committed.is_in_force:
                 self.delay_repair(now)
+
+    def on_links_changed(self) -> None:
+        """An epoch may have freed a channel, so that the blocked change no longer needs its blockers."""
+        if self._change.state is _BLOCKED:
+            self._retry_early()
+
+    def _retry_early(self) -> None:
+        change = self._change
+        if change.early_retry_at < change.retry_at:
+            change.retry_at = change.early_retry_at
+            change.early_retry_count += 1
 
     def request_retry(self, retry_at: float) -> None:
         """Retry for a nightly run, which also ends a cancellation."""

@@ -4,11 +4,13 @@ from collections.abc import Iterable
 from math import inf
 from typing import NamedTuple
 
+from chanmesh.backoff import Backoff
 from chanmesh.core.agent.link.state import Link, LinkEnd
 from chanmesh.wire.control import Presence
-from chanmesh.wire.peer import AttemptId
+from chanmesh.wire.peer import AttemptId, Ping
 
-UNRESPONSIVE_DURATION_S = 30.0
+_PING_BACKOFF = Backoff(1.0, 30.0)
+"""A slow or paused peer answers the first ping when it continues, so the others only cover a loss."""
 
 
 class RecordedEnd(NamedTuple):
@@ -30,7 +32,8 @@ class PeerDirectory:
         """The advice for the next step. None stands for a reconnection."""
         self.recorded_ends: dict[str, RecordedEnd | None] = {}
         """What each peer has sent since its presence became `RECOVERING`. None means it has no record."""
-        self._unresponsive: dict[str, float] = {}
+        self._unresponsive: dict[str, tuple[int, float]] = {}
+        """The online peers that have timed out, each with the number of pings and the time of the next."""
         self._watched: set[str] = set()
         self.new_watched: list[str] = []
         """Until the step's output takes them."""
@@ -46,9 +49,8 @@ class PeerDirectory:
         return self._watched <= self.presence.keys()
 
     def apply_changes(self, senders: Iterable[str], now: float) -> list[str]:
-        """Apply `pending`, and retry `senders` and the expired peers. Return the changed peers."""
-        expired = [peer for peer, expires_at in self._unresponsive.items() if now >= expires_at]
-        retried = dict.fromkeys(filter(self._unresponsive.__contains__, (*expired, *senders)))
+        """Apply `pending`, and count `senders` as responsive. Return the changed peers."""
+        retried = dict.fromkeys(filter(self._unresponsive.__contains__, senders))
         events, self.pending, changed = [*retried.items(), *self.pending.items()], {}, []
         for peer, advice in events:
             previous = self.presence.get(peer, Presence.ONLINE)
@@ -66,12 +68,20 @@ class PeerDirectory:
         return changed
 
     def mark_unresponsive(self, peer: str, now: float) -> None:
-        self._unresponsive[peer] = now + UNRESPONSIVE_DURATION_S
-        self.unreachable.setdefault(peer, now)
+        """Count `peer` as unreachable until a message from it arrives, or its presence changes."""
+        if peer not in self.unreachable:
+            self.unreachable[peer], self._unresponsive[peer] = now, (0, now)
+
+    def take_due_pings(self, now: float) -> list[tuple[str, Ping]]:
+        due = {peer: count + 1 for peer, (count, due_at) in self._unresponsive.items() if now >= due_at}
+        for peer, count in due.items():
+            self._unresponsive[peer] = count, now + _PING_BACKOFF.get_delay_s(count)
+        return [(peer, Ping()) for peer in due]
 
     @property
-    def expires_at(self) -> float:
-        return min(self._unresponsive.values()) if self._unresponsive else inf
+    def ping_at(self) -> float:
+        """When `take_due_pings` has the next ping. It is infinite unless a peer is unresponsive."""
+        return min(due_at for _, due_at in self._unresponsive.values()) if self._unresponsive else inf
 
     def is_reachable(self, peer: str, attempt: AttemptId) -> bool:
         if self.detached and peer in self.get_detached(attempt):

@@ -62,6 +62,7 @@ from chanmesh.wire.peer import (
     Frame,
     LinkHandshake,
     PeerMessage,
+    Ping,
     TraceRequest,
 )
 
@@ -117,7 +118,7 @@ class Agent:
         self._nightly_number = 0
         self._event_at = self._report_at = -inf
         self._updates: list[Update] = []
-        self._messages: list[tuple[str, Frame | AuditMessage]] = []
+        self._messages: list[tuple[str, Frame | AuditMessage | Ping]] = []
         self._message_bytes = 0
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
         context.peers.watch_peers(self.declarations.declarations)
@@ -443,7 +444,7 @@ class Agent:
             wake_at = self.attempts.step(now, has_backlog)
         has_ended = any(each.abort or each.empty_nogood_id for each in self.attempts.open.values())
         has_written = vote_count != context.vote_count or context.transaction.needs_sync
-        if has_event or has_ended or has_written or context.peers.expires_at < inf:
+        if has_event or has_ended or has_written or context.peers.ping_at < inf:
             self._send_reports(now, may_search)
         wake_at = min(wake_at, self._event_at, self._report_at)
         output.wake_at = wake_at if wake_at < inf else None
@@ -497,11 +498,12 @@ class Agent:
         if self._auditor.is_restart_due(now):
             self.session.request_catch_up()
         self._delete_unused_rows()
-        expires_at = context.peers.expires_at
-        self._report_at = min(wake_at, self.session.send_reports(now, self._is_available), expires_at)
+        context.output.peer_messages += context.peers.take_due_pings(now)
+        ping_at = context.peers.ping_at
+        self._report_at = min(wake_at, self.session.send_reports(now, self._is_available), ping_at)
         self._committed.save_changed_header()
         # A frame ends its sender's time as an unresponsive peer, and an audit reports progress in any step.
-        context.has_event |= not may_search or expires_at < inf or bool(self._auditor.proofs)
+        context.has_event |= not may_search or ping_at < inf or bool(self._auditor.proofs)
 
     def _probe_store(self, now: float) -> float:
         """Return when to step again. A step after the probe's means that its write has succeeded."""
@@ -584,6 +586,7 @@ class Agent:
         if not (peers or is_state_changed):
             return
         self._context.peers.watch_peers(peers)
+        self._change.on_links_changed()
         self._context.searches.on_links_changed(peers)
         self._auditor.sealer.on_links_changed(peers)
         for state in self.attempts.open.values():
@@ -598,6 +601,8 @@ class Agent:
                     self.attempts.deliver_frame(sender, message, now)
             elif isinstance(message, AuditMessage):
                 self._auditor.receive_message(sender, message, now)
+            elif isinstance(message, Ping):
+                self.attempts.answer_ping(sender, message)
             elif isinstance(message, CopyMessage):
                 self._copier.receive_message(sender, message)
         except PeerProtocolError:

@@ -3,7 +3,7 @@
 After repeated conflicts, an attempt that is otherwise ready reserves what its votes write. Younger attempts
 that write the same wait until it commits or the reservation ends. Each reservation lasts twice as long as
 the previous one, and is followed by an equally long interval without one. Every commit conflicts with a
-global attempt, which counts as the oldest, and whose reservations all have the longest duration.
+global attempt, which counts as the oldest, and whose reservations all last `global_reservation_s`.
 """
 
 from collections.abc import Mapping
@@ -43,7 +43,7 @@ def record_conflict(attempt: OpenAttempt, options: LeaderOptions, now: float) ->
     attempt.lost_race_count += attempt.id.kind is not AttemptKind.WHAT_IF
     if attempt.lost_race_count < MIN_CONFLICT_COUNT or now < attempt.reserved_until + attempt.reservation_s:
         return False
-    least_s = options.max_reservation_s if attempt.id.is_global else options.reservation_s
-    attempt.reservation_s = min(max(least_s, 2 * attempt.reservation_s), options.max_reservation_s)
+    doubled_s = min(max(options.reservation_s, 2 * attempt.reservation_s), options.max_reservation_s)
+    attempt.reservation_s = options.global_reservation_s if attempt.id.is_global else doubled_s
     attempt.lost_race_count, attempt.reserved_until = 0, now + attempt.reservation_s
     return True

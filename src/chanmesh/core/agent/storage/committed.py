@@ -288,6 +288,7 @@ class CommittedState:
         self._revisions.prune(self.header.in_force.number, numbers)
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
         self.restrictions.retain_revisions(self._indexes)
+        self._disclosure.prune_removed_cells([self.index.document, *self._revisions.rows.documents.values()])
 
     def collect_verified_declarations(self) -> dict[str, Declaration]:
         return {peer: link.peer.declaration for peer, link in self.links.items() if not link.state}

@@ -1,6 +1,6 @@
 """The channels of each cell that each neighbour has been shown, and the askers' what-if budgets."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec import DecodeError, Struct
 from msgspec.msgpack import encode
@@ -18,6 +18,7 @@ from chanmesh.core.io import StoreReader
 from chanmesh.core.recovery.stamps import StampLog
 from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.core.transaction import Table, Transaction
+from chanmesh.model.document import Document
 from chanmesh.model.what_if import BUDGET_WINDOW_S, WhatIfBudget
 from chanmesh.wire.control import Update
 
@@ -27,6 +28,9 @@ _CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY = "disclosure/", "what-if/", "disclosure
 _ORIGIN_KEY, _STAMP_KEY = "disclosure-origin", "what-if-stamp"
 _UNKNOWN_ANSWER_COUNT = 1 << 40
 """Above every limit."""
+KEPT_REMOVED_CELL_COUNT = 1_000
+"""A cell that is added again under the name of one of so many removed cells continues its counts."""
+_PRUNE_INTERVAL_CELL_COUNT = 100
 
 
 class _ShownChannels(Struct, array_like=True, gc=False):
@@ -120,13 +124,14 @@ class DisclosureLog:
     def __init__(self, transaction: Transaction) -> None:
         self._cells = dict(transaction.load_all(_CELL_PREFIX, _ShownChannels))
         """They need not have the channels of the committed links."""
+        self._prune_at_count = KEPT_REMOVED_CELL_COUNT
         self._transaction = transaction
         self.lost_at = transaction.load(_LOSS_KEY, float)
         """The wall time at which this store last replaced one whose rows were lost."""
 
     def add_channel(self, peer: str, cell: str, channel: int) -> None:
-        if (shown := self._cells.get(cell)) is None:
-            shown = self._cells[cell] = _ShownChannels()
+        shown = self._cells.pop(cell) if cell in self._cells else _ShownChannels()
+        self._cells[cell] = shown
         bit = 1 << shown.indexes.setdefault(channel, len(shown.indexes))
         mask = int.from_bytes(shown.masks.get(peer, b""))
         if not mask & bit:
@@ -140,6 +145,19 @@ class DisclosureLog:
             for cell, channel in map_values(old.own).items():
                 if kept.get(cell) != channel:
                     self.add_channel(peer, cell, channel)
+
+    def prune_removed_cells(self, documents: Iterable[Document]) -> None:
+        """Of the cells outside `documents`, delete those that were shown longest ago."""
+        if len(self._cells) <= self._prune_at_count:
+            return
+        present = set(self._transaction.disclosure_rows).union(
+            _CELL_PREFIX + cell for document in documents for cell in document.cells
+        )
+        removed = [cell for cell in self._cells if _CELL_PREFIX + cell not in present]
+        for cell in removed[:-KEPT_REMOVED_CELL_COUNT]:
+            del self._cells[cell]
+            self._transaction.delete(_CELL_PREFIX + cell)
+        self._prune_at_count = len(self._cells) + _PRUNE_INTERVAL_CELL_COUNT
 
     def record_loss(self, wall_time: float) -> None:
         self.lost_at = wall_time

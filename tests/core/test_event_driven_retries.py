@@ -1,0 +1,121 @@
+"""A change continues when the cause of its delay ends, and waits for no timer afterwards."""
+
+from chanmesh.wire.control import Presence
+from chanmesh.wire.peer import Frame, Ping
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation, create_star
+
+PROMPT_S = 0.5
+"""Below every timeout and backoff, and above the few message delays of a retry."""
+
+
+def get_state(cooperative, operator):
+    return cooperative.agents[operator].agent.get_status().state
+
+
+def test_peer_that_is_silent_because_their_attempt_has_closed_blocks_no_later_change():
+    birch = {
+        "east": {"channels": [1, 2], "current": 1, "shared_with": ["a"]},
+        "west": {"channels": [4], "shared_with": ["a"]},
+    }
+    alder = {"north": {"channels": [2]}, "south": {"channels": [3, 4]}}
+    constraints = {
+        "north": create_separation("north", "b/east"),
+        "south": create_separation("south", "b/west"),
+    }
+    cooperative = Cooperative(
+        {"operator": "a", "cells": alder, "constraints": constraints}, {"operator": "b", "cells": birch}
+    )
+    hold = cooperative.hold_messages(LEADER, "b")
+    cooperative.patch_document("a", {"cells": {"north": {"channels": [1]}}})
+    cooperative.run_for(6)
+    assert cooperative.sum_counters()["peer_timeout_count"]
+    hold.release()
+    cooperative.patch_document("b", {"cells": {"west": {"channels": [3]}}})
+    assert cooperative.wait_for_commit("b", PROMPT_S)
+    cooperative.check_promises()
+
+
+def test_change_that_is_blocked_by_a_silent_peer_continues_when_that_peer_answers():
+    cooperative = create_star()
+    frames, pings = cooperative.hold_messages("a", "h", Frame), cooperative.hold_messages("a", "h", Ping)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(100)
+    assert get_state(cooperative, "a") == "blocked"
+    assert len(pings.deliveries) < 10
+    frames.discard()
+    pings.release()
+    assert cooperative.wait_for_commit("a", PROMPT_S)
+    ping_count = len(cooperative.list_messages(Ping))
+    cooperative.run_for(100)
+    assert len(cooperative.list_messages(Ping)) == ping_count
+    cooperative.check_promises()
+
+
+def test_change_is_retried_if_its_blocker_returns_before_the_attempt_has_closed():
+    cooperative = create_star()
+    cooperative.misreport_presence("a", "h", Presence.OFFLINE)
+    hold = cooperative.hold_messages(LEADER, "a")
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.05)
+    cooperative.misreport_presence("a", "h", None)
+    cooperative.run_for(0.05)
+    hold.release()
+    assert cooperative.wait_for_commit("a", PROMPT_S)
+    assert cooperative.sum_counters()["blocked_count"]
+
+
+def test_blocked_change_is_retried_when_a_neighbour_frees_a_channel():
+    cooperative = Cooperative(
+        create_document("a", [1], differs_from="bc"),
+        create_document("b", [2], "a"),
+        create_document("c", [3], "a"),
+    )
+    cooperative.set_channels("b", [2, 4])
+    cooperative.run_for(1)
+    cooperative.stop_agent("b")
+    cooperative.set_channels("a", [2, 3])
+    cooperative.run_for(100)
+    assert get_state(cooperative, "a") == "blocked"
+    cooperative.set_channels("c", [5])
+    assert cooperative.wait_for_commit("a", PROMPT_S)
+    cooperative.check_promises()
+
+
+def test_neighbour_that_keeps_changing_causes_few_retries_of_a_blocked_change():
+    cooperative = Cooperative(
+        create_document("a", [1], differs_from="bc"),
+        create_document("b", [2], "a"),
+        create_document("c", [3], "a"),
+    )
+    cooperative.stop_agent("b")
+    cooperative.set_channels("a", [2])
+    cooperative.set_channels("c", [4])
+    for channel in range(5, 305):
+        cooperative.set_channels("c", [channel])
+        cooperative.run_for(0.2)
+    assert cooperative.sum_counters()["blocked_count"] < 50
+
+
+def test_time_for_which_a_peer_was_offline_does_not_count_towards_its_timeout_after_it_returns():
+    cooperative = create_star()
+    hold = cooperative.hold_messages("a", "h", Frame)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(3.5)
+    for presence in (Presence.OFFLINE, None):
+        cooperative.misreport_presence("a", "h", presence)
+        cooperative.run_for(0.05)
+    cooperative.run_for(2)
+    hold.release()
+    assert cooperative.wait_for_commit("a", PROMPT_S)
+    assert not cooperative.sum_counters()["peer_timeout_count"]
+
+
+def test_member_whose_votes_take_almost_the_disk_timeout_commits_beside_a_busy_neighbour():
+    cooperative = Cooperative(create_document("a", [1], "b"), create_document("b", [10], differs_from="a"))
+    cooperative.network.delays_s["a"] = 4.5
+    cooperative.set_channels("a", [2])
+    for index in range(45):
+        cooperative.set_channels("b", [11 + index % 9])
+        cooperative.run_for(2)
+    assert cooperative.wait_for_commit("a", 0)
+    cooperative.check_promises()
