@@ -121,6 +121,7 @@ SEARCH_LAYERS = (
 HARD_REGION_LAYERS = (
     {"local_search", "spaces"},
     {"regions"},
+    {"driver"},
 )
 """The parts of `search.hard_regions`, ordered like `SEARCH_LAYERS`."""
 UNRESTRICTED = {

@@ -33,6 +33,7 @@ from tests.support.regions import (
     SQUARE_COUNT,
     build_queen_graph,
     list_plans,
+    list_regions,
     record_items,
 )
 from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
@@ -156,7 +157,7 @@ def test_every_member_restarts_its_lanes_periodically_on_channels_that_it_has_he
     assert all(plan.restart_count == plan.wave // 8 for plan in list_plans(records))
     assert len(restart_counts) == 10
     assert min(restart_counts.values()) >= 2
-    lane_counts = {plan.restart_count: len(plan.sources) // 4 for plan in list_plans(records)}
+    lane_counts = {plan.restart_count: plan.lane_count for plan in list_plans(records)}
     assert lane_counts == {count: min(1_024 << count, 4_096) for count in lane_counts}
 
 
@@ -270,7 +271,8 @@ def test_the_members_leave_a_region_whose_root_has_lost_it():
     records = record_items(network)
     network.start().run(10.0)
     lost_plan = list_plans(records)[-1]
-    network.restart(next(each[1] for each in records if list_plans([each]) == [lost_plan]))
+    (root,) = (name for name, each in network.engines.items() if any(r.is_root for r in list_regions(each)))
+    network.restart(root)
     network.run(35.0)
     plan = list_plans(records)[-1]
     assert plan.region != lost_plan.region and plan.cell_count == 8
@@ -290,8 +292,21 @@ def test_the_tick_follows_the_delay_that_the_waves_measure(monkeypatch):
     records = record_items(network)
     network.start().run(60.0)
     items = [item for now, *link, item in records if now > 40.0 and link == ["op0", "op1"]]
-    assert 0.25 <= median(item.plan.tick_s for item in items if isinstance(item, Probe)) <= 0.6
+    assert (
+        0.25 <= median(plan.tick_s for plan in list_plans(each for each in records if each[0] > 40.0)) <= 0.6
+    )
     assert 30 < sum(isinstance(item, LaneValues) for item in items) < 100
+
+
+def test_a_region_with_constant_members_sends_its_waves_over_a_tree_and_its_sources_once_to_each():
+    network = SearchNetwork(build_clique([f"op{index}" for index in range(12)], 11), create_options())
+    network.start().run(8.0)
+    records = record_items(network)
+    network.run(12.0)
+    wave = list_plans(records)[-1].wave - 1
+    plans = [plan for plan in list_plans(records) if plan.wave == wave]
+    assert {plan.cell_count for plan in plans} == {12}
+    assert (len(plans), sum(bool(plan.sources) for plan in plans)) == (2 * 11, 11)
 
 
 def test_an_easy_search_does_not_import_numpy():

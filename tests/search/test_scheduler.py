@@ -69,7 +69,7 @@ def test_members_of_a_region_that_started_on_a_spare_cpu_defer_nothing_on_a_busy
     for fields in network.context_fields.values():
         fields["load"].is_cpu_busy = True
     network.run(9.0)
-    assert not any(engine._attempt._is_deferring for engine in network.engines.values())
+    assert not any(engine._attempt.hard_regions._is_deferring for engine in network.engines.values())
 
 
 def test_the_candidate_is_at_rest_in_a_dense_region():

@@ -15,6 +15,7 @@ from tests.support.random_instances import (
     build_documents,
     check_derivations,
 )
+from tests.support.regions import list_regions
 from tests.support.search_network import SearchNetwork
 
 OPTIONS = SearchOptions(
@@ -194,7 +195,7 @@ def test_a_duplex_partner_joins_a_cluster_without_support():
     instance.owners[partner] = town[0]
     network = instance.start_network(0)
     assert network.run(6.0) == "timeout"
-    (region,) = network.engines[f"op{town[0]}"]._attempt._list_regions()
+    (region,) = list_regions(network.engines[f"op{town[0]}"])
     assert region.plan.is_cluster
     assert {cell.name for cell in region.cells} == {f"c{town[0]}", f"c{partner}"}
 
@@ -203,8 +204,9 @@ def test_no_agent_keeps_a_record_of_a_region_that_has_ended():
     network = build_blocked_town(blocker_count=3, blocker_neighbour_count=12).start_network(
         0, has_current=True
     )
-    records = [engine._attempt._neighbour_regions._regions for engine in network.engines.values()]
     assert network.run(8.0) == "timeout"
+    searches = filter(None, (engine._attempt.hard_regions for engine in network.engines.values()))
+    records = [each._neighbours._regions for each in searches]
     assert sum(map(bool, records)) >= 13
     assert network.run_until_idle(60.0)
     assert not any(records)

@@ -31,6 +31,7 @@ from tests.support.random_instances import (
     build_near_clique,
     check_derivations,
 )
+from tests.support.regions import list_regions
 from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 from tests.support.search_scenarios import assert_solution, build_mycielski_graph, build_planted_colouring
 
@@ -248,7 +249,7 @@ def test_repeated_items_give_a_member_no_second_copy_of_a_nogood():
     network.start()
     while network.run(network.now + 1) == "timeout" and network.now < 8:
         for engine in network.engines.values():
-            for region in engine._attempt._list_regions():
+            for region in list_regions(engine):
                 for member in region.spaces._members.values():
                     ids = [reason.nogood.id for reason in member.reasons if reason.nogood]
                     held_count += len(ids)

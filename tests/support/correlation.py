@@ -8,6 +8,7 @@ from collections import defaultdict
 
 from chanmesh.model.channel_sets import has_channel
 from chanmesh.model.document import split_reference
+from tests.support.regions import list_regions
 
 
 class Observer:
@@ -38,7 +39,7 @@ class Observer:
             verdict = network.run(at := at + 0.1)
             for operator, engine in network.engines.items():
                 self._observe_candidate(operator, engine)
-                for region in engine._attempt._list_regions():
+                for region in list_regions(engine):
                     self._observe_spaces(operator, region)
             if verdict != "timeout" or at >= timeout_s:
                 return verdict
@@ -93,7 +94,7 @@ class Observer:
         }
         for variable in variables:
             if variable.values and not variable.codebook:
-                owned = self._network.engines[variable.owner]._attempt._list_regions()
+                owned = list_regions(self._network.engines[variable.owner])
                 members = {
                     key: member for each in owned for key, member in each.spaces._table._members.items()
                 }

@@ -46,3 +46,8 @@ def record_items(network):
 
     network.on_frame = record_frame
     return records
+
+
+def list_regions(engine):
+    hard_regions = engine._attempt.hard_regions
+    return [] if hard_regions is None else hard_regions.list_regions()

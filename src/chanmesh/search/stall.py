@@ -20,8 +20,8 @@ _MIN_LEVEL = 0.5
 class StallDetector:
     __slots__ = ("_activity", "_dead_end_counts", "_scope", "_stall_level", "has_diverged", "level")
 
-    def __init__(self, scope: AttemptScope, has_diverged: bool = False) -> None:
-        self.has_diverged = has_diverged
+    def __init__(self, scope: AttemptScope) -> None:
+        self.has_diverged = False
         self.level = 0.0
         """The work so far, as a multiple of that at which a change has stalled."""
         self._scope = scope
@@ -33,6 +33,16 @@ class StallDetector:
     @property
     def is_stalled(self) -> bool:
         return self.has_diverged or self.level >= self._stall_level
+
+    def reset(self, now: float) -> None:
+        """Discard the work so far, because a region has handed over a result."""
+        self.has_diverged = self.has_many_conflicts(now)
+        self.level, self._stall_level, self._activity, self._dead_end_counts = 0.0, inf, 0.0, {}
+
+    def has_many_conflicts(self, now: float) -> bool:
+        """Return whether the network is assumed to have too many conflicts for counting and regions."""
+        scope = self._scope
+        return self.has_diverged and now < scope.started_at + scope.options.scheduler.divergence_duration_s
 
     def is_diverging(self, now: float) -> bool:
         """Return whether this agent has more conflicts than a converging solve or hard towns leave.
@@ -56,7 +66,7 @@ class StallDetector:
 
     def record_activity(self, moved_cells: Sequence[Cell], failed_cells: Sequence[Cell], now: float) -> None:
         scope, options, counts = self._scope, self._scope.options.scheduler, self._dead_end_counts
-        self._stall_level = 1.0
+        was_stalled, self._stall_level = self.is_stalled, 1.0
         if scope.context.is_cold:  # Every cell moves, and the hubs converge last.
             level = options.global_stall_level * (1 + scope.weight / _HUB_WEIGHT)
             age = (now - scope.started_at) / options.global_stall_age_s
@@ -68,3 +78,4 @@ class StallDetector:
             scope.disclosure.record_cell_nogoods(cell, 1)
             counts[cell] = counts.get(cell, 0) + 1
             self.level = max(self.level, counts[cell] / options.stall_dead_end_count)
+        scope.counters["stall_count"] += self.is_stalled > was_stalled

@@ -1,1 +1,1 @@
-"""The searches that run in regions where backtracking alone is slow."""
+"""The searches that run in regions where backtracking alone is slow. `driver` is their one interface."""

@@ -4,7 +4,6 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from chanmesh.search.hard_regions.local_search.boundary import Boundary
 from chanmesh.search.hard_regions.local_search.edges import CellId, list_edges
 from chanmesh.search.hard_regions.local_search.lanes import (
     FREE_ROW,
@@ -56,9 +55,8 @@ class CellLanes:
         self.outdated_edges = set(range(len(self.edges)))
         self.frozen_edges: set[int] = set()
         """The indices of the edges that have a cell outside the region."""
-        self.boundary = Boundary(scope, self.edges)
-        self._pending_edges: set[int] = set()
-        """The indices of the edges that the lanes ignore until another region has ended."""
+        self.ignored_edges: set[int] = set()
+        """The indices of the edges that the lanes ignore while they are frozen."""
         self.pair = find_pair(cell)
         self.idle_tick_count = 2
         """A new member does not move for one round trip, in which the other members answer."""
@@ -105,7 +103,7 @@ class CellLanes:
             items = [values.get(each) or self._read_candidate(each) for each in neighbours]
             is_frozen = not all(each in values for each in neighbours)
             (self.frozen_edges.add if is_frozen else self.frozen_edges.discard)(index)
-            if is_frozen and (index in self.boundary.released_edges or index in self._pending_edges):
+            if is_frozen and index in self.ignored_edges:
                 self.lanes.set_rows(index, FREE_ROW)
             elif not (items and all(item.channels for item in items)):  # A rule on one cell has no items.
                 self.lanes.set_rows(index, self._rows.get_row(index, (None,) * len(items)))
@@ -113,30 +111,9 @@ class CellLanes:
                 self.lanes.set_rows(index, self._rows.get_joint_rows(index, items))
         self.outdated_edges = set()
 
-    def update_boundary(self, min_weight: float, is_cluster: bool) -> list[CellId]:
-        """Start a wave, in which a tuple of over `min_weight` is heavy. Return the cells to invite."""
-        if not self.frozen_edges:
-            return []
-        released_edges = set(self.boundary.released_edges)
-        heavy_edges = self.lanes.list_heavy_edges(sorted(self.frozen_edges), min_weight)
-        cells = self.boundary.enter_wave(heavy_edges, is_cluster)
-        # A hub's cell would bring in hundreds of cells, which backtracking moves at a fraction of the cost.
-        if is_cluster and 2 * len(self.frozen_edges) > len(self.edges):
-            cells = []
-            if self.boundary.released_edges:  # The other edges would become heavy one channel at a time.
-                self.boundary.release_edges(self.frozen_edges)
-        self.outdated_edges |= released_edges ^ self.boundary.released_edges
-        return cells
-
-    def set_pending_cells(self, neighbours: Iterable[CellId]) -> None:
-        """Ignore the frozen edges to `neighbours`, and no longer those of the previous call."""
-        indices = {index for each in neighbours for index in self.edge_indices.get(each, ())}
-        self.outdated_edges |= indices ^ self._pending_edges
-        self._pending_edges = indices
-
-    def has_released_conflict(self, value: int) -> bool:
-        """Return whether the mask `value` violates a released edge, with its neighbours' candidates."""
-        for edge in (self.edges[index] for index in self.boundary.released_edges & self.frozen_edges):
+    def violates_edges(self, value: int, edge_indices: Iterable[int]) -> bool:
+        """Return whether the mask `value` violates one of the edges, with its neighbours' candidates."""
+        for edge in (self.edges[index] for index in edge_indices):
             channels = [next(iter(self._read_candidate(each).channels), None) for each in edge.neighbours]
             if edge.compute_mask(self.cell, channels) & value:
                 return True

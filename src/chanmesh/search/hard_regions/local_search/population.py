@@ -184,6 +184,21 @@ class Population:
         index = int(decode_integers(sources)[0]) % self._lane_count
         return {cell: 1 << int(member.lanes.values[index]) for cell, member in self.cells.items()}
 
-    def list_released_conflicts(self, values: Mapping[Cell, int]) -> list[Cell]:
-        """Return the members whose mask in `values` violates a released edge."""
-        return [cell for cell, value in values.items() if self.cells[cell].has_released_conflict(value)]
+    def set_ignored_edges(self, cell: Cell, edge_indices: set[int]) -> None:
+        """Make `cell` ignore exactly the edges at `edge_indices`, for as long as they are frozen."""
+        member = self.cells[cell]
+        member.outdated_edges |= edge_indices ^ member.ignored_edges
+        member.ignored_edges = edge_indices
+
+    def list_heavy_edges(self, cell: Cell, min_weight: float) -> list[int]:
+        """Return the indices of the frozen edges of `cell` that have a tuple of over `min_weight`."""
+        member = self.cells[cell]
+        return member.lanes.list_heavy_edges(sorted(member.frozen_edges), min_weight)
+
+    def set_blocker_limit(self, cell: Cell, has_limit: bool) -> None:
+        """Without the limit, `run_tick` also returns the cells on a channel that many cells block."""
+        self.cells[cell].lanes.has_blocker_limit = has_limit
+
+    def violates_edges(self, cell: Cell, value: int, edge_indices: Iterable[int]) -> bool:
+        """Return whether the mask `value` violates one of the edges, with its neighbours' candidates."""
+        return self.cells[cell].violates_edges(value, edge_indices)

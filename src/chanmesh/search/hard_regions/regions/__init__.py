@@ -8,7 +8,7 @@ limit. `admission` decides which region gets a cell. A region ends by handing a 
 only if that lane has fewer conflicts.
 
 A *cluster* is a region whose members have many relations with each other, such as a town. It does not grow
-into other clusters. Instead it may release a frozen edge (`local_search.boundary`), and leave that conflict
+into other clusters. Instead it may release a frozen edge (`boundary`), and leave that conflict
 to the other end. A cell does so in at most `max_release_count` results. Its later regions are no clusters:
 they release nothing and grow without that restriction, so one region ends up with all of a contradiction.
 A cluster also ignores its *pending* neighbours, whose candidates a separate region is about to replace.

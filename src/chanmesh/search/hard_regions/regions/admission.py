@@ -43,7 +43,7 @@ class Admission:
     def record_result(self, region: Region) -> None:
         if region.plan.is_cluster:
             self._scope.solved_cells.update(region.result)
-            self._release_counts.update(region.lanes.list_released_conflicts(region.result))
+            self._release_counts.update(region.boundary.list_released_conflicts(region.result))
 
     def needs_merge(self, cell: Cell) -> bool:
         """Return whether separate regions have failed on the conflicts of `cell`."""

@@ -62,7 +62,13 @@ class Planner:
         duration_s = min(2 * duration_s / 3, MAX_DURATION_S)
         tick_s = round_interval(2 * plan.tick_s)
         return replace(
-            plan, wave=plan.wave + 1, duration_s=duration_s, growth=0.0, tick_s=tick_s, round_number=0
+            plan,
+            wave=plan.wave + 1,
+            duration_s=duration_s,
+            growth=0.0,
+            tick_s=tick_s,
+            round_number=0,
+            is_flooding=True,
         )
 
     def plan_wave(self, plan: Plan, total: Echo, duration_s: float, now: float) -> Plan:
@@ -109,6 +115,8 @@ class Planner:
             is_restoring,
             is_cluster,
             self._choose_reach(plan.wave, cell_count, is_cluster),
+            len(sources) // 4,
+            total.is_changing or phase >= Phase.ADOPT,
         )
 
     def _choose_reach(self, wave: int, cell_count: int, is_cluster: bool) -> Reach:

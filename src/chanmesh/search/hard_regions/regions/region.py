@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.local_search.population import Population
+from chanmesh.search.hard_regions.regions.boundary import Boundary
 from chanmesh.search.hard_regions.regions.planner import Planner
 from chanmesh.search.hard_regions.regions.wave import Wave
 from chanmesh.search.hard_regions.spaces.search import SpaceSearch
@@ -42,7 +43,8 @@ class Region:
         self._ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000)
         self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
-        self.lanes.enter_wave(plan.wave, plan.sources, {})
+        self.lanes.enter_wave(plan.wave, bytes(4 * plan.lane_count), {})
+        self.boundary = Boundary(scope, self.lanes)
         self.spaces = SpaceSearch(scope, plan.region, random)
         self.cells = self.lanes.cells.keys()
         self.is_contested = self.is_root
@@ -93,6 +95,7 @@ class Region:
     def remove_cell(self, cell: Cell) -> None:
         """Tell every agent that may count `cell` as a member, since its wave would wait for this one."""
         self.lanes.remove_cell(cell)
+        self.boundary.reset_cell(cell)
         self.spaces.remove_cell(cell)
         self._record_change([*self._wave.links, *(arc.peer for arc in cell.arcs)])
         self.is_over = not self.cells
@@ -104,6 +107,7 @@ class Region:
         for cell in cells:
             self._has_new_links = True
             if self.lanes.update_cell(cell):
+                self.boundary.reset_cell(cell)
                 self._record_change(arc.peer for arc in cell.arcs)
 
     def _record_change(self, peers: Iterable[Peer]) -> None:
@@ -117,10 +121,9 @@ class Region:
             self._set_link(peer, None)
 
     def _set_link(self, peer: Peer, probe: Probe | None) -> None:
-        previous = self._wave.links.pop(peer, None)
+        previous = self._wave.links.get(peer)
         old_cells, cells = previous.cells if previous else (), probe.cells if probe else ()
-        if probe is not None:
-            self._wave.links[peer] = probe
+        self._wave.set_link(peer, probe)
         if cells != old_cells:
             self._is_changing = self._has_new_links = True
             for name in set(old_cells) - set(cells):
@@ -154,9 +157,10 @@ class Region:
         is_linked = self.has_probe(sender, probe) or self._is_adjacent(sender, probe)
         self._set_link(sender, probe if is_linked else None)
         is_next = probe.plan.wave > wave.plan.wave and not (self.is_root or self.is_over)
-        if is_next and (is_linked or probe.plan.phase >= Phase.ADOPT):
+        if is_next and ((is_linked and probe.plan.sources) or probe.plan.phase >= Phase.ADOPT):
             self._enter_wave(probe.plan, sender, now)
-        wave.record_probe(sender, probe, now)
+        if wave.record_probe(sender, probe, now):
+            self._unsent.setdefault(sender, [])
 
     def receive_echo(self, sender: Peer, echo: Echo) -> None:
         self._wave.echoes[sender] = echo
@@ -206,7 +210,9 @@ class Region:
                     self.lanes.send_values(cell, [peer] if peer in receivers else ())
         for peer, invited in self._unsent.items():
             if peer not in self._scope.offline_peers:
-                probe = Probe(wave.plan, self._list_member_names(peer), tuple(invited), peer is wave.parent)
+                probe = Probe(
+                    wave.get_plan(peer), self._list_member_names(peer), tuple(invited), peer is wave.parent
+                )
                 self._scope.outbox.send_item(peer, ("probe", wave.plan.region), probe)
         self._unsent, self._new_peers = {}, {}
 
@@ -239,16 +245,15 @@ class Region:
 
     def _enter_wave(self, plan: Plan, parent: Peer | None, now: float) -> None:
         wave = self._wave
-        for peer in wave.list_late_peers():
-            if wave.links[peer].plan.wave < wave.plan.wave - 1:
-                self._set_link(peer, None)
+        for peer in wave.list_silent_peers():
+            self._set_link(peer, None)
         if plan.restart_count > wave.plan.restart_count and plan.phase is Phase.SEARCH:
             self.lanes.restart_lanes()
         if not self._is_counted:  # `plan.reach` assumes that this agent's members are no recent growth.
             plan = replace(plan, reach=Reach.SUPPORTED)
         wave.enter(plan, parent, now)
         self._invitation_count, self._invited_cells = plan.growth * len(self.cells), set()
-        for peer in wave.links:
+        for peer in wave.active_peers:
             self._unsent.setdefault(peer, [])
         if plan.phase >= Phase.ADOPT:
             self.is_over = True
@@ -259,30 +264,16 @@ class Region:
             self._update_links()
         imported = {} if plan.solved_space is None else self.spaces.get_solution(plan.solved_space)
         self.lanes.enter_wave(plan.wave, plan.sources, imported)
-        self._update_boundary(plan)
-
-    def _update_boundary(self, plan: Plan) -> None:
-        """Decide what the members do about the frozen cells that block them in the wave of `plan`."""
-        assignment = self._scope.assignment
-        conflict_cells: set[Cell] = set()
-        if plan.reach >= Reach.BLOCKERS:
-            conflict_cells = {*(arc.cell for arc in assignment.violated_arcs), *assignment.unchecked_cells}
-        options = self._scope.options.regions
-        min_weight = 1 + options.heavy_weight * 0.5 ** (plan.wave / options.heavy_weight_half_life)
-        self._boundary_cells = []
-        for cell, member in self.lanes.cells.items():
-            member.lanes.has_blocker_limit = cell not in conflict_cells
-            # A full region invites no cell, so it cannot learn which ones refuse.
-            self._boundary_cells += member.update_boundary(
-                min_weight if plan.growth else inf, plan.is_cluster
-            )
+        self._boundary_cells = self.boundary.enter_wave(plan)
 
     def update_pending_cells(self, list_cells: Callable[[Cell, Plan], Iterable[CellId]]) -> None:
         """Once in each wave, make each member ignore the neighbours that `list_cells` returns."""
         if self._pending_wave != self.plan.wave:
             self._pending_wave = self.plan.wave
             for cell, member in self.lanes.cells.items():
-                member.set_pending_cells(list_cells(cell, self.plan) if member.frozen_edges else ())
+                self.boundary.set_pending_cells(
+                    cell, list_cells(cell, self.plan) if member.frozen_edges else ()
+                )
 
     def _take_echo(self) -> Echo:
         plan, assignment, links = self.plan, self._scope.assignment, self._wave.links

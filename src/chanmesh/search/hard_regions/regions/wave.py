@@ -1,8 +1,11 @@
-"""One agent's part in the waves of a region: Chang's echo algorithm, over a new spanning tree each time.
+"""One agent's part in the waves of a region: Chang's echo algorithm, over the *active* links.
 
-The probes of a wave flood the region, and its echoes sum the totals up the tree. Each echo covers the time
-since the agent's previous one, so all cover the start of the wave, and a lane whose sum is 0 had no conflict
-then. No tree outlives its wave, so cells may join and leave at any time.
+The probes of a wave spread over those links, and its echoes sum the totals up the spanning tree that results.
+Each echo covers the time since the agent's previous one, so all cover the start of the wave, and a lane whose
+sum is 0 had no conflict then.
+
+The next wave runs only over that tree and the new links, which costs three items for each agent instead of
+one for each link. After cells have joined or left, the root floods a wave over all links for a new tree.
 
 A wave also measures the delay. If neighbours enter it at times a and b, they receive each other's probes
 after b - a + d and a - b + d, so the mean over the region is the one-way delay d, queueing included.
@@ -17,7 +20,7 @@ from msgspec.structs import replace
 from chanmesh.search.hard_regions.local_search.selection import sum_integers
 from chanmesh.search.options import RegionOptions
 from chanmesh.search.problem import Peer
-from chanmesh.wire.search.regions import MAX_DURATION_S, MAX_TOTAL, Echo, Plan, Probe
+from chanmesh.wire.search.regions import MAX_DURATION_S, MAX_TOTAL, Echo, Phase, Plan, Probe
 from chanmesh.wire.search.spaces import encode_spaces
 
 
@@ -57,8 +60,14 @@ class Wave:
         self._options = options
         self._has_echoed = not is_root
         self._delays: list[float] = []
+        self.active_peers: dict[Peer, None] = {}
+        """The linked agents with which this one exchanges probes in this wave."""
+        self._new_peers: set[Peer] = set()
+        """The agents that became linked during this wave, and so stay active in the next."""
         self._awaited: set[Peer] = set()
-        """The agents that were linked when this one entered the wave, until their probes arrive."""
+        """The agents that were active when this one entered the wave, until their probes arrive."""
+        self._late_peers: set[Peer] = set()
+        """The active agents that did not enter the previous wave."""
 
     @property
     def timeout_at(self) -> float:
@@ -66,23 +75,61 @@ class Wave:
         timeout_s = self._options.wave_timeout_s + 3 * self.plan.duration_s
         return self.entered_at + timeout_s * (1 if self._is_root else 3)
 
-    def enter(self, plan: Plan, parent: Peer | None, now: float) -> None:
-        self.plan, self.parent, self.entered_at = plan, parent, now
-        self._has_echoed, self._delays, self._awaited = False, [], set(self.links)
+    def set_link(self, peer: Peer, probe: Probe | None) -> None:
+        """Record the last probe of `peer`, or with None that it is no longer linked."""
+        if probe is None:
+            self.links.pop(peer, None)
+            self.active_peers.pop(peer, None)
+            return
+        if peer not in self.links:
+            self.active_peers[peer] = None
+            self._new_peers.add(peer)
+        self.links[peer] = probe
 
-    def record_probe(self, sender: Peer, probe: Probe, now: float) -> None:
-        if probe.plan.wave == self.plan.wave and sender in self._awaited:
+    def get_plan(self, peer: Peer) -> Plan:
+        """Return the plan for `peer`. It has `sources`, of several kB, only if it can start a wave there."""
+        is_behind = peer in self.active_peers and self.links[peer].plan.wave < self.plan.wave
+        return self.plan if is_behind or self.plan.phase >= Phase.ADOPT else replace(self.plan, sources=b"")
+
+    def enter(self, plan: Plan, parent: Peer | None, now: float) -> None:
+        self._late_peers = self._find_late_peers()
+        kept_peers = {self.parent, parent, *self._new_peers, *self._late_peers}
+        self.active_peers = {
+            peer: None
+            for peer, probe in self.links.items()
+            if plan.is_flooding or probe.is_child or probe.plan.wave >= plan.wave or peer in kept_peers
+        }
+        self.plan, self.parent, self.entered_at = plan, parent, now
+        self._has_echoed, self._delays = False, []
+        self._awaited, self._new_peers = set(self.active_peers), set()
+
+    def record_probe(self, sender: Peer, probe: Probe, now: float) -> bool:
+        """Return whether `sender` may await a probe that this wave would not have sent to it."""
+        if probe.plan.wave != self.plan.wave:
+            return False
+        if sender in self._awaited:
             self._awaited.remove(sender)
             self._delays.append(now - self.entered_at)
+        if is_activated := sender in self.links and sender not in self.active_peers:
+            self.active_peers[sender] = None
+        return is_activated
 
-    def list_late_peers(self) -> list[Peer]:
-        """Return the linked agents that have not entered this wave."""
-        return [peer for peer, probe in self.links.items() if probe.plan.wave < self.plan.wave]
+    def _find_late_peers(self) -> set[Peer]:
+        return {peer for peer in self.active_peers if self.links[peer].plan.wave < self.plan.wave}
+
+    def list_silent_peers(self) -> list[Peer]:
+        """Return the active agents that have entered neither this wave nor the previous one."""
+        return [
+            peer
+            for peer in self.active_peers
+            if peer in self._late_peers and self.links[peer].plan.wave < self.plan.wave - 1
+        ]
 
     def is_echo_due(self, now: float) -> bool:
         if self._has_echoed or now < self.entered_at + self._options.min_wave_s:
             return False
-        for peer, probe in self.links.items():
+        for peer in self.active_peers:
+            probe = self.links[peer]
             if probe.plan.wave != self.plan.wave:
                 return False
             if probe.is_child and (peer not in self.echoes or self.echoes[peer].wave != self.plan.wave):
