@@ -117,8 +117,12 @@ class Region:
             self._unsent.setdefault(peer, [])
 
     def unlink_peer(self, peer: Peer) -> None:
-        if peer in self._wave.links:
+        """`peer` has restarted, and may have lost a wave that its subtree awaits. So use all links."""
+        wave = self._wave
+        if peer in wave.links:
             self._set_link(peer, None)
+            wave.active_peers = dict.fromkeys(wave.links)
+            self._record_change(wave.links)
 
     def _set_link(self, peer: Peer, probe: Probe | None) -> None:
         previous = self._wave.links.get(peer)
