@@ -15,6 +15,8 @@ from math import inf
 from random import Random
 from typing import TYPE_CHECKING, NamedTuple
 
+from msgspec.structs import replace
+
 from chanmesh.search.hard_regions.local_search.min_conflicts import MinConflicts
 from chanmesh.search.hard_regions.regions.joining import list_joining_cells
 from chanmesh.search.hard_regions.regions.neighbours import NeighbourRegions
@@ -24,7 +26,7 @@ from chanmesh.search.scope import AttemptScope
 from chanmesh.search.stall import StallDetector
 from chanmesh.search.ticker import Ticker
 from chanmesh.wire.search import DatagramItem, RegionItem
-from chanmesh.wire.search.regions import Plan, Probe
+from chanmesh.wire.search.regions import Phase, Plan, Probe
 
 if TYPE_CHECKING:
     from chanmesh.search.hard_regions.regions.region import Region
@@ -95,10 +97,19 @@ class HardRegions:
         """Raises PeerProtocolError on a malformed item."""
         if isinstance(item, Probe):
             self._neighbours.record_probe(sender, item)
+            self._decline_wave(sender, item.plan)
             if self._table is None and list_joining_cells(self._scope, sender, item, self._random):
                 self._get_table()
         if self._table is not None:
             self._table.receive_item(sender, item)
+
+    def _decline_wave(self, sender: Peer, plan: Plan) -> None:
+        """Tell `sender` if it awaits this agent in a region without own members, as after a restart."""
+        is_member = self._table is not None and plan.region in self._table.regions
+        if plan.sources and plan.phase < Phase.ADOPT and not is_member:
+            self._scope.outbox.send_item(
+                sender, ("probe", plan.region), Probe(replace(plan, sources=b""), ())
+            )
 
     def receive_datagram(self, sender: str, item: DatagramItem) -> None:
         if self._table is not None and (region := self._table.regions.get(item.region)) is not None:
