@@ -207,7 +207,7 @@ def vote_for_a_new_link_commits_after_the_voters_own_change(_):
     assert cooperative.sum_counters()["stale_vote_count"] == 0
 
 
-@register_race("reservation", replace_result(decisions, "find_delay", None), "starved")
+@register_race("reservation", replace_result(decisions, "find_reservation_holder", None), "starved")
 def slow_attempt_keeps_losing_to_quick_ones(_):
     cooperative = create_star()
     cooperative.network.delays_s["a"] = 0.15

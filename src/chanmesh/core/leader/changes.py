@@ -19,6 +19,8 @@ class ChangeTable:
         self._wall_clock = wall_clock
         self._stored = Table(registry.transaction, "change/", str, PendingChange)
         self.pending = dict(self._stored)
+        self._unstored: set[str] = set()
+        """The operators whose entries in `pending` may differ from their rows."""
         self._dropped = Table(registry.transaction, "last_saved/", str, DatedRevision)
         """A member's last saved revision, if it is neither pending nor in force, as after a removal."""
 
@@ -82,6 +84,7 @@ class ChangeTable:
             self.remove_change(operator)
         elif revision != self._registry.get_record(operator).in_force:
             self.pending[operator] = PendingChange(saved, self._wall_clock(), self.pending[operator].epoch)
+            self._unstored.add(operator)
 
     def remove_change(self, operator: str) -> None:
         self.pending.pop(operator, None)
@@ -90,13 +93,13 @@ class ChangeTable:
 
     @property
     def has_unstored(self) -> bool:
-        return not self._registry.header.is_held and self.pending != self._stored
+        return bool(self._unstored)
 
     def store_changes(self) -> None:
-        if self.has_unstored:
-            for operator, change in self.pending.items():
-                if self._stored.get(operator) != change:
-                    self._stored.put(operator, change)
+        operators, self._unstored = self._unstored, set()
+        for operator in sorted(operators):
+            if self.pending.get(operator) not in (None, self._stored.get(operator)):
+                self._stored.put(operator, self.pending[operator])
 
     def get_status(self, operator: str, dependencies: Mapping[str, Sequence[str]]) -> ChangeStatus:
         change, sync, waiting_for = self.pending[operator], self._sessions.find_sync(operator), set()

@@ -31,11 +31,13 @@ def list_conflicting(
     return [other for other in dict.fromkeys(conflicting) if other is not attempt]
 
 
-def find_delay(attempt: OpenAttempt, conflicting: list[OpenAttempt], now: float) -> float | None:
-    """Return until when an older one of `conflicting` holds `attempt` back, or None."""
+def find_reservation_holder(
+    attempt: OpenAttempt, conflicting: list[OpenAttempt], now: float
+) -> OpenAttempt | None:
+    """Return an older one of `conflicting` whose reservation delays `attempt`, or None."""
     older = (other for other in conflicting if other.id.is_global or other.opened_at < attempt.opened_at)
-    deadlines = (other.reserved_until for other in older if now < other.reserved_until)
-    return None if attempt.id.is_global else next(deadlines, None)
+    holders = (other for other in older if now < other.reserved_until)
+    return None if attempt.id.is_global else next(holders, None)
 
 
 def record_conflict(attempt: OpenAttempt, options: LeaderOptions, now: float) -> bool:
