@@ -72,11 +72,11 @@ ALLOWED_IMPORTS = {
         "control_client",
         "control_protocol",
     },
-    "testing.held_leader": {"core.leader", "model.result", "wire.control"},
+    "testing.first_night": {"model"},
     "testing.simulator": CORE
     | {
         "testing.air",
-        "testing.held_leader",
+        "testing.first_night",
         "clearance",
         "core",
         "search",
@@ -97,7 +97,7 @@ ALLOWED_IMPORTS = {
         "core.leader.status",
         "net",
         "testing.air",
-        "testing.held_leader",
+        "testing.first_night",
         "testing.decision_log",
         "testing.history",
         "testing.stored_results",

@@ -26,7 +26,7 @@ async def skip_read_index(runner, timeout_s):
 establish_read.__code__ = skip_read_index.__code__
 """
 DECIDE_WITHOUT_BALANCE = """
-from chanmesh.core.leader.attempts import OpenAttempt
+from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.core.leader.commit import CommitRule
 
 def select_initiators(self):

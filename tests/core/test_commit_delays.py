@@ -2,8 +2,8 @@
 
 from math import inf
 
-from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.delays import DelayTable
+from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
 

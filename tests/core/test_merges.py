@@ -7,10 +7,9 @@ import pytest
 
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.core.leader import merges
-from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.merges import iterate_merges
-from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
-from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
+from chanmesh.core.leader.open_attempt import OpenAttempt
+from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.wire.peer import AttemptId, AttemptKind
 from tests.support.cooperative import (
     CONTRADICTION,
@@ -27,8 +26,8 @@ def create_cooperative(monkeypatch):
 
     def create(**durations_s):
         monkeypatch.setattr(search_pool, "SearchEngine", partial(SlowHubSearch, durations_s))
-        options = partial(SimulatedLeaderOptions, min_merge_overlap=1)
-        monkeypatch.setattr("tests.support.cooperative.SimulatedLeaderOptions", options)
+        options = partial(LeaderOptions, min_merge_overlap=1)
+        monkeypatch.setattr("tests.support.cooperative.LeaderOptions", options)
         cells = {name: {"channels": [2, 3], "shared_with": [name], "current": 2} for name in durations_s}
         leaves = [
             create_document(name, [1]) | {"constraints": {"h": create_separation("x", f"h/{name}")}}

@@ -3,9 +3,9 @@
 import pytest
 
 from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE, collect_disclosure_rows
+from chanmesh.core.options import LeaderOptions
 from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.core.transaction import MemoryRows
-from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from tests.support.cooperative import Cooperative, create_document
 from tests.support.losses import commit_patch
 
@@ -44,7 +44,7 @@ def test_old_disk_without_a_lost_revision_gives_a_lower_bound(is_acknowledged, i
 @pytest.mark.parametrize("limit", ["max_log_bytes", "max_total_log_bytes"])
 def test_overflow_of_the_log_keeps_exact_counts(limit):
     cooperative = create_cooperative()
-    cooperative.cluster.leader_options = SimulatedLeaderOptions(**{limit: 1000})
+    cooperative.cluster.leader_options = LeaderOptions(**{limit: 1000})
     cooperative.replace_leader()
     cooperative.read_statuses()
     cooperative.stop_agent("a")

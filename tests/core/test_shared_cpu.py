@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
+from chanmesh.core.options import LeaderOptions
 from tests.support.slow_searches import SlowHubSearch, create_slow_star
 
 RECOVERY_TIMEOUT_S = 120
@@ -41,8 +41,8 @@ REPEATS_SEARCHES = pytest.mark.xfail(
 @pytest.mark.parametrize("are_concurrent", [False, pytest.param(True, marks=REPEATS_SEARCHES)])
 def test_changes_that_need_100_cpu_seconds_commit_within_the_recovery_timeout(monkeypatch, are_concurrent):
     monkeypatch.setattr("tests.support.slow_searches.SlowHubSearch", partial(SharedCpuSearch, {}))
-    options = partial(SimulatedLeaderOptions, min_merge_overlap=1)
-    monkeypatch.setattr("tests.support.cooperative.SimulatedLeaderOptions", options)
+    options = partial(LeaderOptions, min_merge_overlap=1)
+    monkeypatch.setattr("tests.support.cooperative.LeaderOptions", options)
     durations_s = {"a": 60} | dict.fromkeys("bcde", 10)
     cooperative = create_slow_star(monkeypatch, durations_s)
     cooperative.agents["h"].agent.load.inbox_delay_s = 0.5

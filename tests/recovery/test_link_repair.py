@@ -4,7 +4,7 @@ import pytest
 
 from chanmesh.core.agent.attempt import vote_builder
 from chanmesh.core.leader.link_comparison import LinkComparison
-from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
+from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Vote
 from tests.support.cooperative import (
     LEADER,
@@ -133,7 +133,7 @@ def test_unreadable_link_update_invalidates_only_its_link(monkeypatch):
 
 def test_store_applies_its_committed_vote_that_the_log_has_dropped():
     cooperative = create_pair()
-    cooperative.cluster.leader_options = SimulatedLeaderOptions(max_log_bytes=1000)
+    cooperative.cluster.leader_options = LeaderOptions(max_log_bytes=1000)
     cooperative.replace_leader()
     cooperative.run_for(5)
     updates = cooperative.hold_messages(LEADER, "a")

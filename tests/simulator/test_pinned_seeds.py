@@ -13,8 +13,8 @@ from pathlib import Path
 
 import pytest
 
+from chanmesh.core.options import LeaderOptions
 from chanmesh.testing.simulator import seed_run
-from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from chanmesh.testing.simulator.events import EventPlan
 from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
 from chanmesh.testing.simulator.seeds import run_seed
@@ -50,7 +50,7 @@ def pin_scenario(monkeypatch, scenario, is_timed=False):
     faults, states, edits = iter(scenario["faults"]), [], []
 
     def draw_options(random, timing, base):
-        return tuple(map(apply_options, (timing, base, SimulatedLeaderOptions()), scenario["options"]))
+        return tuple(map(apply_options, (timing, base, LeaderOptions()), scenario["options"]))
 
     def record_state(initialize, injector, *arguments):
         initialize(injector, *arguments)

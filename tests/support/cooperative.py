@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.agent.attempt import search_pool
-from chanmesh.core.options import DEFAULT_AGENT_OPTIONS
+from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.model.rules import Separation
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from chanmesh.testing.simulator.checkers import check_history
 from chanmesh.testing.simulator.clients import Clients
-from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
+from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.losses import Losses
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.recorder import Recorder, decode_message
@@ -79,14 +79,15 @@ class ScriptedNetwork:
 
 
 class Cooperative:
-    """Starts with `documents` saved, and with `is_solved` also solved in epoch 1."""
+    """Starts with `documents` saved, and with `is_solved` also solved together in epoch 1."""
 
     def __init__(self, *documents, agent_options=DEFAULT_AGENT_OPTIONS, is_solved=True):
         scheduler = Scheduler()
         self.network = ScriptedNetwork(scheduler)
         self.recorder = Recorder(scheduler)
         self.history = self.recorder.history
-        options = (Timing(), agent_options, SimulatedLeaderOptions(is_held=True))
+        leader_options = LeaderOptions(min_batch_count=len(documents) or 1)
+        options = (Timing(), agent_options, leader_options)
         self.cluster = Cluster(scheduler, Random(0), self.network, *options, self.recorder)
         self.agents = self.cluster.agents
         self.clients = Clients(self.cluster, self.recorder)
@@ -94,13 +95,12 @@ class Cooperative:
         self.documents = {}
         for document in documents:
             self.add_member(document)
-        self.run_for(1)
         if is_solved:
-            self.cluster.leader.request_solve(is_cold=True)
-            self.run_for(10)
-            first, *joins = self.get_leader_status().history
-            assert (first.epoch, first.kind) == (1, "cold")
-            assert first.verdict == "unsatisfiable" or not joins
+            self.run_for(11)
+            history = self.get_leader_status().history
+            assert [each.epoch for each in history] == [1] or self.cluster.leader.leader.has_contradiction
+            # The running leader has these options, and later members join as they do in production.
+            object.__setattr__(leader_options, "min_batch_count", DEFAULT_LEADER_OPTIONS.min_batch_count)
 
     def run_for(self, duration_s):
         self.cluster.scheduler.run_until(self.cluster.scheduler.now + duration_s)

@@ -1,7 +1,6 @@
 """`chanmesh coordinator`: runs one coordinator replica."""
 
 import asyncio
-import dataclasses
 import signal
 from pathlib import Path
 
@@ -37,7 +36,6 @@ from chanmesh.net.descriptors import raise_open_file_limit
 @add_api_options("127.0.0.1:7411")
 @add_etcd_options
 @add_setting("--nightly/--no-nightly", default=True, help="Start the scheduled nightly run while leading.")
-@click.option("--hold", is_flag=True, hidden=True, help="For tests: decide nothing before the first `solve`.")
 @add_logging_options
 def coordinator_command(
     data_directory: Path,
@@ -48,15 +46,10 @@ def coordinator_command(
     etcd_urls: tuple[str, ...],
     etcd_tls_directory: Path | None,
     nightly: bool,
-    hold: bool,
 ) -> None:
     """Run a coordinator replica until SIGTERM or SIGINT."""
     directory = CooperativeDirectory(data_directory)
     options = ReplicaOptions(listen, advertise, is_nightly_enabled=nightly, replica_port=replica_port)
-    if hold:
-        from chanmesh.testing.held_leader import HeldLeader
-
-        options = dataclasses.replace(options, leader_type=HeldLeader)
 
     async def serve_until_signal() -> None:
         is_stopping = asyncio.Event()

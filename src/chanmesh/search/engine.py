@@ -69,6 +69,16 @@ class SearchEngine:
         assignment = self._attempt.scope.assignment
         return not (assignment.violated_arcs or assignment.unchecked_cells)
 
+    def list_unsettled_cells(self) -> set[str]:
+        if self._attempt is None:
+            return set()
+        assignment, hard_regions = self._attempt.scope.assignment, self._attempt.hard_regions
+        members = (
+            cell for region in (hard_regions.list_regions() if hard_regions else ()) for cell in region.cells
+        )
+        conflicted = (arc.cell for arc in assignment.violated_arcs)
+        return {cell.name for cell in (*conflicted, *assignment.unchecked_cells, *members)}
+
     def set_document(self, document: Document) -> None:
         self._problem.set_document(document)
         self._weight = compute_weight(document)

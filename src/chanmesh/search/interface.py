@@ -107,6 +107,9 @@ class Search(Protocol):
     def is_consistent(self) -> bool:
         """Whether `values` satisfies every rule, and every constraint against the known views. O(1)."""
 
+    def list_unsettled_cells(self) -> Set[str]:
+        """Return the cells that have a conflict, or whose values a region is about to replace."""
+
     def set_document(self, document: Document) -> None:
         """Replace cells and rules, between attempts. Links that name a removed cell are replaced next."""
 

@@ -24,9 +24,26 @@ class AttemptKind(IntEnum):
     WHAT_IF = 1
     """A change that is not saved and never commits."""
     COLD = 3
-    """Every member's revision in force, without its committed channels, or a held member's saved one."""
+    """Every member's revision in force, without its committed channels."""
     RELAXED = 5
     """A blocked change, whose search omits the links to fixed members. Only its votes check those."""
+    BATCH = 6
+    """The members of a batch take part at their saved revisions. A retry follows the checkpoint, and has no
+    votes."""
+    CHECKPOINT = 7
+    """Puts the members of a batch into force without a search. They defer the violated links."""
+    COMPLETION = 8
+    """Adds deferred links of its initiator. Cells move only to their candidates in the search of a batch."""
+
+
+_INITIATOR_COUNTS = {
+    AttemptKind.WHAT_IF: 1,
+    AttemptKind.BATCH: 0,
+    AttemptKind.CHECKPOINT: 0,
+    AttemptKind.COMPLETION: 1,
+}
+_BATCH_KINDS = frozenset((AttemptKind.BATCH, AttemptKind.CHECKPOINT))
+_LARGE_KINDS = _BATCH_KINDS | {AttemptKind.COLD}
 
 
 class AttemptId(Struct, frozen=True, array_like=True, gc=False):
@@ -36,15 +53,20 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     """Random."""
     kind: AttemptKind
     initiators: OperatorNames = ()
-    """Empty if the attempt covers the whole cooperative."""
+    """Empty if the attempt covers the whole cooperative, or a whole batch."""
     retry_count: Annotated[int, Meta(ge=0, le=16)] = 0
     """How many earlier attempts at the same revisions timed out. Timeouts double with it."""
     yield_count: Annotated[int, Meta(ge=0, le=MAX_YIELD_COUNT)] = 0
     """How many turns of its initiator have yielded to a joint attempt."""
+    batch_number: Counter = 0
+    """The batch that the attempt belongs to, or 0."""
 
     def __post_init__(self) -> None:
-        if self.kind is AttemptKind.WHAT_IF and len(self.initiators) != 1:
-            raise ValueError(f"a what-if has {len(self.initiators)} initiators; expected 1")
+        if (expected := _INITIATOR_COUNTS.get(self.kind)) not in (None, len(self.initiators)):
+            count = len(self.initiators)
+            raise ValueError(
+                f"an attempt of kind {self.kind.name} has {count} initiators; expected {expected}"
+            )
 
     @property
     def is_joint(self) -> bool:
@@ -53,6 +75,15 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     @property
     def is_global(self) -> bool:
         return self.kind is AttemptKind.COLD
+
+    @property
+    def is_batch(self) -> bool:
+        return self.kind in _BATCH_KINDS
+
+    @property
+    def is_large(self) -> bool:
+        """Whether it may involve every agent. It then has long timers, and no single agent ends it."""
+        return self.kind in _LARGE_KINDS
 
     def has_initiator(self, operator: str) -> bool:
         """Every member counts as an initiator of a global attempt."""
@@ -190,6 +221,12 @@ class Ping(Struct, frozen=True, array_like=True, tag=7, gc=False):
     is_reply: bool = False
 
 
+class Refusal(Struct, frozen=True, array_like=True, tag=16, gc=False):
+    """Answers a frame of a batch. The sender has no revision in force, and is no member of that batch."""
+
+    attempt: AttemptId
+
+
 CopyMessage = CopyRequest | CopyReply
 AuditMessage = TraceRequest | TraceReply | NonceMessage
-PeerMessage = Frame | Datagram | AuditMessage | CopyMessage | Ping
+PeerMessage = Frame | Datagram | AuditMessage | CopyMessage | Ping | Refusal

@@ -45,7 +45,6 @@ class ReplicaOptions:
     is_nightly_enabled: bool = True
     replica_port: int | None = None
     """For other replicas, on the host of `listen_address`. `Endpoints.listen` gives the default."""
-    leader_type: type[Leader] = Leader
 
 
 class Replica:
@@ -187,7 +186,7 @@ class Replica:
                     lease,
                     stored,
                     self.address,
-                    partial(options.leader_type, options=options.leader),
+                    partial(Leader, options=options.leader),
                     options.is_nightly_enabled,
                     self.counters,
                     self.state,

@@ -106,6 +106,10 @@ class ChangeScheduler:
         """Since the last commit. A save does not reset it, or continual saves would get only short turns."""
         self.relaxed_revisions: tuple[Revision, ...] = ()
         """As in the last update. They get no relaxed attempt."""
+        self.batch_state: ChangeState | None = None
+        """Unless it is None, a batch searches for the saved revision, which gets no attempt of its own."""
+        self.awaits_batch = False
+        """The leader has yet to say whether a batch takes the saved revision."""
 
     @property
     def state(self) -> ChangeState:
@@ -262,7 +266,10 @@ class ChangeScheduler:
         self._repair_at, self._relaxes_repair = now + _REPAIR_DELAY_S, False
 
     def _is_own(self, attempt: AttemptState) -> bool:
-        is_change = attempt.id.kind is not AttemptKind.WHAT_IF and attempt.id.number != self._repair_number
+        is_change = (
+            attempt.id.kind in (AttemptKind.CHANGE, AttemptKind.RELAXED)
+            and attempt.id.number != self._repair_number
+        )
         return is_change and self._context.operator in attempt.id.initiators
 
     def _is_latest(self, attempt: AttemptState) -> bool:
@@ -330,6 +337,11 @@ class ChangeScheduler:
         change, options, attempts = self._change, self._context.options, self._withdraw_outdated(now)
         if self._verdict:
             return self._relax_beside_proofs(attempts, now) if self._verdict is _BLOCKED else inf
+        if self.batch_state is not None:
+            for attempt in attempts:
+                self._attempts.leave_attempt(attempt.id.number)
+            change.state = self.batch_state
+            return inf
         if change.state in (_BLOCKED, _CANCELLED) and now < change.retry_at:
             self._start_relaxed_attempt(attempts, now)
             return change.retry_at
@@ -341,9 +353,10 @@ class ChangeScheduler:
         own = [each for each in attempts if not each.id.is_joint]
         start_at = max(change.retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
         # Without a session, a vote could rest on peers that only seem offline, or commit after it is undone.
-        if now < start_at or not self._has_session:
+        may_start = self._has_session and not self.awaits_batch
+        if now < start_at or not may_start:
             change.state = _QUEUED
-            return start_at if self._has_session else inf
+            return start_at if may_start else inf
         if not self._is_pending(revision := self._attempts.select_saved()):
             change.state, change.waiting_for = _BLOCKED, revision.deferred
             return inf
@@ -442,7 +455,7 @@ class ChangeScheduler:
             revision = in_force.include_peers(filter(peers.is_absent, in_force.deferred))
             if revision != in_force and self.state not in (_QUEUED, _SEARCHING):
                 return revision
-            revisions += self._list_completions()
+            revisions += [] if self.batch_state else self._list_completions()
         # A commit of the saved revision checks the band plan too, and retunes no cell twice.
         checks_plan = is_plan_check_due(committed) and self.state not in (_QUEUED, _SEARCHING)
         if checks_plan or any(

@@ -27,7 +27,7 @@ class PeerDirectory:
         self.unreachable: dict[str, float] = {}
         """The peers that are not online or do not respond, each with the time at which that became known."""
         self.detached: dict[int, frozenset[str]] = {}
-        """The members without which the global attempt with that number goes on."""
+        """The members without which the large attempt with that number goes on."""
         self.pending: dict[str, Presence | None] = {}
         """The advice for the next step. None stands for a reconnection."""
         self.recorded_ends: dict[str, RecordedEnd | None] = {}
@@ -86,6 +86,8 @@ class PeerDirectory:
     def is_reachable(self, peer: str, attempt: AttemptId) -> bool:
         if self.detached and peer in self.get_detached(attempt):
             return False
+        if attempt.is_batch:  # A joiner may be a member of the batch.
+            return self.presence.get(peer, Presence.ONLINE).is_connected
         return peer not in self.unreachable or peer in attempt.initiators
 
     def get_detached(self, attempt: AttemptId) -> frozenset[str]:

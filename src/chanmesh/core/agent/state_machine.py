@@ -18,6 +18,7 @@ from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import build_explanation
 from chanmesh.core.agent.band_plan_moves import is_plan_check_due
+from chanmesh.core.agent.batch.membership import BatchMembership
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.core.agent.completion import CompletionSelector
@@ -63,6 +64,7 @@ from chanmesh.wire.peer import (
     LinkHandshake,
     PeerMessage,
     Ping,
+    Refusal,
     TraceRequest,
 )
 
@@ -109,7 +111,8 @@ class Agent:
         self._variants = VariantSelector(context, attempts, self._auditor)
         self._change = ChangeScheduler(context, attempts, self._completions, self._variants)
         self.what_ifs = WhatIfTable(context, attempts)
-        self.session = LeaderSession(context, attempts, self._auditor, self._change, recovery)
+        self._batch = BatchMembership(context, attempts, self._auditor, self._change)
+        self.session = LeaderSession(context, attempts, self._auditor, self._change, recovery, self._batch)
         self.view = CommittedView(context, self.session)
         self._read_deadline = -inf
         self._is_writable = not has_failed_write
@@ -118,7 +121,7 @@ class Agent:
         self._nightly_number = 0
         self._event_at = self._report_at = -inf
         self._updates: list[Update] = []
-        self._messages: list[tuple[str, Frame | AuditMessage | Ping]] = []
+        self._messages: list[tuple[str, Frame | AuditMessage | Ping | Refusal]] = []
         self._message_bytes = 0
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
         context.peers.watch_peers(self.declarations.declarations)
@@ -483,9 +486,9 @@ class Agent:
         return False
 
     def _start_attempts(self, now: float) -> None:
-        is_held, has_session = self.attempts.is_held, self.session.is_answered
-        if not is_held:
-            self._event_at = min(self._event_at, self._change.schedule_attempts(now, has_session))
+        batch_at = self._batch.step(now)
+        change_at = self._change.schedule_attempts(now, self.session.is_answered)
+        self._event_at = min(self._event_at, batch_at, change_at)
         self.what_ifs.reuse_answer()
         self.what_ifs.start_attempts(now)
 
@@ -531,7 +534,7 @@ class Agent:
         if not was_reported:
             self._read_deadline = now + MAX_READ_DELAY_S
             self._change.delay_repair(now)
-        attempts.is_held, attempts.announced = update.is_held, update.attempts
+        attempts.announced = update.attempts
         self._change.relaxed_revisions = update.relaxed_revisions
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now)
@@ -542,6 +545,7 @@ class Agent:
                 self._change.delay_repair(now)
             if (state := attempts.leave_attempt(closure.attempt)) is not None:
                 self._change.on_attempt_closed(state, closure, now)
+                self._batch.on_attempt_closed(state, closure, now)
                 self.what_ifs.on_attempt_closed(state, closure, proof.core if proof else None)
         if is_base_lost:
             attempts.leave_all_attempts()
@@ -554,6 +558,7 @@ class Agent:
             self._recovery.repeat_revision(self.saved_revision + 1)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
         self._change.update_state(self._auditor.list_owned_notices())
+        self._batch.apply_update(update, now)
 
     def _enforce_new_locks(self, old_locks: dict[str, int]) -> None:
         """A save or an epoch can put a lock on a channel in force, which earlier revisions may move."""
@@ -601,6 +606,8 @@ class Agent:
                     self.attempts.deliver_frame(sender, message, now)
             elif isinstance(message, AuditMessage):
                 self._auditor.receive_message(sender, message, now)
+            elif isinstance(message, Refusal):
+                self.attempts.deliver_refusal(sender, message, now)
             elif isinstance(message, Ping):
                 self.attempts.answer_ping(sender, message)
             elif isinstance(message, CopyMessage):

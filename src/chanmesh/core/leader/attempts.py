@@ -1,108 +1,20 @@
 """The open attempts and their votes. None of it is durable: agents tell a new leader again."""
 
 from collections import OrderedDict
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
-from itertools import islice
-from typing import cast
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from chanmesh.core.leader.audits import Audit
+from chanmesh.core.leader.batch.attempt import BatchAttempt
+from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.core.leader.relaxed_solutions import RelaxedSolutionTable
 from chanmesh.core.leader.sessions import SessionTable
-from chanmesh.core.leader.status import AttemptKindName, AttemptStatus, format_attempt_id
-from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Closure, Outcome, Sync, Vote, WaitingFor
-from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId, AttemptKind
+from chanmesh.wire.peer import AttemptId, AttemptKind
 
 KEPT_VOTE_NUMBER = 0
 """The number of a vote that has outlived its session. A newer vote or revision replaces it."""
 MAX_CLOSURE_COUNT = 100_000
-MAX_STALL_TIMEOUT_S = 180.0
-MAX_LISTED_NAME_COUNT = 100
-_SEARCHING_INTERVAL_S = 12.0
-
-
-@dataclass(eq=False, slots=True)
-class OpenAttempt:
-    id: AttemptId
-    opened_at: float
-    active_at: float
-    orphaned_at: float
-    missing: dict[str, None]
-    """The initiators that have no vote."""
-    voters: set[str] = field(default_factory=set)
-    """The operators that have had a vote."""
-    conflicted: set[str] = field(default_factory=set)
-    """The operators that have reported a conflict since their last vote."""
-    confirmed: set[str] = field(default_factory=set)
-    """The initiators whose current session lists it."""
-    listeners: dict[str, None] = field(default_factory=dict)
-    votes: dict[str, Vote] = field(default_factory=dict)
-    vote_syncs: dict[str, Sync] = field(default_factory=dict)
-    """The sync that preceded each vote."""
-    digest_sum: int = 0
-    audit: Audit = field(default_factory=Audit)
-    progress: dict[str, float] = field(default_factory=dict)
-    detached: dict[str, None] = field(default_factory=dict)
-    """The members without which a global attempt goes on (`solves`)."""
-    busy_until: dict[str, float] = field(default_factory=dict)
-    """Until when each member that has reported a backlog is not detached for its silence."""
-    detach_requests: list[str] = field(default_factory=list)
-    lost_race_count: int = 0
-    reservation_s: float = 0.0
-    reserved_until: float = float("-inf")
-
-    def find_closed_set(self) -> dict[str, Vote] | None:
-        """Return the votes that the initiators need, all of a global attempt, or None if one is missing."""
-        if self.missing or self.digest_sum % DIGEST_MODULUS:
-            return None
-        if not all(name in self.votes for name in self._iterate_needed()):
-            return None
-        return {name: self.votes[name] for name in self._iterate_needed()} or self.votes
-
-    @property
-    def is_settled(self) -> bool:
-        """Whether its search seems to be over, so that only other attempts' commits can delay it."""
-        if self.id.is_global:
-            return self.voters.issuperset(self.missing) and not self.conflicted
-        return all(name in self.voters and name not in self.conflicted for name in self._iterate_needed())
-
-    def _iterate_needed(self) -> Iterator[str]:
-        stack, visited = list(self.id.initiators), set(self.id.initiators)
-        while stack:
-            yield (operator := stack.pop())
-            if operator in self.votes:
-                for peer, link in self.votes[operator].links.items():
-                    if link.needs_peer and peer not in visited:
-                        visited.add(peer)
-                        stack.append(peer)
-
-    def get_deadline(self, options: LeaderOptions) -> float:
-        """Return when it is given up. The longer it has run, the more a retry loses."""
-        first_s = options.global_stall_timeout_s if self.id.is_global else options.stall_timeout_s
-        timeout_s = max(first_s * (1 << self.id.retry_count), self.active_at - self.opened_at)
-        deadline = self.active_at + min(timeout_s, MAX_STALL_TIMEOUT_S)
-        has_owner = self.confirmed or self.id.is_global
-        return deadline if has_owner else min(deadline, self.orphaned_at + options.initiator_timeout_s)
-
-    def get_status(self, now: float) -> AttemptStatus:
-        missing = self.missing or [name for name in self._iterate_needed() if name not in self.votes]
-        recent_at = self.active_at - _SEARCHING_INTERVAL_S
-        return AttemptStatus(
-            format_attempt_id(self.id.number),
-            cast(AttemptKindName, self.id.kind.name.lower().replace("_", "-")),
-            self.id.initiators,
-            now - self.opened_at,
-            len(self.votes),
-            sum(now - time < _SEARCHING_INTERVAL_S for time in self.progress.values()),
-            tuple(sorted(islice(missing, MAX_LISTED_NAME_COUNT))),
-            len(missing),
-            tuple(sorted(islice(self.listeners, MAX_LISTED_NAME_COUNT))),
-            len(self.listeners),
-            sum(self.progress.get(name, recent_at) > recent_at for name in self.conflicted),
-        )
 
 
 class AttemptTable:
@@ -127,11 +39,14 @@ class AttemptTable:
     def list_initiated(self, operator: str) -> list[OpenAttempt]:
         return list(self._initiated.get(operator, ()))
 
+    def draw_number(self) -> int:
+        return int.from_bytes(self._random_bytes(7))
+
     def start_attempt(
         self, kind: AttemptKind, members: Sequence[str], retry_count: int, now: float, yield_count: int = 0
     ) -> OpenAttempt:
         """Open an attempt that no single agent can start, and tell `members` to join it."""
-        number, is_global = int.from_bytes(self._random_bytes(7)), kind is AttemptKind.COLD
+        number, is_global = self.draw_number(), kind is AttemptKind.COLD
         initiators = () if is_global else (*members,)
         attempt_id = AttemptId(self._cluster_id, number, kind, initiators, retry_count, yield_count)
         self._sessions.add_recipients(members, is_broadcast=is_global)
@@ -139,7 +54,8 @@ class AttemptTable:
 
     def open_attempt(self, attempt_id: AttemptId, members: Iterable[str], now: float) -> OpenAttempt:
         """`members` are the initiators, or all whose votes a global attempt needs."""
-        attempt = OpenAttempt(attempt_id, now, now, now, dict.fromkeys(members))
+        attempt_type = BatchAttempt if attempt_id.is_batch else OpenAttempt
+        attempt = attempt_type(attempt_id, now, now, now, dict.fromkeys(members))
         self.open[attempt_id.number] = attempt
         self.global_attempt = attempt if attempt_id.is_global else self.global_attempt
         attempt.listeners.update(attempt.missing)
@@ -175,17 +91,29 @@ class AttemptTable:
         if previous is None or (previous.links, previous.digest_sum) != (vote.links, vote.digest_sum):
             attempt.active_at = now  # A repeated vote is no progress, and must not postpone the timeout.
         attempt.votes[operator] = self._voted.setdefault(operator, {})[attempt] = vote
-        attempt.digest_sum += int.from_bytes(vote.digest_sum)
+        attempt.on_vote_added(operator, vote)
         attempt.vote_syncs[operator] = sync
         attempt.missing.pop(operator, None)
         attempt.voters.add(operator)
         attempt.conflicted.discard(operator)
 
     def excuse_voter(self, attempt: OpenAttempt, operator: str) -> None:
-        """Let a global attempt commit without the vote of `operator`."""
+        """Let a large attempt commit without the vote of `operator`."""
         attempt.missing.pop(operator, None)
         attempt.conflicted.discard(operator)
         self.undecided[attempt] = None
+
+    def detach_voter(self, attempt: OpenAttempt, operator: str) -> None:
+        """Let a large attempt go on without `operator` for good."""
+        attempt.detached[operator] = None
+        self.withdraw_vote(attempt, operator)
+        self.excuse_voter(attempt, operator)
+
+    def discard_votes(self, attempt: OpenAttempt) -> None:
+        """`attempt` stays open, but will never commit."""
+        for operator in attempt.votes:
+            del self._voted[operator][attempt]
+        attempt.votes, attempt.vote_syncs, attempt.missing = {}, {}, {}
 
     def withdraw_votes(self, operator: str, sync: Sync) -> None:
         for attempt, vote in list(self.get_votes(operator).items()):
@@ -204,9 +132,9 @@ class AttemptTable:
 
     def withdraw_vote(self, attempt: OpenAttempt, operator: str) -> None:
         if (vote := attempt.votes.pop(operator, None)) is not None:
-            attempt.digest_sum -= int.from_bytes(vote.digest_sum)
+            attempt.on_vote_withdrawn(operator, vote)
             del self._voted[operator][attempt]
-            if attempt.id.has_initiator(operator):
+            if attempt.needs_vote(operator):
                 attempt.missing[operator] = None
 
     def confirm_attempts(self, operator: str, sync: Sync | None, now: float) -> None:

@@ -15,7 +15,7 @@ A set of votes therefore keeps the solution valid if:
 from collections.abc import Collection, Iterator, Mapping
 
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.wire.control import UNSEALED_UPDATE, Vote
+from chanmesh.wire.control import UNSEALED_UPDATE, LinkVote, Vote
 
 STATE_KEY = ""
 """Stands for an operator's own state, beside the neighbours' names that stand for its links."""
@@ -41,6 +41,11 @@ def is_overlapping(vote: Vote, keys: Keys) -> bool:
     if keys is None or vote.attempt.is_global:
         return True
     return any(vote.is_locking if key == STATE_KEY else key in vote.links for key in keys)
+
+
+def is_link_balanced(link: LinkVote, other: LinkVote | None) -> bool:
+    """`other` is the other end's vote on the same link, if it has one."""
+    return not link.needs_peer if other is None else link.digest == other.digest != b""
 
 
 class CommitRule:
@@ -72,7 +77,7 @@ class CommitRule:
         for operator, vote in votes.items():
             for peer, link in vote.links.items():
                 other = votes[peer].links.get(operator) if peer in votes else None
-                if link.needs_peer if other is None else not link.digest or link.digest != other.digest:
+                if not is_link_balanced(link, other):
                     return False
         return True
 

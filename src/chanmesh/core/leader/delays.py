@@ -5,7 +5,7 @@ from heapq import heappop, heappush
 from itertools import count
 from math import inf
 
-from chanmesh.core.leader.attempts import OpenAttempt
+from chanmesh.core.leader.open_attempt import OpenAttempt
 
 
 class DelayTable:

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Set
 from itertools import chain
 
-from chanmesh.core.leader.attempts import OpenAttempt
+from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.core.options import LeaderOptions
 
 MIN_OVERLAP_FRACTION = 1 / 4

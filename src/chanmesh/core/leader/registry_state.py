@@ -191,7 +191,7 @@ class RegistryState:
         """None before the first epoch, and while a registry that has lost epochs has no member's report."""
         loss_epoch = self.header.loss_epoch
         is_unknown = loss_epoch and all(record.report_epoch < loss_epoch for record in self.records.values())
-        if is_unknown or not self.header.epoch or self.header.is_held:
+        if is_unknown or not self.header.epoch:
             return None
         return "partial" if self.refuted else "solved"
 

@@ -8,8 +8,9 @@ global attempt, which counts as the oldest, and whose reservations all last `glo
 
 from collections.abc import Mapping
 
-from chanmesh.core.leader.attempts import AttemptTable, OpenAttempt
+from chanmesh.core.leader.attempts import AttemptTable
 from chanmesh.core.leader.commit import is_overlapping, iterate_writes
+from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import AttemptKind

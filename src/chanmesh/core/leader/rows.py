@@ -27,8 +27,6 @@ class RegistryHeader(Struct):
     base_epoch: int = 0
     """The epoch that announced the last cold start, or 0."""
     epoch: int = 0
-    is_held: bool = False
-    """In a test cluster: the members wait for a cold solve, and join in it."""
     is_cold_due: bool = False
     is_nightly_due: bool = False
     global_attempt: AttemptId | None = None

@@ -5,10 +5,10 @@ from typing import Literal
 from msgspec import Struct
 
 EpochKind = Literal["change", "nightly", "cold", "recovery"]
-AttemptKindName = Literal["change", "what-if", "cold", "relaxed"]
+AttemptKindName = Literal["change", "what-if", "cold", "relaxed", "batch", "checkpoint", "completion"]
 ChangeStateName = Literal["queued", "searching", "blocked", "cancelled", "refuted", "offline"]
 Verdict = Literal["solved", "partial", "unsatisfiable"]
-"""A partial epoch leaves out refuted revisions. Only a test cluster's first solve can be unsatisfiable."""
+"""A partial epoch leaves out refuted revisions. Only a migrated summary can be unsatisfiable."""
 Certainty = Literal["confirmed", "unconfirmed", "behind"]
 """What is known about the last cold start: it followed no rollback, it may have, or epochs were lost."""
 
@@ -31,7 +31,7 @@ class AttemptStatus(Struct, frozen=True):
     id: str
     kind: AttemptKindName
     initiators: tuple[str, ...]
-    """Empty if the attempt covers the whole cooperative."""
+    """Empty if the attempt covers the whole cooperative, or a whole batch."""
     age_s: float
     voter_count: int
     searching_count: int
@@ -92,6 +92,8 @@ class LeaderStatus(Struct, frozen=True):
     registry: Certainty = "confirmed"
     unreported: tuple[str, ...] = ()
     """The names whose records are uncertain, so that their neighbours' results are `incomplete`."""
+    has_contradiction: bool = False
+    """An audited proof holds on the latest saved revisions. That is known before any owner is refuted."""
 
 
 def format_attempt_id(number: int) -> str:

@@ -3,12 +3,15 @@
 from collections.abc import Iterator
 
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER
+from chanmesh.core.leader.batch.table import BatchTable
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.wire.control import Update
 
 
-def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterator[tuple[str, Update]]:
+def iterate_updates(
+    tables: LeaderTables, batches: BatchTable, nightly: NightlyRun | None
+) -> Iterator[tuple[str, Update]]:
     """Yield one step's share of the updates. A recipient without a session gets none."""
     registry, sessions, attempts, proofs, changes, options, _ = tables
     header, version = registry.header, (registry.header.term, sessions.take_number())
@@ -23,6 +26,8 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             registry.update_record(operator, is_volatile=True)
         vote = votes.get(global_attempt) if global_attempt else None
         announced = [each.id for each in attempts.list_initiated(operator) if each.id.is_joint]
+        if (batch := batches.find_batch(operator)) is not None:
+            announced += (each.id for each in batch.list_attempts())
         saved, saved_epoch = changes.get_last_saved(operator)
         update = Update(
             header.cluster_id,
@@ -40,7 +45,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             saved,
             registry.timeline.list_changes_after(previous),
             registry.list_resets_after(previous),
-            header.is_held,
+            None if batch is None else batch.notice,
             tuple([each.number for each in votes.values()]),
             tuple(session.stale_votes),
             tuple(session.closures),
@@ -63,6 +68,8 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             if session.sync.requests_naming_peers
             else None,
             budget_stamp=record.budget_stamp,
+            expects_batch=batches.expects_batch,
+            dropped=batches.collect_dropped_peers(operator),
         )
         session.closures, session.stale_votes = [], []
         yield operator, update

@@ -19,7 +19,7 @@ from chanmesh.errors import ChanmeshError, EpochUnavailableError, RevisionMismat
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.net.descriptors import get_open_file_limit
-from chanmesh.testing.held_leader import build_refuted_results
+from chanmesh.testing.first_night import build_refuted_results
 from chanmesh.testing.launcher.layout import ProcessSpec
 from chanmesh.testing.launcher.manifests import Access
 from chanmesh.testing.launcher.polling import Answer, Poll, create_session, join_tasks, poll_agents

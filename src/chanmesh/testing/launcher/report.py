@@ -7,7 +7,7 @@ from typing import Any
 
 from chanmesh.errors import ExitCode
 from chanmesh.model.result import Result
-from chanmesh.testing.held_leader import build_refuted_results
+from chanmesh.testing.first_night import build_refuted_results
 from chanmesh.testing.launcher.driver import ClusterDriver
 from chanmesh.testing.workloads.files import Change
 

@@ -36,12 +36,6 @@ class Timing:
     """Add each agent step's measured CPU time to simulated time, which makes a run irreproducible."""
 
 
-@dataclass(frozen=True, slots=True)
-class SimulatedLeaderOptions(LeaderOptions):
-    is_held: bool = False
-    """Run `HeldLeader`."""
-
-
 @dataclass(slots=True)
 class ReplicaFiles:
     """What a coordinator keeps beside the registry. A registry fault can take it back too."""
@@ -58,7 +52,7 @@ class Cluster:
         network: Network,
         timing: Timing,
         agent_options: AgentOptions,
-        leader_options: SimulatedLeaderOptions,
+        leader_options: LeaderOptions,
         observer: Observer,
     ) -> None:
         self.scheduler = scheduler

@@ -67,7 +67,7 @@ class EventPlan:
             self._call_at(spread_s * plan.random(), self._apply_edit, Edit("add_member", operator, document))
         self._times.append(spread_s * plan.random())
         self._time = spread_s + 0.001
-        if self._cluster.leader_options.is_held:
+        if self._cluster.leader_options.min_batch_count == 1:  # A cold solve then races with a batch.
             self._call_at(self._advance_time(2.0), self.request_solve, True)
         for _ in range(plan.randint(2, 10)):
             time = self._advance_time(plan.choice([0.02, 0.3, 2.0, 6.0, 15.0]))
@@ -94,7 +94,7 @@ class EventPlan:
             self._cluster.scheduler.call_later(0.0, self._read_any_agent)
 
     def perform_manual_steps(self) -> None:
-        """Supply lost documents, repeat a lost request for the first solve, and retry cancelled changes."""
+        """Supply lost documents, and retry cancelled changes."""
         for operator, driver in self._cluster.agents.items():
             self._clients.supply_lost_document(operator)
             if operator in self._cancelled:
@@ -104,8 +104,6 @@ class EventPlan:
                 elif driver.is_running and status.state == "refuted" and operator not in self._retried:
                     self._retried.add(operator)  # The cancelled attempt may have been at a variant.
                     self.request_solve(is_cold=False)
-        if self._recorder.is_awaiting_first_solve:
-            self.request_solve(is_cold=True)
         self._end_unknown_names()
 
     def _end_unknown_names(self) -> None:

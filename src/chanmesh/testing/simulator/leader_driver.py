@@ -8,7 +8,6 @@ from msgspec import msgpack
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.term_start import DatedRevision, Removal, TermStart
-from chanmesh.testing.held_leader import HeldLeader
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
 from chanmesh.wire.control import AgentMessage, Presence
@@ -35,7 +34,7 @@ class LeaderDriver(Process):
             saved_revisions=dict(cluster.replica_files.saved_revisions),
             list_member_names=lambda: cluster.agents.keys() - cluster.removed_operators,
         )
-        self.leader = (HeldLeader if cluster.leader_options.is_held else Leader)(
+        self.leader = Leader(
             dict(cluster.registry), self.read_clock(), start, cluster.random.randbytes, cluster.leader_options
         )
         self.presence: dict[str, Presence] = {}

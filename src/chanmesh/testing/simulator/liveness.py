@@ -9,9 +9,9 @@ from random import Random
 from typing import Any
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
-from chanmesh.core.options import AgentOptions
+from chanmesh.core.options import AgentOptions, LeaderOptions
 from chanmesh.testing.simulator.clients import Clients
-from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
+from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.history import TimedRequest
 from chanmesh.testing.simulator.network import COORDINATOR, REFERENCE_WAN, TcpNetwork
 from chanmesh.testing.simulator.recorder import Recorder, Trace, decode_message
@@ -71,7 +71,7 @@ class LivenessRun:
         self._network = _FilteringNetwork(scheduler, random)
         self.recorder = Recorder(scheduler, trace)
         self.history = self.recorder.history
-        options = (Timing(), agent_options, SimulatedLeaderOptions(is_held=True))
+        options = (Timing(), agent_options, LeaderOptions())
         self.cluster = Cluster(scheduler, random, self._network, *options, self.recorder)
         self._clients = Clients(self.cluster, self.recorder)
         self._operators = [f"op{index}" for index in range(_OPERATOR_COUNT)]
@@ -85,8 +85,6 @@ class LivenessRun:
         for operator in self._operators:
             self.cluster.add_agent(operator)
             self._patch_document(operator, {})
-        scheduler.run_until(5.0)
-        self.cluster.leader.request_solve(is_cold=True)
         scheduler.run_until(30.0)
         faults = [
             self._stop_agent,

@@ -61,7 +61,6 @@ class Recorder(Observer):
         self.history = History()
         self.on_epoch: Callable[[], None] = lambda: None
         self.on_new_channels: Callable[[str], None] = lambda operator: None
-        self.is_awaiting_first_solve = False
         self._scheduler = scheduler
         self._trace = trace
         self._terms = TermsOracle(self.history)
@@ -270,7 +269,6 @@ class Recorder(Observer):
         if header.epoch != self._last_epoch:
             self._record_epoch(header.epoch, rows)
         self._last_epoch = header.epoch
-        self.is_awaiting_first_solve = header.is_held and not header.is_cold_due
 
     def _get_revision(self, operator: str, revision: Revision) -> SavedRevision:
         index = self._save_indexes[operator, revision.number, revision.identifier]

@@ -6,19 +6,20 @@ from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from math import ceil
+from math import ceil, inf
 from random import Random
 from time import process_time
 from typing import Any, NamedTuple
 
-from chanmesh.core.options import AgentOptions
+from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.errors import UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.result import Result
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.testing.held_leader import build_refuted_results
+from chanmesh.testing.first_night import FirstNight, build_refuted_results, is_final
 from chanmesh.testing.simulator.agent_driver import AgentDriver
-from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
+from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.network import REFERENCE_WAN, TcpNetwork
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -35,11 +36,12 @@ class ScenarioOptions:
     seed: int = 0
     conditions: NetworkConditions = REFERENCE_WAN
     agent_options: AgentOptions = field(default_factory=AgentOptions)
+    leader_options: LeaderOptions = field(default_factory=LeaderOptions)
     timing: Timing = field(default_factory=Timing)
     first_contact_rtt_count: float = 1.0
     """Round trips before the first message to a non-neighbour: 1 for the lookup, 3 with a handshake."""
     timeout_s: float = 600.0
-    """Simulated seconds for the cold solve, and again after the last change."""
+    """Simulated seconds for the first night, and again after the last change."""
     cpu_limit_s: float | None = None
     """Real CPU seconds after which the run ends undecided."""
 
@@ -82,32 +84,82 @@ class ScenarioRun:
             network,
             options.timing,
             options.agent_options,
-            SimulatedLeaderOptions(is_held=True),
+            options.leader_options,
             observer or Observer(),
         )
         self.results: list[Result] = []
         self.is_refuted = False
-        """The first solve has found the scenario contradictory."""
+        """The first revisions contradict each other."""
+        self.first_night: FirstNight | None = None
+        """None until the documents are saved."""
         self.submitted_changes: list[Change] = []
         self.covered_changes: list[CoveredChange] = []
         self._on_progress = on_progress
         self._started_cpu_s = process_time()
-        self._waiting_count = 0
+        self._waiting_count = self._first_retuned_count = 0
         self._figures: dict[str, Any] = {}
         self._uncovered: dict[str, deque[tuple[int, float]]] = {}
 
     def start_agents(self) -> bool:
-        for operator, document in self.documents.items():
+        for operator in self.documents:
             driver = self.cluster.add_agent(operator)
-            driver.save_document(document)
             self._wait_for_agent(driver, partial(lambda agent: agent.is_ready, driver.agent))
         is_ready = self._run_until_answered(self.options.timeout_s)
-        # Every epoch request and directory lookup arrives before the solve starts.
+        # Every session is confirmed before the first save.
         self.scheduler.run_until(self.scheduler.now + 2.0)
         self._figures["startup_cpu_s"] = round(process_time() - self._started_cpu_s, 2)
         return is_ready
 
+    def save_documents(self) -> FirstNight:
+        """Save every first revision now. The returned object follows the agents' answers."""
+        night = self.first_night = FirstNight(self.documents.values())
+        for operator, document in self.documents.items():
+            driver = self.cluster.agents[operator]
+            driver.save_document(document)
+            driver.call_after_steps(partial(self._record_first_answer, night, driver, [0]))
+        return night
+
+    def _record_first_answer(
+        self, night: FirstNight, driver: AgentDriver, last_seen_epoch: list[int]
+    ) -> bool:
+        if driver.agent.applied_epoch == last_seen_epoch[0]:
+            return False
+        try:
+            result = driver.agent.get_result()
+        except UndecidedError:
+            return False
+        last_seen_epoch[0] = result.epoch
+        night.add_answer(result, self.scheduler.now)
+        return is_final(result)
+
+    def run_first_night(self) -> bool:
+        """Save every first revision, and wait until each has a verdict or they are known to contradict."""
+        self.phase, started_at = "first night", self.scheduler.now
+        night = self.save_documents()
+
+        def is_decided() -> bool:
+            self.is_refuted = self.cluster.leader.leader.has_contradiction
+            return self.is_refuted or night.is_complete
+
+        has_ended = self._run_until(is_decided, self.options.timeout_s)
+        latencies_s = [time - started_at for time in night.compute_times().values() if time < inf]
+        self._figures |= {
+            "solve_s": round(self.scheduler.now - started_at, 3) if has_ended else None,
+            "solve_latency_s": summarize_latencies(latencies_s),
+            "undecided_count": len(self.documents) - len(latencies_s),
+        }
+        if has_ended and not self.is_refuted:
+            results = (driver.agent.get_result() for driver in self.cluster.agents.values())
+            self._figures["first_retuned_cells"] = night.count_retuned_cells(results)
+        self._first_retuned_count = sum(
+            driver.agent.counters["retuned_cell_count"] for driver in self.cluster.agents.values()
+        )
+        return has_ended
+
     def solve(self, is_cold: bool = True) -> bool:
+        """The first call is the first night."""
+        if self.first_night is None:
+            return self.run_first_night()
         self.phase = "cold solve" if is_cold else "nightly run"
         started_at = self.scheduler.now
         epoch = self.get_epoch() + 1
@@ -118,8 +170,6 @@ class ScenarioRun:
                     driver, partial(lambda agent: agent.applied_epoch >= epoch, driver.agent)
                 )
             is_decided = self._run_until_answered(self.options.timeout_s)
-            summaries = self.cluster.leader.leader.list_summaries()
-            self.is_refuted |= any(each.verdict == "unsatisfiable" for each in summaries)
         else:
             is_decided = self.scheduler.run_until(
                 started_at + self.options.timeout_s, lambda: self.get_epoch() >= epoch
@@ -141,15 +191,10 @@ class ScenarioRun:
         self._submit_change(change)
 
     def wait_for_verdicts(self) -> bool:
-        """After a refuted first solve, the members join one by one."""
-        self.phase = "joins"
-        drivers = self.cluster.agents.values()
-        deadline = self.scheduler.now + self.options.timeout_s
-        while any(driver.agent.get_result().status == "pending" for driver in drivers):
-            if self.scheduler.now >= deadline:
-                return False
-            self.scheduler.run_until(self.scheduler.now + _PROGRESS_INTERVAL_S)
-        return True
+        """After a contradiction, wait until every first revision has its own verdict."""
+        self.phase, night = "joins", self.first_night
+        assert night is not None
+        return self._run_until(lambda: night.is_complete, self.options.timeout_s)
 
     def read_results(self) -> bool:
         if self.is_refuted and self.submitted_changes and not self.wait_for_verdicts():
@@ -163,7 +208,7 @@ class ScenarioRun:
             return False
         self.results = [driver.agent.get_result() for driver in drivers]
         if self.is_refuted and (self.results[0].refuted_count or not self.submitted_changes):
-            self.results = build_refuted_results(self.results, self.get_epoch())
+            self.results = build_refuted_results(self.results, max(self.get_epoch(), 1))
         return True
 
     def get_epoch(self) -> int:
@@ -186,7 +231,7 @@ class ScenarioRun:
             "simulated_s": self.scheduler.now,
             **self._figures,
             "change_latency_s": summarize_latencies([change.latency_s for change in self.covered_changes]),
-            "retuned_cells": counters["retuned_cell_count"],
+            "retuned_cells": counters["retuned_cell_count"] - self._first_retuned_count,
             "message_count": message_count,
             "message_bytes": sum(driver.sent_byte_count for driver in drivers),
             "control_message_count": leader.sent_count + sum(d.control_message_count for d in drivers),
@@ -241,10 +286,13 @@ class ScenarioRun:
         self._waiting_count -= 1
 
     def _run_until_answered(self, timeout_s: float) -> bool:
+        return self._run_until(lambda: not self._waiting_count, timeout_s)
+
+    def _run_until(self, is_done: Callable[[], bool], timeout_s: float) -> bool:
         scheduler, cpu_limit_s = self.scheduler, self.options.cpu_limit_s
         deadline = scheduler.now + timeout_s
         while scheduler.now < deadline:
-            if scheduler.run_until(scheduler.now + _PROGRESS_INTERVAL_S, lambda: not self._waiting_count):
+            if scheduler.run_until(scheduler.now + _PROGRESS_INTERVAL_S, is_done):
                 return True
             if not gc.isenabled() and gc.get_count()[0] > _COLLECTION_THRESHOLD:
                 gc.collect()
@@ -263,7 +311,7 @@ def simulate_scenario(
     has_nightly_run: bool = False,
     on_progress: Callable[[ScenarioRun], None] | None = None,
 ) -> ScenarioOutcome:
-    """Solve from cold, apply `changes`, optionally run a nightly solve, and read every agent."""
+    """Run the first night, apply `changes`, optionally run a nightly solve, and read every agent."""
     # A collection over all agents' objects takes seconds, which would be charged to whichever agent ran.
     was_collecting = gc.isenabled()
     gc.disable()

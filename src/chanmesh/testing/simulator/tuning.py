@@ -4,14 +4,14 @@ import dataclasses
 from random import Random
 from typing import Any, TypeVar
 
-from chanmesh.core.options import AgentOptions
+from chanmesh.core.options import AgentOptions, LeaderOptions
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
-from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions, Timing
+from chanmesh.testing.simulator.cluster import Timing
 
 Options = TypeVar(
     "Options",
     AgentOptions,
-    SimulatedLeaderOptions,
+    LeaderOptions,
     SearchOptions,
     SchedulerOptions,
     RegionOptions,
@@ -46,13 +46,15 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "overtake_delay_s": [0.0],
         "max_frame_rate": [8],
     },
-    SimulatedLeaderOptions: {
+    LeaderOptions: {
         "max_step_update_count": [2],
         "reconnect_timeout_s": [0.1],
-        "is_held": [True],
+        "min_batch_count": [1],
         "merge_delay_s": [0.1],
         "min_merge_overlap": [0],
         "min_merged_count": [2],
+        "checkpoint_delay_s": [0.0],
+        "batch_stall_timeout_s": [0.0, 0.1],
     },
     Timing: {"max_step_message_count": [1, 3], "vote_grant_s": [0.05, 1.0]},
 }
@@ -60,7 +62,7 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
 
 def draw_options(
     random: Random, timing: Timing, base: AgentOptions
-) -> tuple[Timing, AgentOptions, SimulatedLeaderOptions]:
+) -> tuple[Timing, AgentOptions, LeaderOptions]:
     """Half of the seeds keep the defaults. An option that `base` sets to another value is kept too."""
     probability = random.choice([0.0, 0.5])
 
@@ -80,4 +82,4 @@ def draw_options(
         spaces=vary_options(base.search.spaces),
     )
     agent_options = dataclasses.replace(vary_options(base), search=search)
-    return vary_options(timing), agent_options, vary_options(SimulatedLeaderOptions())
+    return vary_options(timing), agent_options, vary_options(LeaderOptions())

@@ -181,7 +181,7 @@ class Exchange:
             return expires_at
         offline_at = max(peers.unreachable.get(peer, started_at), session.received_at, started_at)
         age_s = offline_at - started_at
-        if attempt.is_global:
+        if attempt.is_large:
             return min(expires_at, offline_at + scale_offline_timeout(options.peer_timeout_s, age_s))
         return min(expires_at, offline_at + scale_timeout(least_s, age_s))
 

@@ -59,7 +59,9 @@ class LinkOverlay:
         self.context = context
         self._committed = context.committed
         self.attempt = attempt
-        self.timer_factor = context.options.get_timer_factor(attempt.is_global)
+        self.timer_factor = context.options.get_timer_factor(attempt.is_large)
+        self.is_cold = attempt.is_global
+        """As in `AttemptContext`."""
         self.is_initiator = self._verifies_links = attempt.has_initiator(context.operator)
         self.changed: dict[str, None] = {}
         """The peers at which either end of the link may have changed. The attempt empties it."""
@@ -165,7 +167,7 @@ class LinkOverlay:
 
     def _build_origin(self, base: Link | None) -> EndOrigin | None:
         """Return what a peer with an old or lost store needs of its end. No such peer joins a cold solve."""
-        if base is None or base.peer == UNKNOWN_END or (self.attempt.is_global and not base.state):
+        if base is None or base.peer == UNKNOWN_END or (self.attempt.is_large and not base.state):
             return None
         return EndOrigin(base.peer_stamp, base.peer_epoch, list_end_entries(base.peer.declaration))
 

@@ -120,7 +120,7 @@ class SearchPool(Struct):
         number, is_overdue = attempt.number, now >= requested_at + EXTRA_ENGINE_DELAY_S
         index = bisect_left(self._waiting, number)
         rank = (attempt.yield_count, number)
-        if attempt.is_global or self._load.can_add_engine(len(self._busy) + len(self.idle)):
+        if attempt.is_large or self._load.can_add_engine(len(self._busy) + len(self.idle)):
             if not (
                 self._is_admissible(index, number) or (is_overdue and self._try_start_turn(attempt, now))
             ):
@@ -132,7 +132,7 @@ class SearchPool(Struct):
             if is_overdue and not self.idle:
                 self._preempt_search(rank, now)
             return None
-        if not attempt.is_global:
+        if not attempt.is_large:
             self._preemptible[number] = (now + FIRST_TURN_S * 2**attempt.yield_count, rank)
         if self.idle:
             adapter = self.idle.pop()
@@ -151,8 +151,8 @@ class SearchPool(Struct):
 
     def _try_start_turn(self, attempt: AttemptId, now: float) -> bool:
         """Return whether `attempt` gets an extra engine. Otherwise preempt one whose turn has ended."""
-        if attempt.is_global:
-            return True  # There is only one, and it cannot yield.
+        if attempt.is_large:
+            return True  # There are only a few, and they cannot yield.
         yield_count = attempt.yield_count
         holders = [
             (ends_at, number) for number, (count, ends_at) in self._turns.items() if count == yield_count

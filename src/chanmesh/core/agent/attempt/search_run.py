@@ -69,7 +69,7 @@ class SearchRun:
         preferred, offset_s, load = self._get_preferred(), (context.wall_clock() or now) - now, context.load
         search_context = AttemptContext(
             attempt.tag,
-            attempt.is_global,
+            overlay.is_cold,
             preferred,
             fixed.union(self._pin_names),
             saved,
@@ -171,7 +171,7 @@ class SearchRun:
         self._unwritten.update(output.writes)
         self._has_unwritten_derivation |= any(key.startswith(LOG_PREFIX) for key in output.writes)
         # A lost derivation fails the audit, which repeats the whole search unless the attempt is global.
-        is_lasting = now >= self._first_write_at and not self._attempt.is_global
+        is_lasting = now >= self._first_write_at and not self._attempt.is_large
         if output.items and self._has_unwritten_derivation and is_lasting:
             self._write_at, self._context.output.delays_peer_messages = now, True
         self._solving_since = min(self._solving_since, now) if self.wake_at <= now else inf

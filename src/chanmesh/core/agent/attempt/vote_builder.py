@@ -96,8 +96,6 @@ class VoteBuilder:
 
     def list_blockers(self) -> tuple[str, ...]:
         """Return the operators in force whose links need their votes, and that cannot take part."""
-        if self._attempt.is_global and not self._context.committed.is_in_force:
-            return ()  # The members are held, so none is in force.
         peers = self._context.peers
         return tuple(
             peer

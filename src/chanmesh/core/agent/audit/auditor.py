@@ -117,7 +117,7 @@ class Auditor:
 
     def _has_known_solution(self, attempt: AttemptId) -> bool:
         """Return whether `attempt` searches only revisions in force, so that it needs no audit."""
-        return attempt.is_global and not self._attempts.is_held and attempt.number not in self.proofs
+        return attempt.is_global and attempt.number not in self.proofs
 
     def _get_retraction(self, state: AttemptState) -> Retraction:
         if self._retraction is None or self._retraction.state is not state:
@@ -185,7 +185,8 @@ class Auditor:
                 self._report_at = now + REPORT_INTERVAL_S
                 proof.report_result(trace.result)
         owned = [each.core for each in self._list_owned() if each.attempt.kind is not AttemptKind.WHAT_IF]
-        return min(wake_at, self.sealer.step([] if self._attempts.is_held else owned, now))
+        # A member of a batch leaves it once it fails alone. Until then, no refutation needs its exclusions.
+        return min(wake_at, self.sealer.step([] if self._attempts.batches.notice else owned, now))
 
     # Reports
 

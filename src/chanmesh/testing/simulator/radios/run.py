@@ -2,9 +2,9 @@
 
 from random import Random
 
-from chanmesh.core.options import AgentOptions
+from chanmesh.core.options import AgentOptions, LeaderOptions
 from chanmesh.testing.simulator.clients import Clients
-from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
+from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.network import LossyNetwork
 from chanmesh.testing.simulator.radios.fleet import Fleet
 from chanmesh.testing.simulator.radios.workload import RetuningWorkload
@@ -36,7 +36,7 @@ class RadioRun:
         self.recorder = Recorder(scheduler, trace)
         self.history = self.recorder.history
         timing = Timing(sync_s=plan.choice([0.002, 0.1]))
-        options = (timing, agent_options, SimulatedLeaderOptions())
+        options = (timing, agent_options, LeaderOptions())
         self.cluster = Cluster(scheduler, random, network, *options, self.recorder)
         self._clients = Clients(self.cluster, self.recorder)
         self._fleet = Fleet(self.cluster, self.history, Random(plan.getrandbits(64)), has_faults)

@@ -4,12 +4,12 @@ from contextlib import suppress
 from random import Random
 
 from chanmesh.checkers.problem import JsonObject
-from chanmesh.core.options import AgentOptions
+from chanmesh.core.options import AgentOptions, LeaderOptions
 from chanmesh.errors import UndecidedError
 from chanmesh.testing.simulator.attempt_recorder import convert_document
 from chanmesh.testing.simulator.checkers.completeness import check_snapshot
 from chanmesh.testing.simulator.clients import Clients, remove_consent_sections
-from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
+from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.losses import Losses, RegistryBackup, StoreBackup
 from chanmesh.testing.simulator.network import COORDINATOR, LossyNetwork
 from chanmesh.testing.simulator.radios.fleet import Fleet
@@ -46,7 +46,7 @@ class ScriptRun:
         self._network = LossyNetwork(scheduler, random, _MAX_DELAY_S, 0.0, 0.0, 0.0, 0.0)
         self.recorder = Recorder(scheduler, trace)
         self.history = self.recorder.history
-        options = (Timing(), agent_options, SimulatedLeaderOptions())
+        options = (Timing(), agent_options, LeaderOptions())
         self.cluster = Cluster(scheduler, random, self._network, *options, self.recorder)
         self._clients = Clients(self.cluster, self.recorder)
         self._losses = Losses(self.cluster, self.recorder)

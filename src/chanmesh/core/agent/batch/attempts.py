@@ -1,0 +1,48 @@
+"""Creates this agent's part in the attempts of batches, its own and others'."""
+
+from collections.abc import Mapping
+
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
+from chanmesh.core.agent.attempt.state import AttemptState
+from chanmesh.core.agent.batch.checkpoint import Checkpoint
+from chanmesh.core.agent.batch.completion import Completion, find_search
+from chanmesh.core.agent.batch.search import BatchSearch
+from chanmesh.core.agent.batch.state import BatchOverlay
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.wire.control import BatchNotice, Revision
+from chanmesh.wire.peer import AttemptId, AttemptKind
+
+
+class BatchAttempts:
+    def __init__(self, context: AgentContext, attempts: Mapping[int, AttemptState]) -> None:
+        self._context = context
+        self._attempts = attempts
+        self.notice: BatchNotice | None = None
+        """The batch that this agent is a member of."""
+        self._candidate: Mapping[str, int] = {}
+        """The last candidate of a search that has ended before the checkpoint."""
+
+    def is_member(self, attempt: AttemptId) -> bool:
+        """Return whether this agent takes part in `attempt` with its saved revision, as a member."""
+        is_own = self.notice is not None and attempt.is_batch and attempt.batch_number == self.notice.number
+        return is_own and (attempt.kind is AttemptKind.BATCH or not self._context.committed.is_in_force)
+
+    def create_state(
+        self, attempt: AttemptId, incarnation: int, revision: Revision, now: float
+    ) -> AttemptState:
+        context, index = self._context, self._context.committed.get_index(revision)
+        if attempt.kind is AttemptKind.COMPLETION:
+            return Completion(
+                LinkOverlay(context, attempt, index), incarnation, revision, self._attempts, now
+            )
+        overlay = BatchOverlay(context, attempt, index, self.is_member(attempt))
+        if attempt.kind is AttemptKind.BATCH:
+            return BatchSearch(overlay, incarnation, revision, now)
+        search = find_search(self._attempts, attempt.batch_number)
+        candidate, self._candidate = self._candidate if search is None else search.candidate, {}
+        return Checkpoint(overlay, incarnation, revision, candidate, now)
+
+    def on_attempt_left(self, state: AttemptState) -> None:
+        self._context.peers.detached.pop(state.id.number, None)
+        if isinstance(state, BatchSearch) and not self._context.committed.is_in_force:
+            self._candidate = state.candidate

@@ -1,0 +1,154 @@
+"""One agent's part in the checkpoint of a batch, which puts the members into force without a search.
+
+Each member fixes its channels and sends its ends once. Where a link is violated, the smaller end defers the
+other, so that a hub defers almost nobody. A joiner always defers a member in force, whose cells never move
+here. The deferred sets only grow, so the votes converge.
+"""
+
+from collections.abc import Iterable, Mapping
+from math import inf
+
+from msgspec.structs import replace
+
+from chanmesh.core.agent.batch.candidates import select_checkpoint_values
+from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
+from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
+from chanmesh.core.agent.link.state import build_end
+from chanmesh.search.engine import SearchEngine
+from chanmesh.search.interface import AttemptContext, Priority
+from chanmesh.search.priority import compute_weight
+from chanmesh.wire.control import Revision
+from chanmesh.wire.peer import Frame
+
+MIN_WAIT_S = 1.0
+"""An agent that joins late gives its peers this long, whatever the leader has said."""
+
+
+class Checkpoint(BatchState):
+    def __init__(
+        self,
+        overlay: BatchOverlay,
+        incarnation: int,
+        revision: Revision,
+        candidate: Mapping[str, int],
+        now: float,
+    ) -> None:
+        super().__init__(overlay, incarnation, revision, now)
+        self._candidate = candidate
+        self._priority: Priority = (compute_weight(overlay.index.document),) if self.is_member else ()
+        self._peer_priorities: dict[str, Priority] = {}
+        self._solver: SearchEngine | None = None
+        """It has only the own rules, and runs if neither `current` nor the candidate satisfies them."""
+        self._waits_until = inf
+
+    def _get_priority(self) -> Priority:
+        return self._priority
+
+    def _is_needed(self, peer: str) -> bool:
+        """Only the leader can tell a silent peer from a busy one, so no timeout applies here."""
+        return False
+
+    def _get_vote_delay(self) -> float:
+        return 0.0
+
+    def receive_frame(self, peer: str, frame: Frame, now: float) -> None:
+        self._peer_priorities[peer] = frame.priority
+        super().receive_frame(peer, frame, now)
+        self._postponed.clear()
+
+    def on_reachability_changed(self, peer: str, now: float) -> None:
+        """The vote of a peer that has disconnected cannot commit, so its end is forgotten."""
+        super().on_reachability_changed(peer, now)
+        if peer in self._overlay.links and not self._context.peers.is_reachable(peer, self.id):
+            self._overlay.reset_links(frozenset((peer,)))
+
+    def drop_peers(self, peers: frozenset[str], incarnation: int, now: float) -> None:
+        self._waits_until, self.wake_at = self.started_at + MIN_WAIT_S, now
+        self._omit_links(peers)
+
+    def close(self) -> None:
+        super().close()
+        if self._solver is not None:
+            self._solver.close()
+
+    def _advance_search(self, now: float) -> float:
+        overlay = self._overlay
+        if overlay.values is None and (wake_at := self._select_values(now)) is not None:
+            return wake_at
+        assert overlay.values is not None
+        violated = self._list_violated_peers(overlay.values)
+        self._defer_peers(filter(self._must_defer, violated))
+        if now >= self._waits_until and not self._is_behind:
+            waiting = (peer for peer in violated if peer not in self.revision.deferred)
+            self._omit_links(frozenset((*overlay.awaited, *waiting)))
+        self._propagate_changes()
+        if overlay.awaited or not self._builder.check_candidate(overlay.values):
+            return self._waits_until if now < self._waits_until else now + MIN_WAIT_S * self._is_behind or inf
+        return self._try_vote(now)
+
+    def _select_values(self, now: float) -> float | None:
+        """Return when to continue, or None once the overlay has values."""
+        context, document = self._context, self.index.document
+        values: Mapping[str, int] | None = context.committed.header.values
+        if self._solver is None and self.is_member:
+            values = select_checkpoint_values(document, self._candidate)
+            if not satisfies_document(document, values):
+                seed = int.from_bytes(context.random_bytes(8))
+                self._solver = SearchEngine(context.operator, context.options.search, seed)
+                self._solver.set_document(document)
+                self._solver.begin_attempt(AttemptContext(self.id.tag, False, values, frozenset(), {}), now)
+        if (solver := self._solver) is not None:
+            output = solver.step(now)
+            if output.refutation is not None:
+                self._request_abort()
+            if not solver.is_consistent:
+                return inf if output.wake_at is None else output.wake_at
+            self._solver, values = None, solver.values
+            solver.close()
+        assert values is not None
+        self._overlay.set_values(values)
+        self._propagate_changes()
+        return None
+
+    def _list_violated_peers(self, values: Mapping[str, int]) -> list[str]:
+        """The builder keeps the links that pass, so each end is checked once."""
+        builder, links, violated = self._builder, self._overlay.links, []
+        while not builder.check_candidate(values) and builder.unchecked:
+            peer, _ = builder.unchecked.popitem()
+            if (end := links[peer].end) is None or satisfies_link(build_end(links[peer].own, values), end):
+                builder.unchecked[peer] = None
+                break  # A new restriction has invalidated `values`, and a rebase follows.
+            violated.append(peer)
+        builder.unchecked.update(dict.fromkeys(violated))
+        return violated
+
+    def _must_defer(self, peer: str) -> bool:
+        other = self._peer_priorities.get(peer)
+        return not other or (self._priority, self._context.operator) < (other, peer)
+
+    def _on_vote_blocked(self, blockers: tuple[str, ...]) -> None:
+        if self.is_member and self.index.declarations.keys() >= set(blockers):
+            self._omit_links(frozenset(blockers))
+            self._propagate_changes()
+            self._try_vote(self.wake_at)
+
+    def _omit_links(self, peers: frozenset[str]) -> None:
+        """Create no link to `peers`, and ignore their frames from now on."""
+        if not peers:
+            return
+        directory = self._context.peers
+        directory.detached[self.id.number] = directory.get_detached(self.id) | peers
+        self._overlay.reset_links(peers)
+        self._defer_peers(sorted(peers))
+
+    def _defer_peers(self, peers: Iterable[str]) -> None:
+        overlay = self._overlay
+        added = self.index.declarations.keys() & peers if self.is_member else None
+        if added:
+            self._context.counters["deferred_link_count"] += len(added)
+            self.revision = replace(
+                self.revision, deferred=tuple(sorted(added.union(self.revision.deferred)))
+            )
+            overlay.index = self._context.committed.get_index(self.revision)
+            overlay.update_links(sorted(added))
+            self._builder.invalidate_vote({})

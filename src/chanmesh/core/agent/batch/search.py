@@ -1,0 +1,88 @@
+"""One agent's part in the search of a batch.
+
+The search votes until the members are in force. After a checkpoint it goes on without votes, at the whole
+revisions, and the completions commit its candidates area by area.
+"""
+
+from collections.abc import Mapping, Set
+from math import inf
+
+from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
+from chanmesh.core.agent.link.state import map_values
+from chanmesh.wire.control import Revision
+
+
+class BatchSearch(BatchState):
+    def __init__(self, overlay: BatchOverlay, incarnation: int, revision: Revision, now: float) -> None:
+        super().__init__(overlay, incarnation, revision, now)
+        self.active_at = now
+        """When this agent last moved a cell into a conflict, or sent a search item."""
+        committed = overlay.context.committed
+        self._is_joiner = not committed.is_in_force
+        self._is_voting = not (self.id.retry_count or (overlay.is_initiator and committed.is_in_force))
+        self._committed_values = committed.header.values
+
+    @property
+    def candidate(self) -> Mapping[str, int]:
+        return self._overlay.values or {}
+
+    def find_peer_channel(self, peer: str, cell: str) -> int | None:
+        """Return the candidate of the `cell` of `peer`, or None if the search has not changed that link."""
+        link = self._overlay.links.get(peer)
+        return None if link is None or link.end is None else map_values(link.end).get(cell)
+
+    def list_unsettled_cells(self) -> Set[str]:
+        return frozenset() if self._run is None else self._run.search.list_unsettled_cells()
+
+    def report_progress(self, now: float) -> None:
+        self.active_at = now
+        super().report_progress(now)
+
+    def _try_vote(self, now: float) -> float:
+        return super()._try_vote(now) if self._is_voting else inf
+
+    def _on_vote_blocked(self, blockers: tuple[str, ...]) -> None:
+        """The checkpoint defers those peers, and the search is still useful to the other members."""
+
+    def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
+        """Without votes, a full link does not depend on the committed one, so the search is left alone."""
+        committed, links = self._context.committed, self._overlay.links
+        has_joined, self._is_joiner = self._is_joiner and committed.is_in_force, not committed.is_in_force
+        if has_joined or any(self._is_created(peer) for peer in peers):
+            self._is_voting, self.vote = False, None
+        previous, self._committed_values = self._committed_values, committed.header.values
+        if not self._is_voting:
+            peers = {peer: None for peer in peers if peer not in links or not links[peer].is_full}
+            if is_state_changed and self._run is not None and self._has_same_document():
+                moved = () if has_joined else self._committed_values.items() - previous.items()
+                is_state_changed = not self.candidate.items() >= set(moved)
+            if not (peers or is_state_changed):
+                return
+        super().rebase(peers, is_state_changed, now)
+
+    def _is_created(self, peer: str) -> bool:
+        """Return whether an epoch has created the link to `peer`, which was a joiner in this search."""
+        link = self._overlay.links.get(peer)
+        is_new = link is not None and link.has_received_frame and link.base is None
+        return is_new and peer in self._context.committed.links
+
+    def _has_same_document(self) -> bool:
+        committed = self._context.committed
+        is_ahead = self.is_member and self.revision.is_newer_than(committed.header.in_force)
+        revision = self.revision if is_ahead else committed.header.in_force
+        if committed.get_index(revision).document != self.index.document:
+            return False
+        self.revision = revision
+        return True
+
+    def leave_batch(self, now: float) -> None:
+        """Go on at the revision in force."""
+        self._overlay.is_initiator = False
+        if self.revision != self._context.committed.header.in_force:
+            self._is_voting, self.vote = False, None
+            super().rebase({}, True, now)
+
+    def drop_peers(self, peers: frozenset[str], incarnation: int, now: float) -> None:
+        if self.is_searching_with(peers):
+            self._context.counters["search_restart_count"] += 1
+            self.restart_search(incarnation, now)

@@ -1,0 +1,1 @@
+"""Lets many first revisions join in one search (journal/decisions/batched-joins.md)."""

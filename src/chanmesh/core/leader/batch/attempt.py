@@ -1,0 +1,89 @@
+"""The search or the checkpoint of a batch, as the leader sees it.
+
+Its votes list their links, and commit by the ordinary rule. The links are compared as the votes arrive, so
+the leader always knows which ends are unmatched, and checks the whole set only when none is.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from chanmesh.core.leader.commit import is_link_balanced
+from chanmesh.core.leader.open_attempt import OpenAttempt
+from chanmesh.wire.control import Outcome, Vote
+
+
+@dataclass(eq=False, slots=True)
+class BatchAttempt(OpenAttempt):
+    members: dict[str, None] = field(default_factory=dict)
+    """The members of the batch, which owns this dictionary. It is empty until a batch has the attempt."""
+    is_voting: bool = True
+    outcome: Outcome | None = None
+    """Set once the search cannot be solved. The batch then closes it with this outcome."""
+    blockers: set[str] = field(default_factory=set)
+    """The fixed members whose channels an empty nogood assumes."""
+    unmatched: dict[str, set[str]] = field(default_factory=dict)
+    """For each voter, the peers of the links that the other end's vote does not balance."""
+    dropped: dict[str, set[str]] = field(default_factory=dict)
+    """In a checkpoint: the agents that must stop waiting, each with the peers whose links it must omit."""
+
+    @property
+    def has_owner(self) -> bool:
+        return bool(self.members)
+
+    @property
+    def is_settled(self) -> bool:
+        return self.is_voting and not self.conflicted and self.voters.issuperset(self.missing)
+
+    def needs_vote(self, operator: str) -> bool:
+        return operator in self.members and operator not in self.detached
+
+    def on_vote_added(self, operator: str, vote: Vote) -> None:
+        votes = self.votes
+        for peer, link in vote.links.items():
+            other = votes[peer].links.get(operator) if peer in votes else None
+            is_balanced = is_link_balanced(link, other)
+            if not is_balanced:
+                self._set_matched(operator, peer, False)
+            if other is not None:
+                self._set_matched(peer, operator, is_balanced)
+
+    def on_vote_withdrawn(self, operator: str, vote: Vote) -> None:
+        self.unmatched.pop(operator, None)
+        for peer in filter(self.votes.__contains__, vote.links):
+            if (other := self.votes[peer].links.get(operator)) is not None:
+                self._set_matched(peer, operator, is_link_balanced(other, None))
+
+    def _set_matched(self, operator: str, peer: str, is_matched: bool) -> None:
+        peers = self.unmatched.get(operator)
+        if peers is None:
+            if not is_matched:
+                self.unmatched[operator] = {peer}
+        elif is_matched:
+            peers.discard(peer)
+            if not peers:
+                del self.unmatched[operator]
+        else:
+            peers.add(peer)
+
+    def find_closed_set(self) -> dict[str, Vote] | None:
+        """Return the votes of the members, and those of the operators in force that these need."""
+        if self.missing or not self.members.keys().isdisjoint(self.unmatched):
+            return None
+        members = self.members
+        votes = {name: vote for name, vote in self.votes.items() if name in members}
+        others = (name for name in self.votes if name not in members) if len(votes) < len(self.votes) else ()
+        needed = [name for name in others if self._is_needed(name, votes)]
+        while needed:
+            if (name := needed.pop()) not in self.votes:
+                return None
+            if name not in votes:
+                votes[name] = self.votes[name]
+                needed += (peer for peer, link in votes[name].links.items() if link.needs_peer)
+        return votes
+
+    def _is_needed(self, operator: str, votes: dict[str, Vote]) -> bool:
+        links = (votes[peer].links.get(operator) for peer in self.votes[operator].links if peer in votes)
+        return any(link is not None and link.needs_peer for link in links)
+
+    def drop_links(self, operator: str, peers: Iterable[str]) -> None:
+        self.dropped.setdefault(operator, set()).update(peers)

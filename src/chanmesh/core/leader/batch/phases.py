@@ -1,0 +1,287 @@
+"""One batch, from its first member to its last. Nothing here affects safety, and nothing is stored.
+
+Every vote commits by the ordinary rule. This module only decides which attempts are open, and whose votes
+they wait for. A new leader rebuilds a batch from its members' syncs.
+"""
+
+from collections.abc import Callable
+from math import inf
+
+from chanmesh.core.leader import verdicts
+from chanmesh.core.leader.batch.attempt import BatchAttempt
+from chanmesh.core.leader.tables import LeaderTables
+from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome
+from chanmesh.wire.peer import AttemptId, AttemptKind
+
+MIN_IDLE_S = 0.1
+"""A batch that every connected joiner is in still waits this long, for those that are connecting."""
+STALL_S_PER_MEMBER = 0.000_075
+"""Among more members, the slowest one is later."""
+STALL_S_PER_LINK = 0.001
+"""A late hub costs more to leave out than a late member with few links."""
+PROGRESS_FRACTION = 0.005
+"""Fewer new voters than this fraction of the members do not restart the timeout."""
+MAJORITY_FRACTION = 0.75
+MINORITY_TIMEOUT_FACTOR = 4
+"""While under `MAJORITY_FRACTION` of the members have voted, the others are more likely busy than stuck."""
+MAX_STALL_COUNT = 10
+"""A checkpoint that has stalled this often ends the batch."""
+MAX_FAILURE_COUNT = 3
+"""So do this many searches that have ended without a member leaving."""
+BROADCAST_INTERVAL_S = 1.0
+
+
+class Batch:
+    def __init__(
+        self, tables: LeaderTables, notice: BatchNotice, on_released: Callable[[str, bool], None], now: float
+    ) -> None:
+        """`on_released` takes a member that leaves, and whether another batch may take it."""
+        self._registry, self._sessions, self._attempts, self._proofs, *_ = tables
+        self._options, self._counters = tables.options, tables.counters
+        self._on_released = on_released
+        self.notice = notice
+        self.members: dict[str, None] = {}
+        self.search: BatchAttempt | None = None
+        self.checkpoint: BatchAttempt | None = None
+        self.resumes_at = -inf
+        """After a change of leader: until when the members reconnect."""
+        self._created_at = self._progress_at = now
+        self._voter_count = self._stall_count = self._failure_count = 0
+        self._failed_search: BatchAttempt | None = None
+        self._broadcast_at, self._needs_broadcast = -inf, False
+
+    @property
+    def phase(self) -> BatchPhase:
+        return self.notice.phase
+
+    @property
+    def is_joining(self) -> bool:
+        """Whether an attempt is putting the members into force."""
+        return self.phase in (BatchPhase.SEARCHING, BatchPhase.CHECKPOINTING)
+
+    def list_attempts(self) -> list[BatchAttempt]:
+        return [each for each in (self.search, self.checkpoint) if each is not None]
+
+    def advance_phase(self, phase: BatchPhase, now: float) -> None:
+        if phase > self.phase:
+            self.notice, self._progress_at, self._voter_count = BatchNotice(self.notice.number, phase), now, 0
+            if phase is BatchPhase.COMPLETING:
+                self._end_voting()
+
+    # Members and attempts
+
+    def add_member(self, operator: str, now: float) -> None:
+        self.members[operator], self._progress_at = None, now
+        self._sessions.add_recipients((operator,))
+        self.update_member(operator)
+
+    def update_member(self, operator: str) -> None:
+        """The attempts wait for the vote of `operator` only while it is connected."""
+        for attempt in self.list_attempts():
+            attempt.listeners[operator] = None
+            if operator not in self._sessions.sessions:
+                self._attempts.excuse_voter(attempt, operator)
+            elif attempt.is_voting and attempt.needs_vote(operator) and operator not in attempt.votes:
+                attempt.missing[operator] = None
+
+    def release_member(self, operator: str, may_return: bool = False) -> None:
+        del self.members[operator]
+        for attempt in self.list_attempts():
+            self._attempts.withdraw_vote(attempt, operator)
+            self._attempts.excuse_voter(attempt, operator)
+        self._sessions.add_recipients((operator,))
+        self._on_released(operator, may_return)
+
+    def release_all(self, outcome: Outcome, may_return: bool = False) -> None:
+        attempts, self.search, self.checkpoint = self.list_attempts(), None, None
+        for attempt in attempts:
+            self._attempts.close_attempt(attempt, outcome)
+        for operator in list(self.members):
+            self.release_member(operator, may_return)
+
+    def try_adopt_attempt(self, attempt: BatchAttempt, now: float) -> bool:
+        """Take an attempt that the previous leader has opened. Return whether the batch lacked one."""
+        is_search = attempt.id.kind is AttemptKind.BATCH
+        if is_search and self.search is None:
+            self.search = attempt
+            self.advance_phase(BatchPhase.COMPLETING if attempt.id.retry_count else BatchPhase.SEARCHING, now)
+        elif not is_search and self.checkpoint is None and self.phase < BatchPhase.COMPLETING:
+            self.checkpoint = attempt
+            self.advance_phase(BatchPhase.CHECKPOINTING, now)
+        else:
+            return False
+        self._attach_attempt(attempt)
+        return True
+
+    def _open_attempt(self, kind: AttemptKind, now: float) -> BatchAttempt:
+        retry_count = int(self.phase is BatchPhase.COMPLETING)
+        number, cluster_id = self._attempts.draw_number(), self._registry.header.cluster_id
+        attempt_id = AttemptId(cluster_id, number, kind, (), retry_count, 0, self.notice.number)
+        attempt = self._attempts.open_attempt(attempt_id, (), now)
+        assert isinstance(attempt, BatchAttempt)
+        self._attach_attempt(attempt)
+        self._sessions.add_recipients(self.members, is_broadcast=True)
+        return attempt
+
+    def _attach_attempt(self, attempt: BatchAttempt) -> None:
+        attempt.members, attempt.is_voting = self.members, self.phase < BatchPhase.COMPLETING
+        attempt.listeners.update(self.members)
+        if attempt.is_voting:
+            connected = filter(self._sessions.sessions.__contains__, self.members)
+            attempt.missing = {name: None for name in connected if name not in attempt.votes}
+
+    def on_attempt_closed(self, attempt: BatchAttempt, outcome: Outcome, now: float) -> None:
+        is_search = attempt is self.search
+        if not (is_search or attempt is self.checkpoint):
+            return
+        self.search, self.checkpoint = (None, self.checkpoint) if is_search else (self.search, None)
+        if outcome is Outcome.SOLVED and not is_search:
+            self.advance_phase(BatchPhase.COMPLETING, now)
+            for operator in [name for name in self.members if not self.is_incomplete(name)]:
+                self.release_member(operator, may_return=True)
+        elif is_search and outcome in (Outcome.REFUTED, Outcome.ABORTED):
+            self._failed_search = attempt
+        else:
+            self.release_all(outcome, may_return=outcome is Outcome.SOLVED)
+
+    def is_incomplete(self, operator: str) -> bool:
+        return bool(self._registry.get_record(operator).in_force.deferred)
+
+    def _end_voting(self) -> None:
+        checkpoint, self.checkpoint = self.checkpoint, None
+        if checkpoint is not None:
+            self._attempts.close_attempt(checkpoint, Outcome.ABORTED)
+        if self.search is not None:
+            self._attempts.discard_votes(self.search)
+            self.search.is_voting, self.search.unmatched = False, {}
+
+    # Phases
+
+    def step(self, has_expected_joiners: bool, may_start: bool, now: float) -> None:
+        """`has_expected_joiners` says that connected members have yet to save."""
+        if self._sessions.report_deadline or now < self.resumes_at:
+            self._progress_at = now
+        elif self.phase is BatchPhase.COLLECTING:
+            self._collect_members(has_expected_joiners, may_start, now)
+        else:
+            self._maintain_search(now)
+            if self.phase is BatchPhase.SEARCHING:
+                self._watch_search(now)
+            elif self.phase is BatchPhase.CHECKPOINTING:
+                self._watch_checkpoint(now)
+            elif self.search is None:
+                self._repeat_search(now)
+
+    def _collect_members(self, has_expected_joiners: bool, may_start: bool, now: float) -> None:
+        idle_s = self._options.batch_idle_timeout_s if has_expected_joiners else MIN_IDLE_S
+        due_at = min(self._progress_at + idle_s, self._created_at + self._options.max_batch_delay_s)
+        if may_start and now >= due_at:
+            self._counters["batch_count"] += 1
+            self._counters["batch_member_count"] += len(self.members)
+            self.advance_phase(BatchPhase.SEARCHING, now)
+            self.search = self._open_attempt(AttemptKind.BATCH, now)
+
+    def _maintain_search(self, now: float) -> None:
+        """Close a search that cannot be solved, and detach the agents that others wait for."""
+        if (search := self.search) is None:
+            return
+        if search.outcome is not None and self.phase is not BatchPhase.SEARCHING:
+            self._attempts.close_attempt(search, search.outcome)
+            return
+        requests, search.detach_requests = search.detach_requests, []
+        for name in requests:
+            is_known = (
+                name in self.members or name in self._registry.records or name in self._sessions.sessions
+            )
+            if is_known and name not in search.detached:
+                self._attempts.detach_voter(search, name)
+                self._counters["detached_count"] += 1
+                self._needs_broadcast = True
+                if name in self.members and self.phase is BatchPhase.COMPLETING:
+                    self.release_member(name)
+        if self._needs_broadcast and now >= self._broadcast_at:
+            self._needs_broadcast, self._broadcast_at = False, now + BROADCAST_INTERVAL_S
+            self._sessions.add_recipients(search.listeners, is_broadcast=True)
+
+    def _has_stalled(self, attempt: BatchAttempt, extra_s: float, now: float) -> bool:
+        member_count = len(self.members)
+        if len(attempt.voters) > self._voter_count + PROGRESS_FRACTION * member_count:
+            self._voter_count, self._progress_at = len(attempt.voters), now
+        timeout_s = self._options.batch_stall_timeout_s + STALL_S_PER_MEMBER * member_count
+        if len(attempt.missing) > (1 - MAJORITY_FRACTION) * member_count:
+            timeout_s *= MINORITY_TIMEOUT_FACTOR
+        return now >= self._progress_at + timeout_s + extra_s
+
+    def _watch_search(self, now: float) -> None:
+        """A young search may still be solved as a whole, which saves the checkpoint's frames and votes."""
+        if (search := self.search) is not None:
+            is_young = search.outcome is None and now < search.opened_at + self._options.checkpoint_delay_s
+            if not self._has_stalled(search, 0.0, now) or is_young:
+                return
+        self.advance_phase(BatchPhase.CHECKPOINTING, now)
+        self._watch_checkpoint(now)
+
+    def _watch_checkpoint(self, now: float) -> None:
+        if (checkpoint := self.checkpoint) is None:
+            self._counters["checkpoint_count"] += 1
+            self.checkpoint = self._open_attempt(AttemptKind.CHECKPOINT, now)
+            return
+        requests, checkpoint.detach_requests = checkpoint.detach_requests, []
+        for name in requests:
+            self._exclude_voter(checkpoint, name, may_return=False)
+        if not self._has_stalled(checkpoint, 0.0, now):
+            return
+        link_count = len(checkpoint.missing) + sum(map(len, checkpoint.unmatched.values()))
+        if not self._has_stalled(checkpoint, STALL_S_PER_LINK * link_count, now):
+            return
+        self._stall_count, self._progress_at = self._stall_count + 1, now
+        self._counters["checkpoint_stall_count"] += 1
+        if self._stall_count >= MAX_STALL_COUNT:
+            self.release_all(Outcome.ABORTED)
+        elif self._stall_count == 1:
+            self._end_waiting(checkpoint)
+        else:
+            self._drop_unmatched_links(checkpoint)
+
+    def _end_waiting(self, checkpoint: BatchAttempt) -> None:
+        """Tell the agents without a vote to defer the peers that they wait for."""
+        needed = set().union(*checkpoint.unmatched.values()).difference(checkpoint.votes)
+        for name in (late := [*checkpoint.missing, *sorted(needed)]):
+            checkpoint.drop_links(name, ())
+        self._sessions.add_recipients(late)
+
+    def _drop_unmatched_links(self, checkpoint: BatchAttempt) -> None:
+        """Go on without the agents that have not followed the last request, and the unmatched links."""
+        late = [
+            name
+            for name, peers in checkpoint.unmatched.items()
+            if not peers.isdisjoint(checkpoint.dropped.get(name, ()))
+        ]
+        for name in [*checkpoint.missing, *late]:
+            self._exclude_voter(checkpoint, name, may_return=True)
+        for name, peers in checkpoint.unmatched.items():
+            checkpoint.drop_links(name, peers)
+        self._sessions.add_recipients(checkpoint.unmatched)
+
+    def _exclude_voter(self, checkpoint: BatchAttempt, operator: str, may_return: bool) -> None:
+        self._attempts.detach_voter(checkpoint, operator)
+        if operator in self.members:
+            self.release_member(operator, may_return)
+
+    def _repeat_search(self, now: float) -> None:
+        """Search on without the members that the last search failed for. They continue alone."""
+        failed, self._failed_search = self._failed_search, None
+        if failed is not None:
+            proof = self._proofs.proofs.get(failed.id.number)
+            names = [] if proof is None else verdicts.list_owners(proof)
+            for blocker in sorted(failed.blockers):
+                names += (blocker, *(self._registry.find_neighbours(blocker) or ()))
+            leaving = list(filter(self.members.__contains__, dict.fromkeys(names)))
+            for name in leaving:
+                self.release_member(name)
+            self._failure_count += not leaving
+        if self._failure_count >= MAX_FAILURE_COUNT:
+            self.release_all(Outcome.ABORTED)
+        elif self.members:
+            self._counters["batch_retry_count"] += 1
+            self.search = self._open_attempt(AttemptKind.BATCH, now)

@@ -1,0 +1,157 @@
+"""The batches, and which joiner is in which. Only one at a time puts its members into force."""
+
+from collections import OrderedDict
+from math import inf
+
+from chanmesh.core.leader.batch.arrivals import ArrivalTable
+from chanmesh.core.leader.batch.attempt import BatchAttempt
+from chanmesh.core.leader.batch.phases import Batch
+from chanmesh.core.leader.open_attempt import OpenAttempt
+from chanmesh.core.leader.tables import LeaderTables
+from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome, Sync
+from chanmesh.wire.peer import AttemptId
+
+STEP_INTERVAL_S = 0.1
+MAX_ENDED_COUNT = 1_000
+
+
+class BatchTable:
+    def __init__(self, tables: LeaderTables) -> None:
+        self._tables = tables
+        self._registry, self._sessions, self._attempts, *_, self._options, _ = tables
+        self._arrivals = ArrivalTable(tables)
+        self._batches: dict[int, Batch] = {}
+        self._by_member: dict[str, Batch] = {}
+        self._ended: OrderedDict[int, None] = OrderedDict()
+        """The numbers of the batches that a returning member must not revive."""
+        self._released: list[str] = []
+        """The members that another batch may take, until the next step."""
+        self._step_at = inf
+        self.expects_batch = False
+
+    # Events
+
+    def on_sync(self, operator: str, sync: Sync, is_new_session: bool, now: float) -> None:
+        """Call it once the attempts that `sync` lists are open."""
+        if is_new_session and sync.batch is not None and operator not in self._by_member:
+            self._resume_member(operator, sync.batch, now)
+        if (batch := self._by_member.get(operator)) is not None:
+            if self._belongs_to(batch, operator, sync):
+                batch.update_member(operator)
+                self._adopt_attempts(batch, sync.attempts, now)
+                return
+            batch.release_member(operator)
+        self._arrivals.on_sync(operator, sync, now)
+
+    def _belongs_to(self, batch: Batch, operator: str, sync: Sync) -> bool:
+        if batch.phase is BatchPhase.COMPLETING:
+            is_pending = batch.is_incomplete(operator)
+        else:
+            is_pending = not self._registry.is_in_force(operator)
+        return is_pending and sync.accepts_batch and sync.is_available
+
+    def _resume_member(self, operator: str, notice: BatchNotice, now: float) -> None:
+        """Rebuild a batch of the previous leader. It decides nothing until its members have reconnected."""
+        if (batch := self._batches.get(notice.number)) is None and notice.number not in self._ended:
+            batch = self._create_batch(notice, now)
+        elif batch is None or batch.resumes_at == -inf:
+            return
+        batch.resumes_at = max(batch.resumes_at, now + self._options.batch_idle_timeout_s)
+        batch.advance_phase(notice.phase, now)
+        self._by_member[operator] = batch
+        batch.add_member(operator, now)
+
+    def _adopt_attempts(self, batch: Batch, attempt_ids: tuple[AttemptId, ...], now: float) -> None:
+        for attempt_id in attempt_ids:
+            attempt = self._attempts.open.get(attempt_id.number)
+            is_orphan = isinstance(attempt, BatchAttempt) and attempt.members is not batch.members
+            if is_orphan and attempt is not None and attempt.id.batch_number == batch.notice.number:
+                assert isinstance(attempt, BatchAttempt)
+                if not batch.try_adopt_attempt(attempt, now):
+                    self._attempts.close_attempt(attempt, Outcome.ABORTED)
+
+    def on_disconnected(self, operator: str) -> None:
+        if (batch := self._by_member.get(operator)) is not None:
+            batch.update_member(operator)
+        else:
+            self._arrivals.remove_member(operator)
+
+    def remove_member(self, operator: str) -> None:
+        if (batch := self._by_member.get(operator)) is not None:
+            batch.release_member(operator)
+
+    def on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
+        if isinstance(attempt, BatchAttempt):
+            if (batch := self._batches.get(attempt.id.batch_number)) is not None:
+                batch.on_attempt_closed(attempt, outcome, now)
+                self._step_at = now
+        elif outcome is Outcome.SOLVED and attempt.id.batch_number:
+            for operator in filter(self._by_member.__contains__, attempt.id.initiators):
+                if not (batch := self._by_member[operator]).is_incomplete(operator):
+                    batch.release_member(operator)
+
+    def _on_released(self, operator: str, may_return: bool) -> None:
+        del self._by_member[operator]
+        if self._registry.is_in_force(operator) or operator not in self._sessions.sessions:
+            self._arrivals.remove_member(operator)
+        elif may_return:
+            self._released.append(operator)
+
+    # Stepping
+
+    def _create_batch(self, notice: BatchNotice, now: float) -> Batch:
+        batch = self._batches[notice.number] = Batch(self._tables, notice, self._on_released, now)
+        self._step_at = min(self._step_at, now + STEP_INTERVAL_S)
+        return batch
+
+    def step(self, now: float) -> float:
+        """Admit the new joiners, and advance the batches. Return when to step again."""
+        for operator in self._released:
+            self._arrivals.add_again(operator, now)
+        self._released = []
+        self._admit_joiners(now)
+        if now >= self._step_at:
+            for number, batch in list(self._batches.items()):
+                may_start = not any(each.is_joining for each in self._batches.values())
+                if batch.members:
+                    batch.step(bool(self._arrivals.unsaved), may_start, now)
+                if not batch.members:
+                    self._end_batch(number)
+            self._step_at = now + STEP_INTERVAL_S if self._batches else inf
+        is_expected = self._arrivals.may_burst or self._find_collecting() is not None
+        if is_expected and not self.expects_batch:
+            self._sessions.add_recipients(self._arrivals.unsaved, is_broadcast=True)
+        self.expects_batch = is_expected
+        return now if self._released else self._step_at
+
+    def _find_collecting(self) -> Batch | None:
+        return next((each for each in self._batches.values() if each.phase is BatchPhase.COLLECTING), None)
+
+    def _admit_joiners(self, now: float) -> None:
+        batch = self._find_collecting()
+        for operator in self._arrivals.take_burst(1 if batch else self._options.min_batch_count, now):
+            number = 0 if batch else self._attempts.draw_number() or 1
+            batch = batch or self._create_batch(BatchNotice(number, BatchPhase.COLLECTING), now)
+            self._by_member[operator] = batch
+            batch.add_member(operator, now)
+
+    def _end_batch(self, number: int) -> None:
+        self._batches.pop(number).release_all(Outcome.SOLVED)
+        self._ended[number] = None
+        if len(self._ended) > MAX_ENDED_COUNT:
+            self._ended.popitem(last=False)
+
+    # Updates
+
+    def find_batch(self, operator: str) -> Batch | None:
+        return self._by_member.get(operator)
+
+    def collect_dropped_peers(self, operator: str) -> dict[int, tuple[str, ...]]:
+        """Return `Update.dropped`."""
+        dropped = {}
+        for batch in self._batches.values():
+            if (search := batch.search) is not None and search.detached and operator in search.listeners:
+                dropped[search.id.number] = tuple(search.detached)
+            if (checkpoint := batch.checkpoint) is not None and operator in checkpoint.dropped:
+                dropped[checkpoint.id.number] = tuple(sorted(checkpoint.dropped[operator]))
+        return dropped
