@@ -155,10 +155,10 @@ class ControlPlane:
         self.directories = dict(zip(addresses, [first, *copies], strict=True))
         self.replicas: dict[str, subprocess.Popen[bytes]] = {}
         for address in addresses:
-            self.start_replica(address, "--hold")
+            self.start_replica(address)
 
-    def start_replica(self, address: str, *arguments: str) -> None:
-        command = [sys.executable, "-m", "chanmesh", "coordinator", "--no-nightly", *arguments]
+    def start_replica(self, address: str) -> None:
+        command = [sys.executable, "-m", "chanmesh", "coordinator", "--no-nightly"]
         command += [f"--data-dir={self.directories[address].path}", f"--listen={address}"]
         command += [
             "--api-listen=127.0.0.1:0",

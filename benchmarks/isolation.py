@@ -27,9 +27,9 @@ from benchmarks.session import CHANGE_RATE, LocalSession, Session, open_local_se
 from chanmesh.errors import ChanmeshError, EpochUnavailableError
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
 from chanmesh.testing.launcher.chaos.relays import Partition
-from chanmesh.testing.launcher.driver import retry_request
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.polling import retry_request
 from chanmesh.testing.launcher.report import Report, summarize_distribution
 from chanmesh.testing.workloads.files import Change
 

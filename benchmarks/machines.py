@@ -35,8 +35,9 @@ from chanmesh.testing.launcher.chaos.clients import ClientLoad
 from chanmesh.testing.launcher.chaos.recorder import Recorder
 from chanmesh.testing.launcher.chaos.run import LoadOptions, record_history
 from chanmesh.testing.launcher.chaos.workload import generate_chaos_changes, generate_what_ifs
-from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver, retry_request
+from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver
 from chanmesh.testing.launcher.manifests import ACCESS_FILE, Access, read_manifest
+from chanmesh.testing.launcher.polling import retry_request
 from chanmesh.testing.launcher.report import Report, summarize_distribution
 from chanmesh.testing.workloads import files
 from chanmesh.testing.workloads.files import Change
@@ -286,12 +287,11 @@ async def drop_current_channels(session: MachineSession) -> Report:
 
 
 async def measure_start(session: MachineSession, timeout_s: float) -> Report:
-    """Time each stage from the start of the first agent process, and the first solve."""
+    """Time each stage from the start of the first agent process, and then a cold solve."""
     driver, reached_at = session.driver, {}
     for stage, wait in (
         ("sessions_open_s", driver.wait_until_ready),
-        ("documents_registered_s", driver.wait_for_requests),
-        ("neighbours_connected_s", driver.wait_for_connections),
+        ("first_verdicts_s", driver.read_results),
     ):
         await wait()
         reached_at[stage] = time.time()
@@ -301,8 +301,8 @@ async def measure_start(session: MachineSession, timeout_s: float) -> Report:
     reached_at["last_process_started_s"] = max(start_times)
     cold = await measure_solve(session, "cold", timeout_s)
     if cold["solve_s"] is None:
-        raise ChanmeshError(f"the first solve has no verdict: {cold}")
-    reached_at["first_epoch_reported_s"] = cold.pop("started_at") + cold["solve_s"]
+        raise ChanmeshError(f"the cold solve has no verdict: {cold}")
+    del cold["started_at"]
     return {
         "machine_count": len({process.host for process in driver.access.processes}),
         "process_counts": Counter(process.role for process in driver.access.processes),

@@ -25,9 +25,9 @@ from benchmarks.first_contact import generate_shares
 from benchmarks.session import Session
 from chanmesh.errors import ChanmeshError
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.nat import NatCluster
+from chanmesh.testing.launcher.polling import RETRY_INTERVAL_S
 from chanmesh.testing.workloads.contradictions import generate_contradiction_changes
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.generate import generate_workload

@@ -24,11 +24,12 @@ from chanmesh.errors import ChanmeshError
 from chanmesh.model.document import Document
 from chanmesh.net.connection import format_address, translate_bind_errors
 from chanmesh.net.descriptors import get_open_file_limit
-from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S, ClusterDriver
+from chanmesh.testing.launcher.driver import ClusterDriver
 from chanmesh.testing.launcher.etcd import reserve_loopback_port, reserve_port
 from chanmesh.testing.launcher.layout import ClusterOptions, choose_process_count, count_cores, plan_processes
 from chanmesh.testing.launcher.local import LOOPBACK_HOST
 from chanmesh.testing.launcher.machine import STOP_GRACE_S, Machine, get_listen_host
+from chanmesh.testing.launcher.polling import RETRY_INTERVAL_S
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.testing.launcher.provisioning import provision_cluster
 
@@ -163,12 +164,10 @@ class FirstHost:
 
             watching = asyncio.create_task(watch_hosts())
             try:
-                async with ClusterDriver(access) as driver, asyncio.TaskGroup() as tasks:
+                async with ClusterDriver(access, documents=documents) as driver, asyncio.TaskGroup() as tasks:
                     supervision = tasks.create_task(raise_first_error())
-                    await machine.start()
+                    await machine.start(saves_documents=False)
                     await driver.wait_until_ready()
-                    await driver.wait_for_requests()
-                    await driver.wait_for_connections()
                     yield driver
                     supervision.cancel()
             except* ChanmeshError as group:
@@ -217,7 +216,7 @@ async def host_runs(group: HostGroup, host_index: int, sources: Sequence[str | N
         with tempfile.TemporaryDirectory(prefix="chanmesh-matrix-") as directory:
             subprocess.run(["tar", "-C", directory, "-xf", "-"], input=archive, check=True)
             machine = SourceMachine(Path(directory), source)
-            starting = asyncio.create_task(machine.start())
+            starting = asyncio.create_task(machine.start(saves_documents=False))
             try:
                 await machine.supervise(asyncio.shield(end))
             finally:

@@ -11,7 +11,8 @@ from benchmarks.matrix.inputs import Inputs, is_region_cell
 from benchmarks.session import Session
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.result import Result
-from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver, retry_request
+from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver
+from chanmesh.testing.launcher.polling import retry_request
 from chanmesh.testing.launcher.report import Report, get_verdict, sum_counters, summarize_distribution
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.network import Workload

@@ -36,7 +36,6 @@ from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.parsing import parse_document
-from chanmesh.testing.held_leader import HeldLeader
 from chanmesh.wire.control import Vote
 from tests.support.fixture_identities import UNCONNECTABLE_ADDRESS, issue_identity
 
@@ -118,16 +117,16 @@ class Recording(contextlib.AsyncExitStack):
         for operator, service in self.host.services.items():
             revision = await service.replace_document(parse_document(self.documents[operator]))
             self.expected["revisions"][operator] = revision
-        await self.wait_for_status(lambda status: len(status.changes) == len(OPERATORS))
-        await client.request_solve("cold")
-        await self.wait_for_status(lambda status: status.epoch == 1)
+        for service in self.host.services.values():
+            await service.read_assignment(revision=1)
+        await self.wait_for_status(lambda status: not status.changes)
         await self.solve_patch("b", {"cells": {"south": {"channels": [5, 6]}}})
         await self.solve_patch("a", {"cells": {"x": {"channels": [4]}}})
         return self
 
     async def start_coordinator(self, address):
         directory, stack = self.directory, self.coordinator_stack
-        options = ReplicaOptions(address, leader_type=HeldLeader, is_nightly_enabled=False)
+        options = ReplicaOptions(address, is_nightly_enabled=False)
         service = serve_coordinator(
             directory, SqliteRegistry(directory.registry_path), options, "127.0.0.1:0"
         )

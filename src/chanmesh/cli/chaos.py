@@ -202,11 +202,8 @@ def record_command(
             if driver.urls.keys() != {document.operator for document in workload.documents}:
                 raise InputError(f"{access_path}: the cluster and the scenario have different operators")
             await driver.wait_until_ready()
-            await driver.wait_for_requests()
-            await driver.wait_for_connections()
+            await driver.read_results()
             await driver.map_concurrently(check_document, workload.documents, "Comparing documents")
-            if (await driver.get_leader_status()).epoch == 0:
-                await driver.solve("cold", [workload.documents[0].operator])
             return await record_history(
                 driver, workload.documents, changes, load, history_path, None, on_progress
             )

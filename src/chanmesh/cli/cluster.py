@@ -60,7 +60,7 @@ def cluster_command() -> None:
 def up_command(
     scenario_path: Path | None, directory: Path, timeout_s: float | None, options: ClusterOptions
 ) -> None:
-    """Start a local cluster for SCENARIO in the background, and wait for its first epoch.
+    """Start a local cluster for SCENARIO in the background, and wait for every operator's first verdict.
 
     Without SCENARIO, start the processes that are not running: of a stopped cluster, or of a bundle from
     `cluster prepare`.
@@ -81,7 +81,7 @@ def up_command(
 
     async def start_cluster(on_progress: ProgressCallback) -> SolveOutcome:
         async with LocalCluster(documents, directory, options, on_progress, is_detached=True) as cluster:
-            return await cluster.supervise(cluster.driver.solve("cold"))
+            return await cluster.supervise(cluster.driver.run_first_night())
 
     outcome = run_with_timeout(start_cluster, timeout_s)
     click.echo(f"The cluster in {directory} is running. Stop it with `chanmesh cluster down`.")
@@ -210,7 +210,7 @@ def drive_command(
     timeout_s: float | None,
     directory: Path,
 ) -> None:
-    """Do what `chanmesh run` does, on the running cluster: solve, apply changes and read every agent."""
+    """Do what `chanmesh run` does, with a cold solve in place of the first night, on the running cluster."""
     check_output_paths([output_path, report_path], [changes_path, directory / ACCESS_FILE])
     access = read_manifest(directory / ACCESS_FILE, Access)
     changes = read_changes(changes_path) if changes_path else []
@@ -221,8 +221,6 @@ def drive_command(
     async def drive_cluster(on_progress: ProgressCallback) -> tuple[list[Result], Report]:
         async with ClusterDriver(access, on_progress) as driver:
             await driver.wait_until_ready()
-            await driver.wait_for_requests()
-            await driver.wait_for_connections()
             return await run_workload(driver, changes)
 
     finish_workload(*run_with_timeout(drive_cluster, timeout_s, changes), output_path, report_path)

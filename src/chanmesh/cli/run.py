@@ -9,6 +9,7 @@ import tempfile
 import textwrap
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from math import inf
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
@@ -30,11 +31,18 @@ from chanmesh.errors import InputError, UndecidedError
 from chanmesh.model.result import Result
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.net.descriptors import raise_open_file_limit
+from chanmesh.testing.first_night import FirstNight
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.processes import measure_usage
 from chanmesh.testing.launcher.progress import ProgressCallback, display_progress
-from chanmesh.testing.launcher.report import Report, get_verdict, run_workload
+from chanmesh.testing.launcher.report import (
+    Report,
+    build_unfinished_report,
+    get_verdict,
+    read_message_counts,
+    run_workload,
+)
 from chanmesh.testing.workloads.files import Change, read_changes, read_scenario, write_results
 
 T = TypeVar("T")
@@ -131,17 +139,22 @@ def check_output_paths(outputs: Sequence[Path | None], inputs: Sequence[Path | N
         used_paths.add(path.resolve())
 
 
+def _write_report(path: Path | None, report: Report) -> None:
+    if path is not None:
+        path.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+
+
 def finish_workload(
     results: list[Result], report: Report, output_path: Path, report_path: Path | None
 ) -> None:
     """Write the files, print a summary and exit with the verdict's code."""
     write_results(output_path, results)
-    if report_path is not None:
-        report_path.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+    _write_report(report_path, report)
     summary = f"Epoch {report['epoch']} is {report['status']} at {len(results)} operators."
     if owners := report["refuted_operators"]:
         summary += f" Refuted revisions left out: {len(owners)} ({textwrap.shorten(', '.join(owners), 200)})."
-    summary += f" Cold solve: {report['solve_s']:.2f} s."
+    if report["solve_s"] is not None:
+        summary += f" First solve: {report['solve_s']:.2f} s."
     if report["change_count"]:
         summary += f" Changes: {report['change_count']}, p99 {report['change_latency_s']['p99']:.2f} s."
     click.echo(summary, err=True)
@@ -185,17 +198,33 @@ def run_command(
     documents = read_scenario(scenario_path)
     changes = read_changes(changes_path, documents) if changes_path else []
 
+    measured: Report = {}
+    night: FirstNight | None = None
+
     async def run_cluster(on_progress: ProgressCallback) -> tuple[list[Result], Report]:
+        nonlocal night
         async with LocalCluster(documents, directory, options, on_progress) as cluster:
-            startup_s = time.monotonic() - launched_at
-            results, report = await cluster.supervise(run_workload(cluster.driver, changes))
-            usages = [*cluster.measure_usage().values(), measure_usage(psutil.Process())]
-        return results, {
-            "startup_s": round(startup_s, 4),
-            **report,
-            "cpu_s": round(sum(usage.cpu_s for usage in usages), 2),
-            "peak_rss_mib": round(sum(usage.peak_rss_mib for usage in usages), 1),
-        }
+            measured["startup_s"] = round(time.monotonic() - launched_at, 4)
+            try:
+                return await cluster.supervise(run_workload(cluster.driver, changes, report_path is not None))
+            except asyncio.CancelledError:
+                measured.update(await read_message_counts(cluster.driver) if report_path else ())
+                raise
+            finally:
+                night = cluster.driver.first_night
+                usages = [*cluster.measure_usage().values(), measure_usage(psutil.Process())]
+                measured["cpu_s"] = round(sum(usage.cpu_s for usage in usages), 2)
+                measured["peak_rss_mib"] = round(sum(usage.peak_rss_mib for usage in usages), 1)
 
     with _open_data_directory(data_directory) as directory:
-        finish_workload(*run_with_timeout(run_cluster, timeout_s, changes), output_path, report_path)
+        try:
+            results, report = run_with_timeout(run_cluster, timeout_s, changes)
+        except UndecidedError:
+            night = night or FirstNight(documents)
+            is_refuted = night.refuted_at < inf and not changes
+            results = night.build_refuted_results() if is_refuted else []
+            report = build_unfinished_report(night, results, len(documents))
+            if not is_refuted:
+                _write_report(report_path, report | measured)
+                raise
+        finish_workload(results, report | measured, output_path, report_path)

@@ -5,11 +5,13 @@ read `solved` before a neighbour is in force, so the neighbours' answers count t
 """
 
 from collections.abc import Iterable, Sequence
-from math import inf
-from typing import NamedTuple
+from math import ceil, inf
+from typing import Any, NamedTuple
 
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.result import Result
+
+PERCENTILES = {"p50": 0.5, "p99": 0.99, "max": 1.0}
 
 
 class _Answer(NamedTuple):
@@ -19,6 +21,10 @@ class _Answer(NamedTuple):
 
 
 _NO_ANSWER = _Answer(inf, 1 << 63, frozenset())
+
+
+def _round_time(time_s: float) -> float | None:
+    return round(time_s, 4) if time_s < inf else None
 
 
 def is_final(result: Result) -> bool:
@@ -34,6 +40,14 @@ def list_neighbours(document: Document) -> set[str]:
 class FirstNight:
     def __init__(self, documents: Iterable[Document]) -> None:
         self._documents = {document.operator: document for document in documents}
+        self.started_at = 0.0
+        """The time of the first save, which the caller sets."""
+        self.answered_at = -inf
+        """When the last operator so far gave its first or its final answer."""
+        self.refuted_at = inf
+        """When the scenario became known to be contradictory. The leader's status may show that first."""
+        self._epoch = 1
+        self._retuned_counts: dict[str, int] = {}
         self._answers: dict[str, list[_Answer]] = {}
         self._refuted_at: dict[str, float] = {}
         self._unfinished: dict[str, frozenset[str] | None] = dict.fromkeys(self._documents)
@@ -47,19 +61,18 @@ class FirstNight:
         unverified = frozenset() if is_refuted else frozenset(result.unverified)
         self._answers.setdefault(operator, []).append(_Answer(time, result.epoch, unverified))
         self._unfinished[operator] = unverified
+        self._epoch = max(self._epoch, result.epoch)
+        self.update_channels((result,))
+        if not unverified or len(self._answers[operator]) == 1:
+            self.answered_at = max(self.answered_at, time)
         if is_refuted:
-            self._refuted_at[operator] = time
+            self._refuted_at[operator], self.refuted_at = time, min(self.refuted_at, time)
         if not unverified:
             del self._unfinished[operator]
 
     @property
     def finished_count(self) -> int:
         return len(self._documents) - len(self._unfinished)
-
-    @property
-    def refuted_at(self) -> float | None:
-        """When the first operator read that its revision is refuted."""
-        return min(self._refuted_at.values(), default=None)
 
     @property
     def is_complete(self) -> bool:
@@ -78,23 +91,43 @@ class FirstNight:
             return answers[0]._replace(time=max(answers[0].time, refuted_at))
         return found
 
-    def compute_times(self) -> dict[str, float]:
-        """Return when each operator had its verdict, which is infinite if it has none yet."""
+    def compute_latencies(self) -> dict[str, float]:
+        """Return each operator's time from the first save to its verdict. Without one, it is infinite."""
         times = {name: self._answers.get(name, [_NO_ANSWER])[0].time for name in self._documents}
         for operator, document in self._documents.items():
             for peer in list_neighbours(document).intersection(self._documents):
                 own, other = self._find_answer(operator, peer), self._find_answer(peer, operator)
                 times[operator] = max(times[operator], own.time, other.time if other.epoch > own.epoch else 0)
                 times[peer] = max(times[peer], other.time, own.time if own.epoch > other.epoch else 0)
-        return times | self._refuted_at
+        return {name: time - self.started_at for name, time in (times | self._refuted_at).items()}
 
-    def count_retuned_cells(self, results: Iterable[Result]) -> int:
-        """Return how many cells with `current` have another channel in `results`."""
-        return sum(
-            self._documents[result.operator].cells[name].current not in (None, channel)
-            for result in results
-            for name, channel in (result.channels or {}).items()
-        )
+    def build_figures(self) -> dict[str, Any]:
+        """Return the report's fields. A percentile that falls on an undecided operator is None."""
+        ordered = sorted(self.compute_latencies().values())
+        decided = [each for each in ordered if each < inf]
+        refutation_s = self.refuted_at - self.started_at
+        solve_s = ordered[-1] if refutation_s == inf else max((refutation_s, *decided[-1:]))
+        ranks = {name: ceil(fraction * len(ordered)) - 1 for name, fraction in PERCENTILES.items()}
+        return {
+            "solve_s": _round_time(solve_s),
+            "solve_latency_s": {name: _round_time(ordered[rank]) for name, rank in ranks.items()},
+            "first_retuned_cells": sum(self._retuned_counts.values()),
+            "refutation_s": _round_time(refutation_s),
+            "undecided_count": len(ordered) - len(decided),
+        }
+
+    def build_refuted_results(self) -> list[Result]:
+        """Return the lines of a contradictory scenario to which no change has been applied."""
+        results = [Result(name, self._epoch, 1, "pending") for name in self._documents]
+        return build_refuted_results(results, self._epoch)
+
+    def update_channels(self, results: Iterable[Result]) -> None:
+        """Count the cells with `current` that have another channel. A cell can move after its own verdict."""
+        for result in results:
+            cells, channels = self._documents[result.operator].cells, result.channels or {}
+            self._retuned_counts[result.operator] = sum(
+                name in cells and cells[name].current not in (None, each) for name, each in channels.items()
+            )
 
 
 def build_refuted_results(results: Sequence[Result], epoch: int) -> list[Result]:

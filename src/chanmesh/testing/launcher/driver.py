@@ -7,54 +7,56 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import cached_property
+from math import inf
 from typing import Literal, Self, TypeVar
 
 import aiohttp
-from msgspec import Struct
+from msgspec import Struct, to_builtins
 
-from chanmesh.client import AgentClient, AgentUnreachableError, RateLimitError
-from chanmesh.coordinator.api.client import CooperativeClient, CoordinatorUnreachableError
+from chanmesh.client import AgentClient
+from chanmesh.coordinator.api.client import CooperativeClient
 from chanmesh.core.leader.status import EpochSummary, LeaderStatus
-from chanmesh.errors import ChanmeshError, EpochUnavailableError, RevisionMismatchError, UndecidedError
+from chanmesh.errors import ChanmeshError, EpochUnavailableError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.net.descriptors import get_open_file_limit
-from chanmesh.testing.first_night import build_refuted_results
+from chanmesh.testing.first_night import FirstNight
 from chanmesh.testing.launcher.layout import ProcessSpec
 from chanmesh.testing.launcher.manifests import Access
-from chanmesh.testing.launcher.polling import Answer, Poll, create_session, join_tasks, poll_agents
+from chanmesh.testing.launcher.polling import (
+    RETRY_INTERVAL_S,
+    TRANSIENT_ERRORS,
+    Answer,
+    Poll,
+    create_session,
+    join_tasks,
+    poll_agents,
+    retry_request,
+    save_first_revision,
+)
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.testing.workloads.files import Change
 
 T = TypeVar("T")
 Item = TypeVar("Item")
 
-RETRY_INTERVAL_S = 0.2
 STATUS_INTERVAL_S = 0.5
-CHANGE_DELAY_S = 0.000_1
-"""Each change that a status lists adds this to the interval. Before the first epoch, every member has one."""
+CHANGE_DELAY_S = 0.000_05
+"""Each change that a status lists adds this to the interval. In a first night, every member has one."""
 PROBE_TIMEOUT_S = 10.0
 MAX_CONCURRENT_REQUESTS = 1000
 BARRIER_PROCESS_COUNT = 100
 _UNLABELLED_SAMPLE = re.compile(r"^(\w+) (\S+)$", re.MULTILINE)
 """prometheus_client's parser takes milliseconds per response, which is too slow for 20,000 processes."""
-_TRANSIENT_ERRORS = (
-    AgentUnreachableError,
-    CoordinatorUnreachableError,
-    RateLimitError,
-    UndecidedError,
-    aiohttp.ClientError,
-    TimeoutError,
-)
 
 
 class SolveOutcome(Struct, frozen=True):
     results: list[Result]
     """Each polled agent's answer for the solve's epoch."""
     latencies_s: list[float]
-    """From the solve request until each of those answers."""
+    """From the start until each of those answers. In a contradictory scenario, until that was known."""
     started_at: float
-    """`time.monotonic()` at the solve request."""
+    """`time.monotonic()` at the solve request, or at the first save."""
 
     @property
     def duration_s(self) -> float:
@@ -70,19 +72,20 @@ class ChangeOutcome(Struct, frozen=True):
     """From the scheduled time until `result`."""
 
 
-async def retry_request(send_request: Callable[[], Awaitable[T]]) -> T:
-    """Repeat an idempotent request until it is answered. The caller sets the timeout."""
-    while True:
-        with contextlib.suppress(*_TRANSIENT_ERRORS):
-            return await send_request()
-        await asyncio.sleep(RETRY_INTERVAL_S)
-
-
 class ClusterDriver:
     """Methods wait through crashes and partitions without limit: wrap them in `asyncio.timeout`."""
 
-    def __init__(self, access: Access, on_progress: ProgressCallback = ignore_progress) -> None:
+    def __init__(
+        self,
+        access: Access,
+        on_progress: ProgressCallback = ignore_progress,
+        documents: Sequence[Document] = (),
+    ) -> None:
+        """The first `solve` saves `documents`."""
         self.access = access
+        self.unsaved_documents = documents
+        self.first_night: FirstNight | None = None
+        """Follows the agents' answers from the first save on."""
         self.agent_processes = [process for process in access.processes if process.role == "agent"]
         self.coordinators = [process for process in access.processes if process.role == "coordinator"]
         self.urls = {
@@ -138,7 +141,7 @@ class ClusterDriver:
             ):
                 await response.read()
                 return response.status == 200
-        except _TRANSIENT_ERRORS:
+        except TRANSIENT_ERRORS:
             return False
 
     async def wait_until_ready(self, processes: Sequence[ProcessSpec] | None = None) -> None:
@@ -152,22 +155,11 @@ class ClusterDriver:
         """Save each document as revision 1, unless its agent already has one."""
 
         async def load_document(document: Document) -> None:
-            client = self.get_agent_client(document.operator)
-            with contextlib.suppress(RevisionMismatchError):
-                await retry_request(lambda: client.replace_document(document, if_match=0))
+            await save_first_revision(self.get_agent_client(document.operator), document)
 
         # Sorting by name interleaves the processes, which then work in parallel.
         documents = sorted(documents, key=lambda document: document.operator)
         await self.map_concurrently(load_document, documents, "Saving documents")
-
-    async def wait_for_requests(self) -> None:
-        """Before the first epoch: wait until every agent has asked the leader for one."""
-        while True:
-            status = await self.get_leader_status()
-            self._on_progress("Registering", len(status.changes), len(self.urls))
-            if len(status.changes) >= len(self.urls) or status.epoch or status.attempts:
-                return
-            await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def wait_for_connections(self) -> None:
         """Wait until every process has a connection to each process that hosts a neighbour."""
@@ -183,17 +175,79 @@ class ClusterDriver:
             self._on_progress("Connecting neighbours", process_count - len(remaining), process_count)
             await asyncio.sleep(RETRY_INTERVAL_S if remaining else 0)
 
+    async def run_first_night(
+        self, on_start: Callable[[], object] | None = None, quiet_s: float = 0.0
+    ) -> SolveOutcome:
+        """Save every first revision, and time each agent's verdict from the first save.
+
+        Every agent is long-polled beforehand. Once the scenario is known to be contradictory, the wait for
+        the agents' own verdicts ends when none has arrived for `quiet_s`.
+        """
+        documents, self.unsaved_documents = self.unsaved_documents, ()
+        night, tokens = FirstNight(documents), self.access.operator_tokens
+        # A large document takes the longest, and the names interleave the processes.
+        ordered = sorted(documents, key=lambda each: (-len(each.cells).bit_length(), each.operator))
+        polls = [
+            Poll(self.urls[name := each.operator], name, tokens[name], None, to_builtins(each))
+            for each in ordered
+        ]
+        are_polls_sent, may_save, is_complete = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+        def record_answer(answer: Answer) -> None:
+            night.add_answer(answer.result, answer.received_at)
+            self._on_progress("First night: verdicts", night.finished_count, len(polls))
+            if night.is_complete:
+                is_complete.set()
+
+        async def wait_for_verdicts() -> None:
+            await are_polls_sent.wait()
+            await self._drain_reads(set(self.urls))
+            self.first_night, night.started_at = night, time.monotonic()
+            may_save.set()
+            if on_start is not None:
+                on_start()
+            self._on_progress("First night: verdicts", 0, len(polls))
+            while not is_complete.is_set():
+                interval_s = RETRY_INTERVAL_S + CHANGE_DELAY_S * (len(polls) - night.finished_count)
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(is_complete.wait(), interval_s)
+                is_unknown = night.refuted_at == inf and not is_complete.is_set()
+                if is_unknown and (await self.get_leader_status()).has_contradiction:
+                    night.refuted_at = min(night.refuted_at, time.monotonic())
+                if time.monotonic() >= max(night.refuted_at, night.answered_at) + quiet_s:
+                    return
+
+        polling = asyncio.create_task(poll_agents(polls, are_polls_sent.set, record_answer, may_save))
+        waiting = asyncio.create_task(wait_for_verdicts())
+        try:
+            for task in (await asyncio.wait([polling, waiting], return_when=asyncio.FIRST_COMPLETED))[0]:
+                task.result()
+        finally:
+            polling.cancel()
+            waiting.cancel()
+            await asyncio.gather(polling, waiting, return_exceptions=True)
+        if night.refuted_at < inf:
+            results = night.build_refuted_results()
+            return SolveOutcome(
+                results, [night.refuted_at - night.started_at] * len(results), night.started_at
+            )
+        results, latencies_s = await self.read_results(), night.compute_latencies()
+        night.update_channels(results)
+        return SolveOutcome(results, [latencies_s[each.operator] for each in results], night.started_at)
+
     async def solve(
         self,
         kind: Literal["cold", "nightly"],
         operators: Sequence[str] | None = None,
         on_start: Callable[[], object] | None = None,
     ) -> SolveOutcome:
-        """Request a solve, and time each agent's report of it.
+        """Request a solve, and time each agent's report of it. Without saved documents, run the first night.
 
         Every agent is long-polled beforehand, so that the time includes no request of the measurement. An
         agent that answers with the epoch of a change is read again, and its time includes that request.
         """
+        if self.unsaved_documents:
+            return await self.run_first_night(on_start)
         operators = list(self.urls) if operators is None else operators
         initial = await self.get_leader_status()
         epoch = initial.epoch
@@ -204,8 +258,7 @@ class ClusterDriver:
 
         def record_answer(answer: Answer) -> None:
             answers.append(answer)
-            # After a refuted first solve, the last answer would wait for all members to join one by one.
-            if initial.verdict is None or len(answers) == len(polls):
+            if len(answers) == len(polls):
                 is_decided.set()
 
         async def request_solve() -> EpochSummary:
@@ -231,9 +284,6 @@ class ClusterDriver:
                     await asyncio.sleep(RETRY_INTERVAL_S)
                 await asyncio.wait([polling], timeout=STATUS_INTERVAL_S)
 
-        async def read_latest(operator: str) -> Result:
-            return await retry_request(self.get_agent_client(operator).get_assignment)
-
         async def read_solve_epoch(answer: Answer) -> Answer:
             if answer.result.epoch == solve_epoch:
                 return answer
@@ -247,22 +297,14 @@ class ClusterDriver:
         try:
             for task in (await asyncio.wait([polling, solving], return_when=asyncio.FIRST_COMPLETED))[0]:
                 task.result()
-            if (summary := await solving).verdict != "unsatisfiable":
-                await polling
+            solve_epoch = (await solving).epoch
+            await polling
         finally:
             polling.cancel()
             solving.cancel()
             await asyncio.gather(polling, solving, return_exceptions=True)
-        solve_epoch, duration_s = summary.epoch, time.monotonic() - started_at
-        if summary.verdict == "unsatisfiable":
-            results = build_refuted_results(await self.map_concurrently(read_latest, operators), solve_epoch)
-            return SolveOutcome(results, [duration_s] * len(results), started_at)
-        if epoch == 0 and any(answer.result.epoch > solve_epoch for answer in answers):
-            # The first solve went on without a member, which has joined since.
-            results = await self.read_results(operators)
-        else:
-            answers = await self.map_concurrently(read_solve_epoch, answers)
-            results = [answer.result for answer in answers]
+        answers = await self.map_concurrently(read_solve_epoch, answers)
+        results = [answer.result for answer in answers]
         self._on_progress("Solving: votes", len(polls), len(polls))
         latencies_s = [answer.received_at - started_at for answer in answers]
         return SolveOutcome(results, latencies_s, started_at)

@@ -19,7 +19,7 @@ LOOPBACK_HOST = "127.0.0.1"
 
 
 class LocalCluster(Machine):
-    """Provisions a cluster in the empty `directory`. No epoch is decided before the first `solve`.
+    """Provisions a cluster in the empty `directory`. The first `solve` saves the documents.
 
         async with LocalCluster(documents, directory) as cluster:
             solve = await cluster.driver.solve("cold")
@@ -58,14 +58,12 @@ class LocalCluster(Machine):
         self.access = provision_cluster(
             documents, processes, options, directory, lambda _: directory, on_progress
         )
-        self.driver = ClusterDriver(self.access, on_progress)
+        self.driver = ClusterDriver(self.access, on_progress, documents)
         super().__init__(directory, is_detached)
 
     async def __aenter__(self) -> Self:
         try:
-            await self.start(self._on_progress)
-            await self.supervise(self.driver.wait_for_requests())
-            await self.supervise(self.driver.wait_for_connections())
+            await self.start(self._on_progress, saves_documents=False)
         except BaseException as error:
             await self.__aexit__(type(error))
             raise

@@ -95,7 +95,7 @@ class Machine:
         if process.role == "coordinator":
             if replica_port := self.get_replica_port(process):
                 command += [f"--replica-port={replica_port}"]
-            command += ["--hold", "--no-nightly", *(f"--etcd={member.client_url}" for member in members)]
+            command += ["--no-nightly", *(f"--etcd={member.client_url}" for member in members)]
             return command + ([f"--etcd-tls-dir={directory / ETCD_TLS_DIRECTORY}"] if members else [])
         conditions = dataclasses.asdict(options.conditions)
         command += [f"--{field.replace('_', '-')}={value}" for field, value in conditions.items() if value]
@@ -134,8 +134,15 @@ class Machine:
     def measure_usage(self) -> dict[str, ResourceUsage]:
         return self.table.measure_usage(self.processes)
 
-    async def start(self, on_progress: ProgressCallback = ignore_progress) -> None:
-        """Start what is not running, and wait until every agent is connected and has saved its document."""
+    async def start(
+        self, on_progress: ProgressCallback = ignore_progress, saves_documents: bool = True
+    ) -> None:
+        """Start what is not running, and wait until every agent is connected and has saved its document.
+
+        Without `saves_documents`, the bundle's documents are deleted, because a driver saves them.
+        """
+        if not saves_documents:
+            (self.directory / DOCUMENTS_FILE).unlink(missing_ok=True)
         for role in ("etcd", "coordinator", "agent"):
             for name in self.list_names(role):
                 if not self.is_running(name):

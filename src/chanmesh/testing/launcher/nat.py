@@ -8,8 +8,8 @@ from collections.abc import Sequence
 from functools import cached_property
 
 from chanmesh.control_client.enrolment import Token, join_cooperative
-from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S, retry_request
 from chanmesh.testing.launcher.local import LOOPBACK_HOST, LocalCluster
+from chanmesh.testing.launcher.polling import RETRY_INTERVAL_S, retry_request
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
 
 
@@ -42,12 +42,14 @@ class NatCluster(LocalCluster):
             command.append(f"--advertise={LOOPBACK_HOST}:{self._silent_port}")
         return command
 
-    async def start(self, on_progress: ProgressCallback = ignore_progress) -> None:
+    async def start(
+        self, on_progress: ProgressCallback = ignore_progress, saves_documents: bool = True
+    ) -> None:
         if self.relay_names:
             for name in (*self.list_names("etcd"), *self.list_names("coordinator")):
                 self.start_process(name)
             await self.supervise(self._start_relays())
-        await super().start(on_progress)
+        await super().start(on_progress, saves_documents)
 
     async def _start_relays(self) -> None:
         client = self.driver.get_cooperative_client()

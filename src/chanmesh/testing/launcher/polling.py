@@ -1,4 +1,4 @@
-"""Long-polls every agent at once and records when each one answers.
+"""Long-polls every agent at once, saves their first documents, and records when each one answers.
 
 One client process handles about 5,000 responses a second and has a limit on open files, so a large poll is
 split over worker processes, which run this module. A worker exits when its standard input closes.
@@ -6,25 +6,46 @@ split over worker processes, which run this module. A worker exits when its stan
 
 import asyncio
 import contextlib
+import gc
 import math
 import os
 import sys
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from functools import partial
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 import uvloop
 
-from chanmesh.client import AgentClient
-from chanmesh.errors import ChanmeshError
+from chanmesh.client import POLL_TIMEOUT_S, AgentClient, AgentUnreachableError, RateLimitError
+from chanmesh.coordinator.api.client import CoordinatorUnreachableError
+from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
 from chanmesh.limits import MAX_DOCUMENT_BYTES
+from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.net.descriptors import get_open_file_limit, raise_open_file_limit
+from chanmesh.testing.first_night import is_final
 from chanmesh.testing.launcher.layout import RESERVED_DESCRIPTOR_COUNT, count_cores
 
+T = TypeVar("T")
+
 POLLS_PER_WORKER = 1000
+SAVES_PER_WORKER = 32
+"""The requests that each worker keeps in flight."""
+READS_PER_SECOND = 80
+"""For each worker, of the agents that are in force with deferred links."""
+RETRY_INTERVAL_S = 0.2
+TRANSIENT_ERRORS = (
+    AgentUnreachableError,
+    CoordinatorUnreachableError,
+    RateLimitError,
+    UndecidedError,
+    aiohttp.ClientError,
+    TimeoutError,
+)
 
 
 class Poll(msgspec.Struct, frozen=True, array_like=True):
@@ -33,12 +54,28 @@ class Poll(msgspec.Struct, frozen=True, array_like=True):
     token: str
     after: int | None
     """None reads the latest epoch, and waits only while the answer is pending."""
+    document: dict[str, Any] | None = None
+    """A first revision to save. Every answer is then reported, until one is final."""
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True):
     result: Result
     received_at: float
     """`time.monotonic()`, which all processes of a machine share."""
+
+
+async def retry_request(send_request: Callable[[], Awaitable[T]]) -> T:
+    """Repeat an idempotent request until it is answered. The caller sets the timeout."""
+    while True:
+        with contextlib.suppress(*TRANSIENT_ERRORS):
+            return await send_request()
+        await asyncio.sleep(RETRY_INTERVAL_S)
+
+
+async def save_first_revision(client: AgentClient, document: Document | Mapping[str, object]) -> None:
+    """Save `document` as revision 1, unless the agent already has one."""
+    with contextlib.suppress(RevisionMismatchError):
+        await retry_request(lambda: client.replace_document(document, if_match=0))
 
 
 def create_session(
@@ -51,19 +88,26 @@ def create_session(
 
 
 async def poll_agents(
-    polls: Sequence[Poll], on_sent: Callable[[], None], on_answer: Callable[[Answer], None]
+    polls: Sequence[Poll],
+    on_sent: Callable[[], None],
+    on_answer: Callable[[Answer], None],
+    may_save: asyncio.Event | None = None,
 ) -> None:
-    """Wait until every poll is answered. `on_sent` is called once, when every request has been sent."""
+    """Wait until every poll is answered. `on_sent` is called once, when every request has been sent.
+
+    The documents are saved in the order of `polls`, once `may_save` is set.
+    """
+    may_save = may_save or asyncio.Event()
     capacity = max(get_open_file_limit() - RESERVED_DESCRIPTOR_COUNT, 2) // 2
     worker_count = max(
         min(math.ceil(len(polls) / POLLS_PER_WORKER), count_cores()), math.ceil(len(polls) / capacity)
     )
     if worker_count <= 1:
-        await _poll_in_process(polls, on_sent, on_answer)
+        await _poll_in_process(polls, on_sent, on_answer, may_save)
         return
     count_worker = _create_countdown(worker_count, on_sent)
     tasks = [
-        asyncio.create_task(_poll_in_worker(polls[index::worker_count], count_worker, on_answer))
+        asyncio.create_task(_poll_in_worker(polls[index::worker_count], count_worker, on_answer, may_save))
         for index in range(worker_count)
     ]
     await join_tasks(tasks)
@@ -89,8 +133,28 @@ def _create_countdown(count: int, on_zero: Callable[[], None]) -> Callable[[], N
     return decrement_count
 
 
+async def _follow_first_revision(
+    client: AgentClient, on_answer: Callable[[Answer], None], following: set[str]
+) -> None:
+    """A long poll would return at every epoch, so the agents in `following` share a rate of plain reads."""
+    request = partial(client.get_assignment, revision=1, timeout_s=POLL_TIMEOUT_S)
+    while True:
+        if (result := await retry_request(request)).status == "pending":
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            continue
+        on_answer(Answer(result, time.monotonic()))
+        if is_final(result):
+            following.discard(client.operator)
+            return
+        following.add(client.operator)
+        await asyncio.sleep(max(RETRY_INTERVAL_S, len(following) / READS_PER_SECOND))
+
+
 async def _poll_in_process(
-    polls: Sequence[Poll], on_sent: Callable[[], None], on_answer: Callable[[Answer], None]
+    polls: Sequence[Poll],
+    on_sent: Callable[[], None],
+    on_answer: Callable[[Answer], None],
+    may_save: asyncio.Event,
 ) -> None:
     count_request = _create_countdown(len(polls), on_sent)
 
@@ -99,17 +163,33 @@ async def _poll_in_process(
 
     async def run_poll(poll: Poll) -> None:
         client = AgentClient(poll.url, poll.operator, poll.token, session)
-        result = await client.wait_for_assignment(after=poll.after)
-        on_answer(Answer(result, time.monotonic()))
+        if poll.document is not None:
+            await _follow_first_revision(client, on_answer, following)
+        else:
+            on_answer(Answer(await client.wait_for_assignment(after=poll.after), time.monotonic()))
 
+    async def save_documents(queue: Iterator[Poll]) -> None:
+        await may_save.wait()
+        for poll in queue:
+            client = AgentClient(poll.url, poll.operator, poll.token, session)
+            await save_first_revision(client, poll.document or {})
+
+    following: set[str] = set()
+    unsaved = [poll for poll in polls if poll.document is not None]
+    queues = [iter(unsaved)] * min(SAVES_PER_WORKER, len(unsaved))
     trace_config = aiohttp.TraceConfig()
     trace_config.on_request_headers_sent.append(record_request)
     async with create_session(trace_config) as session:
-        await join_tasks([asyncio.create_task(run_poll(poll)) for poll in polls])
+        await join_tasks(
+            list(map(asyncio.create_task, (*map(run_poll, polls), *map(save_documents, queues))))
+        )
 
 
 async def _poll_in_worker(
-    polls: Sequence[Poll], on_sent: Callable[[], None], on_answer: Callable[[Answer], None]
+    polls: Sequence[Poll],
+    on_sent: Callable[[], None],
+    on_answer: Callable[[Answer], None],
+    may_save: asyncio.Event,
 ) -> None:
     worker = await asyncio.create_subprocess_exec(
         *(sys.executable, "-m", "chanmesh.testing.launcher.polling"),
@@ -119,9 +199,15 @@ async def _poll_in_worker(
         start_new_session=True,
     )
     assert worker.stdin is not None and worker.stdout is not None
-    decoder = msgspec.json.Decoder(Answer | None)
+    decoder, stdin = msgspec.json.Decoder(Answer | None), worker.stdin
+
+    async def forward_start() -> None:
+        await may_save.wait()
+        stdin.write(b"\n")
+
+    stdin.write(msgspec.json.encode(polls) + b"\n")
+    forwarding = asyncio.create_task(forward_start())
     try:
-        worker.stdin.write(msgspec.json.encode(polls) + b"\n")
         async for line in worker.stdout:
             if (answer := decoder.decode(line)) is None:
                 on_sent()
@@ -130,25 +216,36 @@ async def _poll_in_worker(
         if exit_code := await worker.wait():
             raise ChanmeshError(f"a polling worker exited with code {exit_code}")
     finally:
+        forwarding.cancel()
         with contextlib.suppress(ProcessLookupError):
             worker.kill()
         await worker.wait()
 
 
-def _exit_with_parent() -> None:
-    os.read(sys.stdin.fileno(), 1)
-    os._exit(1)
+async def _run_worker(polls: Sequence[Poll]) -> None:
+    """A further line on standard input starts the saves."""
+    loop, may_save = asyncio.get_running_loop(), asyncio.Event()
 
-
-def main() -> None:
     def write_line(answer: Answer | None = None) -> None:
         sys.stdout.buffer.write(msgspec.json.encode(answer) + b"\n")
         sys.stdout.buffer.flush()
 
+    def follow_parent() -> None:
+        while os.read(sys.stdin.fileno(), 1):
+            loop.call_soon_threadsafe(may_save.set)
+        os._exit(1)
+
+    threading.Thread(target=follow_parent, daemon=True).start()
+    await _poll_in_process(polls, write_line, write_line, may_save)
+
+
+def main() -> None:
     raise_open_file_limit()
+    gc.disable()  # A collection would traverse the documents, and its pause would count as latency.
     polls = msgspec.json.decode(sys.stdin.buffer.readline(), type=list[Poll])
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
-    uvloop.run(_poll_in_process(polls, write_line, write_line))
+    gc.freeze()
+    gc.enable()
+    uvloop.run(_run_worker(polls))
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
-"""Runs a cold solve and a change stream on a started cluster, and summarizes the measurements."""
+"""Runs a first night and a change stream on a started cluster, and summarizes the measurements."""
 
+import asyncio
+import contextlib
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
@@ -7,12 +9,16 @@ from typing import Any
 
 from chanmesh.errors import ExitCode
 from chanmesh.model.result import Result
-from chanmesh.testing.first_night import build_refuted_results
+from chanmesh.testing.first_night import PERCENTILES, FirstNight, build_refuted_results
 from chanmesh.testing.launcher.driver import ClusterDriver
 from chanmesh.testing.workloads.files import Change
 
 Report = dict[str, Any]
 
+VERDICT_QUIET_S = 30.0
+"""In a contradictory scenario, a report waits this long for each further agent's own verdict."""
+UNFINISHED_READ_TIMEOUT_S = 3.0
+_MESSAGE_COUNTS = ("message_count", "nogood_count")
 _HOST_PREFIX = "chanmesh_host_"
 
 
@@ -21,7 +27,7 @@ def summarize_distribution(values: Iterable[float]) -> dict[str, float | None]:
     ordered = sorted(values)
     return {
         name: round(ordered[math.ceil(fraction * len(ordered)) - 1], 4) if ordered else None
-        for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1.0))
+        for name, fraction in PERCENTILES.items()
     }
 
 
@@ -47,14 +53,58 @@ def get_verdict(results: Sequence[Result]) -> tuple[str, ExitCode]:
     return ("solved", ExitCode.DONE) if statuses == {"solved"} else ("pending", ExitCode.UNDECIDED)
 
 
-async def run_workload(driver: ClusterDriver, changes: Sequence[Change]) -> tuple[list[Result], Report]:
-    """Solve from no values, apply `changes`, and return every agent's answer for the last epoch."""
+async def read_message_counts(driver: ClusterDriver) -> Report:
+    """Return the counts of an unfinished run, which are None if a process does not answer in time."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(UNFINISHED_READ_TIMEOUT_S):
+            counters = sum_counters(await driver.read_metrics())
+            return {name: counters[name] for name in _MESSAGE_COUNTS} | {"counters": dict(counters)}
+    return dict.fromkeys(_MESSAGE_COUNTS)
+
+
+def build_unfinished_report(night: FirstNight, results: Sequence[Result], operator_count: int) -> Report:
+    """Return the report after a timeout. `results` are empty unless the scenario is contradictory."""
+    return {
+        "status": "unsatisfiable" if results else "undecided",
+        "epoch": results[0].epoch if results else None,
+        "refuted_operators": [],
+        "operator_count": operator_count,
+        **night.build_figures(),
+        "change_latency_s": summarize_distribution(()),
+        **dict.fromkeys(("startup_s", "change_count", "retuned_cells", *_MESSAGE_COUNTS)),
+    }
+
+
+async def _solve_first(driver: ClusterDriver, quiet_s: float) -> tuple[list[Result], Report]:
+    """Run the first night. If the agents have their documents already, time a cold solve in its place."""
+    if driver.unsaved_documents:
+        results = (await driver.run_first_night(quiet_s=quiet_s)).results
+        assert driver.first_night is not None
+        return results, driver.first_night.build_figures()
+    results, latencies_s = await driver.read_results(), []
+    if any(each.revision == 1 and (each.status == "unsatisfiable" or each.held) for each in results):
+        results = build_refuted_results(results, results[0].epoch)
+    else:
+        solve = await driver.solve("cold")
+        results, latencies_s = solve.results, solve.latencies_s
+    latency_s = summarize_distribution(latencies_s)
+    return results, {"solve_s": latency_s["max"], "solve_latency_s": latency_s, "undecided_count": 0}
+
+
+async def run_workload(
+    driver: ClusterDriver, changes: Sequence[Change], needs_all_verdicts: bool = True
+) -> tuple[list[Result], Report]:
+    """Run the first night, apply `changes`, and return every agent's answer for the last epoch.
+
+    Without `needs_all_verdicts` and `changes`, a contradictory scenario ends as soon as that is known.
+    """
     initial_counters = sum_counters(await driver.read_metrics())
-    solve = await driver.solve("cold")
+    results, figures = await _solve_first(driver, VERDICT_QUIET_S if needs_all_verdicts or changes else 0.0)
+    is_refuted = get_verdict(results)[0] == "unsatisfiable"
     solve_counters = sum_counters(await driver.read_metrics())
     outcomes = await driver.apply_changes(changes)
-    is_refuted = get_verdict(solve.results)[0] == "unsatisfiable"
-    results = solve.results if is_refuted and not changes else await driver.read_results()
+    if changes:
+        results = await driver.read_results()
     if is_refuted and results[0].refuted_count:
         results = build_refuted_results(results, results[0].epoch)
     counters = sum_counters(await driver.read_metrics())
@@ -69,8 +119,7 @@ async def run_workload(driver: ClusterDriver, changes: Sequence[Change]) -> tupl
         ],
         "operator_count": len(results),
         "process_count": len(driver.agent_processes),
-        "solve_s": round(solve.duration_s, 4),
-        "solve_latency_s": summarize_distribution(solve.latencies_s),
+        **figures,
         "change_count": len(outcomes),
         "change_latency_s": summarize_distribution(outcome.latency_s for outcome in outcomes),
         "retuned_cells": counters["retuned_cell_count"] - solve_counters["retuned_cell_count"],

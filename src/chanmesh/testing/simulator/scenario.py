@@ -6,7 +6,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from math import ceil, inf
+from math import ceil
 from random import Random
 from time import process_time
 from typing import Any, NamedTuple
@@ -113,6 +113,7 @@ class ScenarioRun:
     def save_documents(self) -> FirstNight:
         """Save every first revision now. The returned object follows the agents' answers."""
         night = self.first_night = FirstNight(self.documents.values())
+        night.started_at = self.scheduler.now
         for operator, document in self.documents.items():
             driver = self.cluster.agents[operator]
             driver.save_document(document)
@@ -134,23 +135,18 @@ class ScenarioRun:
 
     def run_first_night(self) -> bool:
         """Save every first revision, and wait until each has a verdict or they are known to contradict."""
-        self.phase, started_at = "first night", self.scheduler.now
-        night = self.save_documents()
+        self.phase, night = "first night", self.save_documents()
 
         def is_decided() -> bool:
             self.is_refuted = self.cluster.leader.leader.has_contradiction
             return self.is_refuted or night.is_complete
 
         has_ended = self._run_until(is_decided, self.options.timeout_s)
-        latencies_s = [time - started_at for time in night.compute_times().values() if time < inf]
-        self._figures |= {
-            "solve_s": round(self.scheduler.now - started_at, 3) if has_ended else None,
-            "solve_latency_s": summarize_latencies(latencies_s),
-            "undecided_count": len(self.documents) - len(latencies_s),
-        }
+        if self.is_refuted:
+            night.refuted_at = self.scheduler.now
         if has_ended and not self.is_refuted:
-            results = (driver.agent.get_result() for driver in self.cluster.agents.values())
-            self._figures["first_retuned_cells"] = night.count_retuned_cells(results)
+            night.update_channels(driver.agent.get_result() for driver in self.cluster.agents.values())
+        self._figures |= night.build_figures()
         self._first_retuned_count = sum(
             driver.agent.counters["retuned_cell_count"] for driver in self.cluster.agents.values()
         )

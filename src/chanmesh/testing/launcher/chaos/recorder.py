@@ -37,7 +37,7 @@ from chanmesh.testing.history.format import (
     Withdrawal,
     Write,
 )
-from chanmesh.testing.launcher.driver import retry_request
+from chanmesh.testing.launcher.polling import retry_request
 from chanmesh.testing.stored_results import StoredResults
 from chanmesh.testing.workloads.files import Change
 

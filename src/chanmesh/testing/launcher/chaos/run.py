@@ -22,9 +22,9 @@ from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
 from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults, plan_losses
 from chanmesh.testing.launcher.chaos.radios import RadioLoad
 from chanmesh.testing.launcher.chaos.recorder import Recorder
-from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S, ClusterDriver, retry_request
+from chanmesh.testing.launcher.driver import ClusterDriver
 from chanmesh.testing.launcher.layout import ClusterOptions
-from chanmesh.testing.launcher.polling import join_tasks
+from chanmesh.testing.launcher.polling import RETRY_INTERVAL_S, join_tasks, retry_request
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.network import Workload
@@ -189,7 +189,7 @@ async def run_chaos(
     async with ChaosCluster(
         documents, directory, cluster_options, on_progress, dedicated_groups=groups
     ) as cluster:
-        await cluster.supervise(cluster.driver.solve("cold", hubs))
+        await cluster.supervise(cluster.driver.run_first_night())
         timings = await cluster.supervise(
             record_history(
                 cluster.driver,
