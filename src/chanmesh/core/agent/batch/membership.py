@@ -30,6 +30,11 @@ from chanmesh.wire.control import (
 )
 from chanmesh.wire.peer import AttemptKind
 
+IDLE_TIMEOUT_S = 300.0
+"""A member leaves if the search has been idle at its agent for this long, although it goes on elsewhere."""
+MAX_FAILURE_COUNT = 8
+FAILING_TIMEOUT_S = 30.0
+"""Replaces `IDLE_TIMEOUT_S` after `MAX_FAILURE_COUNT` completions in a row have failed."""
 _RETRY_BACKOFF = Backoff(0.25, 8.0)
 
 
@@ -140,7 +145,8 @@ class BatchMembership:
         is_early = now < self._joined_at + context.options.peer_timeout_s
         has_peers = online or (is_early and Presence.JOINING in map(presence.get, in_force.deferred))
         active_at = max(self._completed_at, -inf if search is None else search.active_at)
-        if not has_peers or now >= active_at + context.options.batch_idle_timeout_s:
+        timeout_s = FAILING_TIMEOUT_S if self._failure_count >= MAX_FAILURE_COUNT else IDLE_TIMEOUT_S
+        if not has_peers or now >= active_at + timeout_s:
             self._declined = context.revisions.saved
             return inf
         if self._completion_number not in self._attempts.open and now >= self._retry_at:

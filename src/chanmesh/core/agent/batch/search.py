@@ -53,7 +53,13 @@ class BatchSearch(BatchState):
         previous, self._committed_values = self._committed_values, committed.header.values
         if not self._is_voting:
             peers = {peer: None for peer in peers if peer not in links or not links[peer].is_full}
-            if is_state_changed and self._run is not None and self._has_same_document():
+            if is_state_changed and committed.is_in_force:
+                self.revision = self._select_revision()
+            if (
+                is_state_changed
+                and self._run
+                and committed.get_index(self.revision).document == self.index.document
+            ):
                 moved = () if has_joined else self._committed_values.items() - previous.items()
                 is_state_changed = not self.candidate.items() >= set(moved)
             if not (peers or is_state_changed):
@@ -66,14 +72,11 @@ class BatchSearch(BatchState):
         is_new = link is not None and link.has_received_frame and link.base is None
         return is_new and peer in self._context.committed.links
 
-    def _has_same_document(self) -> bool:
-        committed = self._context.committed
-        is_ahead = self.is_member and self.revision.is_newer_than(committed.header.in_force)
-        revision = self.revision if is_ahead else committed.header.in_force
-        if committed.get_index(revision).document != self.index.document:
-            return False
-        self.revision = revision
-        return True
+    def _select_revision(self) -> Revision:
+        """A member adds the links that its checkpoint has deferred, which may have had a later revision."""
+        in_force = self._context.committed.header.in_force
+        added = set(in_force.deferred).difference(self.revision.deferred) if self.is_member else ()
+        return in_force.include_peers(added)
 
     def leave_batch(self, now: float) -> None:
         """Go on at the revision in force."""

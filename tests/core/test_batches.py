@@ -1,0 +1,253 @@
+"""Many first revisions join in one search, and whatever is wrong with one delays only those that need it."""
+
+import pytest
+
+from chanmesh.wire.control import BatchPhase, Update, Vote
+from chanmesh.wire.peer import Frame
+from tests.support.batches import (
+    collect_statuses,
+    create_country,
+    create_rural,
+    get_result,
+    list_rural_names,
+    stall_searches,
+    start_first_night,
+    wait_until_solved,
+)
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+
+RURAL = list_rural_names()
+LATER = [f"n{index}" for index in range(10)]
+
+
+def list_attempt_kinds(cooperative):
+    return sorted(each.kind for each in cooperative.get_leader_status().attempts)
+
+
+def wait_for_phase(cooperative, phase):
+    def has_phase():
+        return any(each.batch and each.batch.phase is phase for each in cooperative.list_messages(Update)[-3:])
+
+    assert cooperative.run_until(has_phase, 20)
+
+
+def test_first_revisions_commit_in_one_epoch_with_one_vote_each():
+    cooperative = start_first_night(create_country("12"))
+    assert wait_until_solved(cooperative, cooperative.agents, 3)
+    assert [each.initiator_count for each in cooperative.get_leader_status().history] == [17]
+    assert cooperative.sum_counters()["vote_count"] == 17
+    cooperative.check_promises()
+
+
+def test_lone_joiner_starts_its_own_attempt_at_once():
+    cooperative = Cooperative(*create_country(later_names=["n"]))
+    cooperative.cluster.add_agent("n")
+    cooperative.run_for(1)
+    cooperative.clients.save_document(create_rural("n"))
+    assert cooperative.wait_for_commit("n", 0.06)
+    assert cooperative.sum_counters()["batch_count"] == 1
+
+
+def start_second_wave(documents, interval_s=0.0):
+    cooperative = Cooperative(*create_country(later_names=LATER))
+    for name in LATER:
+        cooperative.cluster.add_agent(name)
+    cooperative.run_for(1)
+    for document in documents:
+        cooperative.documents[document["operator"]] = document
+        cooperative.clients.save_document(document)
+        cooperative.run_for(interval_s)
+    return cooperative
+
+
+@pytest.mark.parametrize("cell", [{}, {"current": 1}])
+def test_second_wave_moves_its_own_cells_and_no_member_in_force(cell):
+    cooperative = start_second_wave([create_rural(name, **cell) for name in LATER])
+    assert wait_until_solved(cooperative, LATER, 3)
+    assert get_result(cooperative, "hub").assignment == {"r": 1}
+    assert cooperative.sum_counters()["batch_member_count"] == 1 + len(RURAL) + len(LATER)
+    cooperative.check_promises()
+
+
+def test_second_wave_retunes_a_member_in_force_where_it_must():
+    cooperative = start_second_wave([create_rural(name, channels=[1]) for name in LATER])
+    assert wait_until_solved(cooperative, cooperative.agents, 3)
+    assert get_result(cooperative, "hub").assignment == {"r": 3}
+    assert {get_result(cooperative, name).assignment["x"] for name in RURAL} == {2}
+    cooperative.check_promises()
+
+
+def test_change_of_a_member_in_force_commits_while_a_batch_waits():
+    cooperative = start_second_wave([])
+    votes = cooperative.hold_messages("n0", None, Vote)
+    for name in LATER:
+        cooperative.clients.save_document(create_rural(name))
+    for phase in (BatchPhase.COLLECTING, BatchPhase.SEARCHING, BatchPhase.CHECKPOINTING):
+        wait_for_phase(cooperative, phase)
+        cooperative.patch_document("hub", {"cells": {f"new{phase}": {"channels": [1]}}})
+        assert cooperative.wait_for_commit("hub", 0.05)
+    votes.release()
+    assert wait_until_solved(cooperative, cooperative.agents, 10)
+    cooperative.check_promises()
+
+
+def test_saves_that_trickle_in_wait_at_most_for_the_maximum_delay():
+    names = [f"n{index}" for index in range(80)]
+    cooperative = Cooperative(*create_country(later_names=names))
+    for name in names:
+        cooperative.cluster.add_agent(name)
+    cooperative.run_for(1)
+    for index, name in enumerate(names):
+        cooperative.clients.save_document(create_rural(name))
+        cooperative.run_for(0.6 * (index >= 10))
+    assert collect_statuses(cooperative, names[:50]) == {"solved"}
+    assert wait_until_solved(cooperative, names, 3)
+    assert cooperative.sum_counters()["batch_count"] == 2
+    cooperative.check_promises()
+
+
+@pytest.fixture
+def stalled(monkeypatch):
+    stall_searches(monkeypatch, operators := {"b1", "b2"})
+    return operators
+
+
+def test_each_hard_town_commits_when_the_one_search_has_solved_it(stalled):
+    cooperative = start_first_night(create_country("12"))
+    assert wait_until_solved(cooperative, [*RURAL, "hub"], 6)
+    assert collect_statuses(cooperative, ["a1", "b1", "a2", "b2"]) == {"incomplete"}
+    assert get_result(cooperative, "hub").assignment == {"r": 1, "t1": 2, "t2": 2}
+    cooperative.run_for(100)
+    assert list_attempt_kinds(cooperative) == ["batch"]
+    stalled.remove("b1")
+    assert wait_until_solved(cooperative, ["a1", "b1"], 2)
+    assert get_result(cooperative, "hub").assignment == {"r": 1, "t1": 3, "t2": 2}
+    assert collect_statuses(cooperative, ["a2", "b2"]) == {"incomplete"}
+    stalled.remove("b2")
+    assert wait_until_solved(cooperative, cooperative.agents, 2)
+    cooperative.run_for(1)
+    counters = cooperative.sum_counters()
+    assert (counters["batch_retry_count"], counters["search_restart_count"], counters["commit_count"]) == (0, 0, 3)
+    assert list_attempt_kinds(cooperative) == []
+    cooperative.check_promises()
+
+
+def test_completion_follows_a_change_that_commits_during_the_search(stalled):
+    cooperative = start_first_night(create_country("1"))
+    assert wait_until_solved(cooperative, RURAL, 6)
+    cooperative.patch_document("hub", {"cells": {"t1": {"channels": [2, 4]}}})
+    assert cooperative.wait_for_commit("hub", 0.1)
+    stalled.clear()
+    assert wait_until_solved(cooperative, cooperative.agents, 2)
+    assert get_result(cooperative, "hub").assignment["t1"] == 4
+    cooperative.check_promises()
+
+
+def test_second_wave_joins_beside_an_undecided_town(stalled):
+    cooperative = start_first_night(create_country("1", LATER))
+    assert wait_until_solved(cooperative, RURAL, 6)
+    for name in LATER:
+        cooperative.add_member(create_rural(name))
+    assert wait_until_solved(cooperative, LATER, 8)
+    assert get_result(cooperative, "a1").status == "incomplete"
+
+
+@pytest.mark.parametrize("count", [1, 4])
+def test_only_the_smaller_end_of_each_contradiction_is_refuted(count):
+    documents = create_country("1")
+    for document in documents[1 : 1 + count]:
+        document["constraints"]["hub"]["distance"] = 5
+    cooperative = start_first_night(documents)
+    assert wait_until_solved(cooperative, [*RURAL[count:], "a1", "b1"], 10)
+    cooperative.run_for(10)
+    assert collect_statuses(cooperative, RURAL[:count]) == {"unsatisfiable"}
+    assert len(get_result(cooperative, "hub").excluded) == count
+    assert list_attempt_kinds(cooperative) == []
+    cooperative.check_promises()
+
+
+def test_proof_of_the_batch_refutes_without_a_second_search():
+    documents = create_country()
+    documents[1]["constraints"]["hub"]["distance"] = 5
+    cooperative = start_first_night(documents)
+    assert cooperative.run_until(lambda: cooperative.get_leader_status().has_contradiction, 1.5)
+    cooperative.run_for(10)
+    assert (cooperative.list_refuted(), cooperative.sum_counters()["proof_count"]) == ("r0", 1)
+
+
+def test_private_contradictions_leave_the_batch():
+    documents = create_country()
+    for document in documents[1:4]:
+        document |= {"cells": document["cells"] | CONTRADICTION["cells"], "rules": CONTRADICTION["rules"]}
+    cooperative = start_first_night(documents)
+    assert wait_until_solved(cooperative, RURAL[3:], 6)
+    cooperative.run_for(10)
+    assert cooperative.list_refuted() == "r0r1r2"
+    cooperative.check_promises()
+
+
+def break_joiner(cooperative, fault, operator):
+    """Return the function that ends the fault."""
+    driver = cooperative.agents[operator]
+    if fault == "crash":
+        driver.crash(cooperative.cluster.random)
+        return driver.start
+    if fault == "pause":
+        driver.pause()
+        return driver.resume
+    patterns = [(operator, None, Vote)] if fault == "votes" else [(operator, None, Frame), (None, operator, Frame)]
+    holds = [cooperative.hold_messages(*pattern) for pattern in patterns]
+    return lambda: [hold.release() for hold in holds]
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause", "votes", "frames"])
+@pytest.mark.parametrize("phase", list(BatchPhase)[:3], ids=lambda phase: phase.name)
+@pytest.mark.parametrize("operator", ["r0", "hub"])
+def test_broken_joiner_delays_only_its_neighbours(stalled, fault, phase, operator):
+    cooperative = start_first_night([*create_country("1"), create_document("far", [1])])
+    wait_for_phase(cooperative, phase)
+    repair = break_joiner(cooperative, fault, operator)
+    assert wait_until_solved(cooperative, ["far", *RURAL[1:] * (operator == "r0")], 15)
+    repair()
+    stalled.clear()
+    assert wait_until_solved(cooperative, cooperative.agents, 70)
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("has_continuity", [True, False])
+@pytest.mark.parametrize("phase", list(BatchPhase), ids=lambda phase: phase.name)
+def test_batch_survives_a_change_of_leader(stalled, phase, has_continuity):
+    cooperative = start_first_night(create_country("1"))
+    wait_for_phase(cooperative, phase)
+    cooperative.run_for(0.05)
+    cooperative.replace_leader(has_continuity)
+    assert wait_until_solved(cooperative, RURAL, 20)
+    cooperative.run_for(10)
+    assert list_attempt_kinds(cooperative) == ["batch"]
+    stalled.clear()
+    assert wait_until_solved(cooperative, cooperative.agents, 3)
+    counters = cooperative.sum_counters()
+    assert (counters["batch_count"], counters["batch_retry_count"], counters["commit_count"]) == (1, 0, 2)
+    cooperative.check_promises()
+
+
+def test_cancelled_batch_continues_as_ordinary_changes(stalled):
+    cooperative = start_first_night(create_country("1"))
+    wait_for_phase(cooperative, BatchPhase.SEARCHING)
+    (attempt,) = cooperative.get_leader_status().attempts
+    cooperative.cluster.leader.leader.cancel_attempt(attempt.id)
+    stalled.clear()
+    assert wait_until_solved(cooperative, cooperative.agents, 20)
+    assert cooperative.sum_counters()["batch_count"] == 1
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("phase", list(BatchPhase), ids=lambda phase: phase.name)
+def test_later_save_of_a_member_commits(stalled, phase):
+    cooperative = start_first_night(create_country("1"))
+    wait_for_phase(cooperative, phase)
+    cooperative.patch_document("a1", {"cells": {"x": {"channels": [3]}}})
+    cooperative.patch_document("r0", {"constraints": {"hub": None, "other": create_separation("x", "hub/r", 2)}})
+    assert wait_until_solved(cooperative, ["a1", "b1", *RURAL], 15)
+    assert get_result(cooperative, "a1").assignment == get_result(cooperative, "r0").assignment == {"x": 3}
+    cooperative.check_promises()
