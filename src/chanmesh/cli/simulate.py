@@ -32,7 +32,7 @@ _SEED_MODES = (*_FAULT_MODES, "radios")
 
 @click.command(context_settings={"show_default": True})
 @click.argument("scenario", type=EXISTING_FILE, required=False)
-@click.option("--changes", type=EXISTING_FILE, help="Change stream to apply after the cold solve.")
+@click.option("--changes", type=EXISTING_FILE, help="Change stream to apply after the first night.")
 @click.option("--output", type=_OUTPUT_FILE, help="Write every agent's result here.")
 @click.option("--report", type=_OUTPUT_FILE, help="Write the JSON report here too.")
 @click.option("--seed", default=0, help="Seed of the network's delays and the agents' random numbers.")
