@@ -1,16 +1,22 @@
 """A failed or restarted replica delays little, and a failover makes no record uncertain."""
 
+import asyncio
+import threading
 import time
 
 import pytest
 
+from chanmesh.control_client import replica_dialler
 from chanmesh.coordinator.leadership import balancing
 from chanmesh.coordinator.registry.etcd import EtcdLease, EtcdRegistry
 from chanmesh.coordinator.registry.interface import RegistryError
-from chanmesh.coordinator.replica import continuity
+from chanmesh.coordinator.replica import continuity, replica_links
+from chanmesh.coordinator.replica_state import ReplicaState
+from chanmesh.net.connection import ConnectionOptions
 from chanmesh.wire.control import Presence
-from tests.support.control_plane import Cooperative, wait_until
+from tests.support.control_plane import Cooperative, create_sync, wait_until
 from tests.support.coordinator import RestorableCooperative, solve_channels, wait_for_result
+from tests.support.slow_link import SlowLink
 from tests.support.transport import run_async
 
 
@@ -47,6 +53,88 @@ async def test_restarted_replica_ends_the_lease_of_its_previous_process(tmp_path
     async with LongLeaseCooperative(tmp_path, 1, etcd) as cooperative:
         await cooperative.start_replica(await crash_leader(cooperative, monkeypatch))
         assert await cooperative.find_leader() == 0
+
+
+async def silence_leader(cooperative, monkeypatch):
+    """Return the leader's index. Its follower gets no more input from it, as if its event loop hung."""
+    index = await cooperative.find_leader()
+    await wait_until(lambda: cooperative.replicas[1 - index].router.is_standby)
+    for connection in cooperative.replicas[index].endpoints._followers:
+        monkeypatch.setattr(connection, "_write_plaintext", lambda data: None)
+    return index
+
+
+@pytest.mark.parametrize("is_renewing", [False, True])
+@run_async
+async def test_silent_leader_is_deposed_only_if_it_has_stopped_renewing(
+    tmp_path, etcd, monkeypatch, is_renewing
+):
+    async def hang(lease):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(replica_links, "NEW_LEADER_GRACE_S", 0.1)
+    if not is_renewing:
+        monkeypatch.setattr(EtcdLease, "keep_alive", hang)
+    async with LongLeaseCooperative(tmp_path, 2, etcd) as cooperative:
+        index = await cooperative.find_leader()
+        follower = cooperative.replicas[1 - index]
+        await asyncio.sleep(1.5)
+        assert not follower.counters["elections"], "it has deposed a leader that answers"
+        await silence_leader(cooperative, monkeypatch)
+        if is_renewing:
+            await wait_until(lambda: follower._is_leader_silent)
+            await asyncio.sleep(1)
+            assert not follower.counters["elections"]
+        else:
+            await wait_until(lambda: follower.counters["elections"])
+
+
+@run_async
+async def test_host_leaves_a_silent_replica_before_its_connection_times_out(tmp_path, etcd, monkeypatch):
+    monkeypatch.setattr(replica_dialler, "_FAILOVER_OPTIONS", ConnectionOptions(heartbeat_timeout_s=3600))
+    async with Cooperative(tmp_path, 2, etcd) as cooperative:
+        link = await cooperative.enter_async_context(SlowLink(cooperative.addresses[0], 10**8))
+        addresses = [link.address, cooperative.addresses[1]]
+        host = await cooperative.connect_host(cooperative.provision("alder"), coordinators=addresses)
+        await asyncio.sleep(2.5)
+        assert (host.client.replica_address, link.connection_count) == (link.address, 1)
+        link.is_open.clear()
+        host.client.send("alder", create_sync(2))
+        await wait_until(lambda: host.client.replica_address == addresses[1] and host.sessions)
+
+
+@run_async
+async def test_offline_member_stays_offline_through_a_failover(tmp_path, etcd, monkeypatch):
+    monkeypatch.setattr(continuity, "MAX_GAP_S", 60)
+    async with RestorableCooperative(tmp_path, 2, etcd) as cooperative:
+        await cooperative.start_pair()
+        await cooperative.stop_agent("birch")
+        leader = await cooperative.find_leader()
+        addresses = [cooperative.addresses[1 - leader]]
+        observer = await cooperative.connect_host(cooperative.provision("observer"), coordinators=addresses)
+        await observer.wait_for_entry("birch", presence=Presence.OFFLINE)
+        observer.changes.clear()
+        observer.messages.clear()
+        await cooperative.stop_replica(leader)
+        await wait_until(lambda: observer.messages)
+        assert observer.changes == []
+
+
+@run_async
+async def test_leader_decides_changes_while_the_disk_of_its_own_files_hangs(tmp_path, etcd, monkeypatch):
+    has_started, is_released = threading.Event(), threading.Event()
+
+    def hang(state, writes):
+        has_started.set()
+        assert is_released.wait(60)
+
+    async with RestorableCooperative(tmp_path, 1, etcd) as cooperative:
+        alder, _ = await cooperative.start_pair()
+        monkeypatch.setattr(ReplicaState, "_write_rows", hang)
+        cooperative.callback(is_released.set)
+        assert (await solve_channels(alder, "north", [3])).status == "solved"
+        await wait_until(has_started.is_set)
+        assert (await solve_channels(alder, "north", [4])).status == "solved"
 
 
 @run_async

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from chanmesh import limits
 from chanmesh.control_protocol import wire
 from chanmesh.coordinator import uplink
-from chanmesh.coordinator.registry import etcd as etcd_module
+from chanmesh.coordinator.registry import etcd_log
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.replica.replica_links import serve_follower
@@ -150,7 +150,7 @@ async def test_registry_page_shrinks_after_a_timeout(etcd, tmp_path, monkeypatch
     call_until, failed_limits = registry.gateway.call_until, []
 
     async def fail_large_pages(deadline, method, request, timeout_s):
-        if request.get("limit", 0) > etcd_module._MIN_PAGE_KEY_COUNT:
+        if request.get("limit", 0) > etcd_log._MIN_PAGE_KEY_COUNT:
             failed_limits.append(request["limit"])
             raise RegistryError("no reply within 4.5 s")
         return await call_until(deadline, method, request, 30)

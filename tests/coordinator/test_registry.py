@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import signal
 import sqlite3
 import ssl
 
@@ -11,6 +12,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from chanmesh.coordinator.registry import etcd as etcd_module
+from chanmesh.coordinator.registry import etcd_gateway, etcd_log
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.etcd_certificates import CLIENT_FILE
 from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway, EtcdRefusalError
@@ -33,13 +35,14 @@ def intercept_transactions(registry, monkeypatch, intercept):
         return await intercept(next(indexes), lambda: call(method, request, 30))
 
     monkeypatch.setattr(registry.gateway, "call", call_intercepted)
+    monkeypatch.setattr(etcd_gateway, "MIN_HEDGE_DELAY_S", 60)  # A hedge would shift the indexes.
 
 
 @pytest.mark.parametrize("kind", ["sqlite", "etcd"])
 @run_async
 async def test_each_leader_reads_what_earlier_ones_committed(kind, etcd, tmp_path, monkeypatch):
     monkeypatch.setattr(etcd_module, "_MAX_LOG_ENTRY_COUNT", 13)
-    monkeypatch.setattr(etcd_module, "_PAGE_KEY_COUNT", 5)
+    monkeypatch.setattr(etcd_log, "_PAGE_KEY_COUNT", 5)
     generator, expected = random.Random(1), {}
     for term in range(6):
         registry = (
@@ -346,3 +349,86 @@ async def test_log_loads_through_a_gateway_that_relays_at_most_4_mib(etcd, tmp_p
 
         monkeypatch.setattr(registry.gateway, "call", call_with_size_limit)
         assert (await acquire_lease(registry))[1] == rows
+
+
+@pytest.mark.parametrize("is_etcd_leader", [False, True])
+@run_async
+async def test_commit_does_not_wait_for_the_timeout_at_a_hung_member(
+    private_etcd, tmp_path, monkeypatch, is_etcd_leader
+):
+    async with open_etcd(private_etcd, tmp_path) as registry:
+        gateway = registry.gateway
+        lease, _ = await acquire_lease(registry)
+        for index in range(3):
+            gateway._index = index
+            status = await gateway.call("maintenance/status", {}, 30)
+            if (status["leader"] == status["header"]["member_id"]) == is_etcd_leader:
+                break
+        call_until = gateway.call_until
+        monkeypatch.setattr(gateway, "call_until", lambda *arguments: call_until(*arguments[:3], 3600))
+        private_etcd.processes[index].send_signal(signal.SIGSTOP)
+        async with asyncio.timeout(60):
+            await lease.commit({"epoch": b"1"})
+            await lease.commit({"epoch": b"2"})
+        private_etcd.processes[index].send_signal(signal.SIGCONT)
+        await lease.release()
+        assert (await acquire_lease(registry))[1] == {"epoch": b"2"}
+
+
+@run_async
+async def test_candidate_recognizes_its_lease_in_the_reply_to_a_duplicate(etcd, tmp_path, monkeypatch):
+    async with open_etcd(etcd, tmp_path) as registry:
+
+        async def send_twice(index, send):
+            await send()
+            return await send()
+
+        intercept_transactions(registry, monkeypatch, send_twice)
+        lease, _ = await acquire_lease(registry)
+        await lease.confirm()
+
+
+@run_async
+async def test_standby_reads_only_the_entries_that_its_copy_lacks(etcd, tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_module, "_MAX_LOG_ENTRY_COUNT", 10)
+    async with open_etcd(etcd, tmp_path) as registry, open_etcd(etcd, tmp_path) as standby:
+        lease, _ = await acquire_lease(registry)
+        generator = random.Random(1)
+        await lease.commit(create_rows(0, 500))
+        for commit_count in (0, 1, 3, 40, 2):  # After 40 commits, the log has none of the copy's entries.
+            for _ in range(commit_count):
+                await lease.commit({f"member/op{generator.randrange(500)}": generator.choice([None, b"x"])})
+            await standby.preload_rows()
+        await lease.commit({"epoch": b"1"})
+        expected, read_counts, read_entries = await lease.read_rows(), [], etcd_log.LogCopy._read_entries
+        await lease.release()
+
+        async def count_entries(log, start, end, *arguments):
+            read_counts.append(end - start)
+            return await read_entries(log, start, end, *arguments)
+
+        monkeypatch.setattr(etcd_log.LogCopy, "_read_entries", count_entries)
+        successor, rows = await acquire_lease(standby)
+        assert (rows, read_counts) == (expected, [1])
+        for _ in range(20):
+            await successor.commit({"epoch": b"1"})
+        await successor.release()
+        assert (await acquire_lease(registry))[1] == expected
+
+
+@pytest.mark.parametrize("commit_count", [0, 1, 2, 3])
+@run_async
+async def test_standby_discards_its_copy_of_a_lost_history(etcd, tmp_path, commit_count):
+    async with open_etcd(etcd, tmp_path) as registry, open_etcd(etcd, tmp_path) as standby:
+        lease, _ = await acquire_lease(registry)
+        for name in ("lost", "also-lost"):
+            await lease.commit(create_rows(0, 100) | {name: b""})
+        await standby.preload_rows()
+        everything = {"key": f"{tmp_path}/".encode(), "range_end": f"{tmp_path}0".encode()}
+        await registry.gateway.call("kv/deleterange", everything, 30)
+        lease, _ = await acquire_lease(registry)
+        for index in range(commit_count):
+            await lease.commit({f"k{index}": b"new" * 100 if index == 0 else b""})
+        expected = await lease.read_rows()
+        await lease.release()
+        assert (await acquire_lease(standby))[1] == expected

@@ -27,6 +27,7 @@ from chanmesh.net.connection import Connection, describe_error
 from chanmesh.net.preface import VersionMismatchError
 from chanmesh.net.relay.client import Relay
 from chanmesh.net.removal_marker import is_certificate_removed, save_removal_marker
+from chanmesh.net.silence import SilenceDetector
 from chanmesh.versions import Build, get_build
 from chanmesh.wire.control import AgentMessage, LeaderMessage
 
@@ -36,6 +37,10 @@ _LEADERLESS_TIMEOUT_S = 8.0
 """A replica that opens no session for one to two times this long may be partitioned, so another is tried."""
 _MAX_LEADERLESS_TIMEOUT_S = 32.0
 """The timeout doubles with each such replica, since there may be no leader at all."""
+_SILENCE_TIMEOUT = Backoff(1.2, 4.8)
+"""A host leaves a replica that is silent for this long, which exceeds the interval of a replica's pings."""
+_SILENCE_MEMORY_S = 10.0
+"""The timeout doubles with each further move within this time, because all replicas may be busy."""
 _STABLE_CONNECTION_S = 2.0
 _REGISTER_RETRY_DELAY_S = 2.0
 _RENEWAL_CHECK_INTERVAL_S = 3_600.0
@@ -129,7 +134,9 @@ class ControlClient:
         self._generator = random.Random()
         self._dialler = ReplicaDialler(self.files, self._generator)
         self._is_leaving = asyncio.Event()
-        self._leaderless_count = 0
+        self._is_asked_to_move = False
+        self._silence: SilenceDetector | None = None
+        self._leaderless_count = self._silence_count = 0
         self._task: asyncio.Task[None] | None = None
         self._enrolment_timer: asyncio.TimerHandle | None = None
         self._connection: Connection | None = None
@@ -280,12 +287,17 @@ class ControlClient:
             await self._dialler.wait_before_retry(was_stable, self._required_build is not None)
 
     async def _serve_connection(self, connection: Connection) -> Connection:
-        """Raise OSError when `connection` ends. After a `wire.Move`, return one to another replica."""
+        """Raise OSError when `connection` ends. After a `wire.Move` or silence, return its successor."""
         self._connection, self.replica_address, self._challenge = connection, self._dialler.address, b""
         self._required_build = None
         self._outbox, self._fragments = AgentMessageOutbox(connection), wire.FragmentBuffer()
         self._is_leaving, self._extra_timeout_s, self._has_returned_policy = asyncio.Event(), 0, False
         self._reset_failover_timeout()
+        self._is_asked_to_move = False
+        timeout_s = _SILENCE_TIMEOUT.get_delay_s(self._silence_count + 1)
+        silence = SilenceDetector(connection, timeout_s, self._is_leaving.set)
+        self._silence = silence if len(self.files.coordinators) > 1 else None
+        self._loop.call_later(_SILENCE_MEMORY_S, self._reset_silence_timeout, silence)
         try:
             connection.start(self._handle_frame, self._is_leaving.set)
             connection.on_tick = self._check_timers
@@ -294,12 +306,22 @@ class ControlClient:
             while await self._is_leaving.wait() and not connection.is_closed:
                 self._is_leaving.clear()
                 with contextlib.suppress(OSError):
-                    return await self._dialler.connect_next_replica()
+                    successor = await self._dialler.connect_next_replica(self.replica_address)
+                    if self._is_asked_to_move or silence.is_silent or connection.is_closed:
+                        self._silence_count += silence.is_silent
+                        self._send_frame(wire.Moving())
+                        return successor
+                    successor.close("the previous replica has answered")
+                    self._is_leaving.clear()
             raise ConnectionError(connection.close_reason)
         finally:
             connection.close()
-            self._connection = self._outbox = None
+            self._connection = self._outbox = self._silence = None
             self._end_sessions()
+
+    def _reset_silence_timeout(self, silence: SilenceDetector) -> None:
+        if silence is self._silence:
+            self._silence_count, silence.timeout_s = 0, _SILENCE_TIMEOUT.initial_s
 
     def _record_failure(self, address: str, error: Exception) -> None:
         if isinstance(error, VersionMismatchError):
@@ -338,6 +360,8 @@ class ControlClient:
         """Report the event loop's lag, leave a leaderless replica, retry saves, and renew certificates."""
         assert self._connection is not None
         now = self._loop.time()
+        if self._silence is not None:
+            self._silence.check_heartbeat()
         extra_timeout_s = self._load_meter.measure_extra_timeout_s(now, len(self._sessions))
         if extra_timeout_s != self._extra_timeout_s:
             self._extra_timeout_s = extra_timeout_s
@@ -382,6 +406,7 @@ class ControlClient:
                 self._listener.on_connection_requested(peer)
             case wire.Move():
                 if not self.files.is_overridden and len(self.files.coordinators) > 1:
+                    self._is_asked_to_move = True
                     self._is_leaving.set()
             case wire.Rejected() as rejection:
                 self._handle_rejection(rejection)
@@ -498,6 +523,8 @@ class ControlClient:
         names, self._unsent_watches = self._unsent_watches, []
         if self._outbox is not None:
             self._outbox.push_messages(messages)
+        if self._silence is not None:
+            self._silence.expect_input()
         for start in range(0, len(names), wire.MAX_ITEMS_PER_FRAME):
             self._send_frame(wire.Watch(names[start : start + wire.MAX_ITEMS_PER_FRAME]))
         if self._connection is not None:

@@ -30,14 +30,15 @@ class ReplicaDialler:
         self._candidates: list[str] = []
         self._timeout_count = 0
 
-    async def connect_next_replica(self) -> Connection:
-        """Raise OSError if the attempt fails. Each round tries every replica once."""
+    async def connect_next_replica(self, connected: str | None = None) -> Connection:
+        """Raise OSError if the attempt fails. Each round tries every replica once, except `connected`."""
         files = self._files
+        self._candidates = [each for each in self._candidates if each != connected]
         if not self._candidates:
             self._candidates = list(files.coordinators)
             if not files.is_overridden:
                 self._generator.shuffle(self._candidates)
-            self._candidates.sort(key=lambda candidate: candidate == self.address)
+            self._candidates.sort(key=lambda candidate: candidate == (connected or self.address))
         self.address = self._candidates.pop(0)
         options, connected_at = self._get_options(), []
         try:

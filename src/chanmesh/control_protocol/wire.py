@@ -124,6 +124,10 @@ class FetchRefusals(Struct, array_like=True, tag=14):
     certificates: Annotated[list[Certificate], Meta(max_length=MAX_RETIRED_CERTIFICATE_COUNT)]
 
 
+class Moving(Struct, array_like=True, tag=15):
+    """The host closes this connection for one to another replica, so its operators stay online meanwhile."""
+
+
 HostFrame = (
     Register
     | Send
@@ -138,6 +142,7 @@ HostFrame = (
     | Fragment
     | ReturnPolicy
     | FetchRefusals
+    | Moving
 )
 
 

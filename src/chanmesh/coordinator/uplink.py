@@ -131,6 +131,8 @@ class Publication(Struct, array_like=True):
     """The leader's `ReplicaState.replicas`, in a snapshot and after a change."""
     is_fenced: bool = False
     """The step has just written to the registry, or confirmed that it is unchanged."""
+    is_standby: bool | None = None
+    """Whether this replica should keep a copy of the registry. None if that is unchanged."""
 
 
 class Downlink(Protocol):

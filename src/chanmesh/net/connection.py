@@ -109,6 +109,8 @@ class Connection(asyncio.Protocol):
         self.peer_host = self.peer_service = ""
         self.peer_build = Build()
         self.is_established = False
+        self.read_count = 0
+        """It grows whenever bytes arrive."""
         self.close_reason: str | None = None
         self.on_drain: Callable[[], None] | None = None
         """Called when the buffer has room again after `send` dropped a frame."""
@@ -248,6 +250,10 @@ class Connection(asyncio.Protocol):
             self._ping_ticks = 1
             self._queue_write(PING)
 
+    def request_pong(self) -> None:
+        """Like `send_ping`, without a timeout."""
+        self._queue_write(PING)
+
     def check_liveness(self) -> None:
         """Advance the heartbeat by one tick."""
         if self.is_established:
@@ -285,6 +291,7 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         self._tls.feed_ciphertext(data)
         self._unanswered_bytes += len(data)
+        self.read_count += 1
         if self._is_input_queued:
             self._transport.pause_reading()
         elif self._is_handshaking:

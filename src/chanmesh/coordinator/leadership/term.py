@@ -8,7 +8,7 @@ import asyncio
 import logging
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from operator import attrgetter
 
@@ -40,6 +40,9 @@ logger = logging.getLogger(__name__)
 
 REATTACH_TIMEOUT_S = 4.0
 """How long the operators of a lost replica stay online, so that they can move to another unnoticed."""
+
+STANDBY_COUNT = 2
+"""Each standby reads every commit from etcd, so not all followers are one."""
 
 _MAX_STEP_MESSAGE_COUNT = 10_000
 """Bounds how long one step blocks the event loop."""
@@ -129,6 +132,11 @@ class Leadership:
         """Queue an event from a replica. None means that the link has closed."""
         self._events.append((link, event))
         self._is_step_due.set()
+
+    def inherit_offline_members(self, operators: Iterable[str]) -> None:
+        """Call it before the first step. Other members count as online while they may be reconnecting."""
+        for operator in operators:
+            self._core.on_disconnected(operator)
 
     def report_refused_replica(self, host: str, build: Build) -> None:
         self._administration.replicas.record_refusal(host, build)
@@ -285,6 +293,8 @@ class Leadership:
 
     def _record_replicas(self) -> None:
         self._administration.replicas.record_connected(self._list_connected_replicas())
+        for index, link in enumerate(each for each in self._links if each.address != self._address):
+            link.publication.is_standby = index < STANDBY_COUNT
 
     def _record_decisions(self) -> None:
         self._has_unrecorded_writes = False

@@ -16,14 +16,16 @@ original succeeded.
 Each commit also rewrites the rows that were written longest ago, and deletes the entries that then hold no
 current row. The log therefore stays within a multiple of the state, and no commit waits for a snapshot.
 
+A follower keeps a copy of the log (`etcd_log`), so that it reads only the last entries when it takes over.
+
 Safety depends on no read: before 3.4.42, 3.5.28 and 3.6.9, etcd's reads can be stale after a pause.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 from base64 import b64decode
-from collections import OrderedDict
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -31,6 +33,7 @@ from typing import Any
 import msgspec
 
 from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway, EtcdRefusalError
+from chanmesh.coordinator.registry.etcd_log import Head, LogCopy, extend_digest
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, WATCH_INTERVAL_S, Lease, RegistryError
 
 logger = logging.getLogger(__name__)
@@ -43,26 +46,14 @@ _MAX_LOG_ENTRY_COUNT = 1_000
 _REWRITE_RATIO = 0.5
 """Old bytes rewritten for each new byte. The log then holds at most about three times the state."""
 _COMPACTION_INTERVAL_BYTES = 16 * 2**20
-_PAGE_KEY_COUNT = 64
-"""etcd builds a whole page in memory before it replies, and so many chunks are 32 MiB."""
-_MIN_PAGE_KEY_COUNT = 7
-"""So many chunks fit in 4 MiB, the largest reply that the gateway of some etcd 3.4 releases relays."""
-_RENEWAL_INTERVAL_S = 0.5
+_RENEWAL_INTERVAL_S = 0.2
+_MAX_HEDGED_BYTES = 256 * 2**10
+"""A larger write is not hedged, because its duplicates would slow down the upload."""
 _WATCH_RETRY_INTERVAL_S = 0.1
 _REQUEST_DEADLINE_S = 6.0
 """Outlasts an election in etcd, and ends the term of a leader that is cut off from it."""
 _MIN_UPLOAD_BYTES_PER_S = 8 * 2**10
 """A write's deadline grows with its size. The renewal of the lease still detects a partition."""
-
-_entry_decoder = msgspec.msgpack.Decoder(dict[str, bytes | None])
-
-
-class _Head(msgspec.Struct, frozen=True):
-    format_version: int = FORMAT_VERSION
-    first_sequence: int = 1
-    last_sequence: int = 0
-    fence: int = 0
-    """The writer's fence, which makes the value unique to one commit of one leader."""
 
 
 class EtcdRegistry:
@@ -77,36 +68,65 @@ class EtcdRegistry:
         self._prefix = prefix.encode()
         self._leaderless_key = self._prefix + b"leaderless/"
         self._lease_ttl_s = lease_ttl_s
+        self._log = LogCopy(self.gateway, self._prefix)
+        """The next lease takes it over."""
 
     async def elect_leader(self, address: str) -> Lease | str:
-        key = self._prefix + b"leader"
-        reply = await self.gateway.call("kv/range", {"key": key}, 1.0)
-        if "kvs" not in reply:
+        if (pair := await self._read_leader()) is None:
             # A lease that is granted but not used, or whose outcome is unknown, expires by itself.
-            grant = await self.gateway.call("lease/grant", {"TTL": self._lease_ttl_s}, 2.0)
+            lease_id = (await self._call("lease/grant", {"TTL": self._lease_ttl_s}, 2.0))["ID"]
+            key = self._prefix + b"leader"
+            read = {"request_range": {"key": key}}
             transaction = {
                 "compare": [{"key": key, "target": "CREATE", "create_revision": 0}],
-                "success": [{"request_put": {"key": key, "value": address.encode(), "lease": grant["ID"]}}],
-                "failure": [{"request_range": {"key": key}}],
+                "success": [
+                    {"request_put": {"key": key, "value": address.encode(), "lease": lease_id}},
+                    read,
+                ],
+                "failure": [read],
             }
-            reply = await self.gateway.call("kv/txn", transaction, 2.0)
-            if reply.get("succeeded"):
-                return EtcdLease(self.gateway, self._prefix, grant["ID"], int(reply["header"]["revision"]))
-            reply = reply["responses"][0]["response_range"]
-        return b64decode(reply["kvs"][0].get("value", "")).decode()
+            reply = await self._call("kv/txn", transaction, 2.0)
+            pair = reply["responses"][-1]["response_range"]["kvs"][0]
+            if pair.get("lease") == lease_id:  # The reply may be that of a duplicate.
+                log, self._log = self._log, LogCopy(self.gateway, self._prefix)
+                return EtcdLease(self.gateway, self._prefix, lease_id, int(pair["create_revision"]), log)
+        return b64decode(pair.get("value", "")).decode()
+
+    async def preload_rows(self) -> None:
+        log = self._log
+        changes = await log.fetch_changes(_REQUEST_DEADLINE_S)
+        if log is self._log:
+            log.apply_changes(changes)
+
+    async def is_lease_stale(self, address: str) -> bool:
+        if (lease_id := await self._find_lease(address)) is None:
+            return False
+        # etcd truncates the remaining time to whole seconds, and extends every lease after its own elections.
+        reply = await self._call("lease/timetolive", {"ID": lease_id})
+        return int(reply.get("TTL", 0)) < int(reply.get("grantedTTL", 0)) - 1
 
     async def depose_leader(self, address: str) -> None:
-        reply = await self.gateway.call("kv/range", {"key": self._prefix + b"leader"}, 1.0)
-        for pair in reply.get("kvs", ()):
-            if b64decode(pair.get("value", "")) == address.encode():
-                # etcd refuses the request if another replica has revoked the lease meanwhile.
-                with contextlib.suppress(EtcdRefusalError):
-                    await self.gateway.call("lease/revoke", {"ID": pair["lease"]}, 1.0)
+        if (lease_id := await self._find_lease(address)) is not None:
+            # etcd refuses the request if another replica has revoked the lease meanwhile.
+            with contextlib.suppress(EtcdRefusalError):
+                await self._call("lease/revoke", {"ID": lease_id})
+
+    async def _find_lease(self, address: str) -> str | None:
+        pair = await self._read_leader() or {}
+        return pair.get("lease") if b64decode(pair.get("value", "")) == address.encode() else None
+
+    async def _read_leader(self) -> dict[str, Any] | None:
+        reply = await self._call("kv/range", {"key": self._prefix + b"leader"})
+        return next(iter(reply.get("kvs", ())), None)
+
+    async def _call(self, method: str, request: dict[str, Any], timeout_s: float = 1.0) -> dict[str, Any]:
+        """The callers poll, so the request fails after one timeout or error at the first member."""
+        return await self.gateway.call_hedged(-math.inf, method, request, timeout_s)
 
     async def watch_reachability(self, on_reached: Callable[[], None]) -> None:
         while True:
             with contextlib.suppress(RegistryError):
-                await self.gateway.call("kv/range", {"key": self._prefix + b"leader"}, 1.0)
+                await self._read_leader()
                 on_reached()
                 await asyncio.sleep(WATCH_INTERVAL_S - _WATCH_RETRY_INTERVAL_S)
             await asyncio.sleep(_WATCH_RETRY_INTERVAL_S)
@@ -129,21 +149,13 @@ class EtcdRegistry:
 
 
 class EtcdLease:
-    def __init__(self, gateway: EtcdGateway, prefix: bytes, lease_id: str, fence: int) -> None:
+    def __init__(self, gateway: EtcdGateway, prefix: bytes, lease_id: str, fence: int, log: LogCopy) -> None:
         self._gateway = gateway
         self._lease_id = lease_id
         self._fence = fence
-        self._leader_key, self._head_key, self._log_key = (
-            prefix + b"leader",
-            prefix + b"head",
-            prefix + b"log/",
-        )
-        self._head = _Head()
-        self._head_value: bytes | None = None
-        self._rows: dict[str, bytes] = {}
+        self._leader_key = prefix + b"leader"
+        self._log = log
         self._is_loaded = False
-        self._sequences: OrderedDict[str, int] = OrderedDict()
-        """The log entry that last wrote each row, oldest first."""
         self._uncompacted_bytes = 0
         self._committed_revision = 0
         # A rebuilt cluster repeats revision numbers, so the lease id must match too.
@@ -157,17 +169,18 @@ class EtcdLease:
         if not self._is_loaded:
             await self._load_log()
             self._is_loaded = True
-        return dict(self._rows)
+        return dict(self._log.rows)
 
     async def commit(self, writes: Mapping[str, bytes | None]) -> None:
         assert self._is_loaded
-        sequence = self._head.last_sequence + 1
-        self._apply_writes(writes, sequence)
+        log = self._log
+        sequence = log.head.last_sequence + 1
+        log.apply_writes(writes, sequence)
         rewrites = self._select_oldest_rows(_REWRITE_RATIO * len(msgspec.msgpack.encode(writes)), sequence)
-        self._apply_writes(rewrites, sequence)
+        log.apply_writes(rewrites, sequence)
         entry = msgspec.msgpack.encode({**writes, **rewrites})
-        first_sequence = next(iter(self._sequences.values()), sequence)
-        entry_key = self._get_entry_key(sequence)
+        first_sequence = next(iter(log.sequences.values()), sequence)
+        entry_key = log.get_entry_key(sequence)
         puts = [
             {
                 "request_put": {
@@ -183,10 +196,13 @@ class EtcdLease:
                 *(self._write([put]) for put in puts[start : start + _CONCURRENT_CHUNK_COUNT])
             )
         operations: list[Mapping[str, Any]] = [last_put]
-        if first_sequence > self._head.first_sequence:
-            start_key, end_key = map(self._get_entry_key, (self._head.first_sequence, first_sequence))
+        if first_sequence > log.head.first_sequence:
+            start_key, end_key = map(log.get_entry_key, (log.head.first_sequence, first_sequence))
             operations.append({"request_delete_range": {"key": start_key, "range_end": end_key}})
-        self._committed_revision = revision = await self._write_head(first_sequence, sequence, operations)
+        head = Head(
+            FORMAT_VERSION, first_sequence, sequence, self._fence, extend_digest(log.head.digest, entry)
+        )
+        self._committed_revision = revision = await self._write_head(head, operations)
         self._uncompacted_bytes += len(entry)
         if self._uncompacted_bytes > _COMPACTION_INTERVAL_BYTES or sequence % _MAX_LOG_ENTRY_COUNT == 0:
             self._uncompacted_bytes = 0
@@ -194,7 +210,7 @@ class EtcdLease:
 
     async def confirm(self) -> None:
         # etcd serves a read-only transaction as a read. Deleting a missing key puts it in the Raft log.
-        deletion = {"request_delete_range": {"key": self._log_key}}
+        deletion = {"request_delete_range": {"key": self._log.log_key}}
         comparisons = [*self._fence_comparisons, *([self._compare_head()] if self._is_loaded else [])]
         reply = await self._call("kv/txn", {"compare": comparisons, "success": [deletion]})
         if not reply.get("succeeded"):
@@ -219,80 +235,40 @@ class EtcdLease:
         if self._compaction is not None:
             self._compaction.cancel()
 
-    def _get_entry_key(self, sequence: int) -> bytes:
-        return b"%s%020d/" % (self._log_key, sequence)
-
     async def _load_log(self) -> None:
         """Only this leader can write from now on. If it is deposed meanwhile, the final write fails."""
-        reply = await self._call("kv/range", {"key": self._head_key})
-        if "kvs" in reply:
-            self._head_value = b64decode(reply["kvs"][0]["value"])
-            self._head = msgspec.json.decode(self._head_value, type=_Head)
-        head, revision = self._head, reply["header"]["revision"]
-        if head.format_version != FORMAT_VERSION:
-            raise RegistryError(f"the registry's format is {head.format_version}, expected {FORMAT_VERSION}")
-        chunks: dict[bytes, list[bytes]] = {}
-        key, end_key = self._get_entry_key(head.first_sequence), self._get_entry_key(head.last_sequence + 1)
-        key_count = _PAGE_KEY_COUNT
-        while key < end_key:
-            request = {"key": key, "range_end": end_key, "limit": key_count, "revision": revision}
-            try:
-                reply = await self._call("kv/range", request, timeout_s=3.0)
-            except RegistryError:
-                if key_count <= _MIN_PAGE_KEY_COUNT:
-                    raise
-                key_count = max(key_count // 4, _MIN_PAGE_KEY_COUNT)
-                continue
-            for pair in reply.get("kvs", ()):
-                key = b64decode(pair["key"])
-                chunks.setdefault(key.rpartition(b"/")[0], []).append(b64decode(pair["value"]))
-            key = key + b"\0" if reply.get("more") else end_key
+        log = self._log
+        log.apply_changes(await log.fetch_changes(_REQUEST_DEADLINE_S))
         # An earlier leader may have left the first chunks of a commit that never took effect. The deletion
         # also rewrites `head`, or a late duplicate would delete the first chunks of this leader's commit.
-        deletion = {"request_delete_range": {"key": end_key, "range_end": self._log_key + b"\xff"}}
-        await self._write_head(head.first_sequence, head.last_sequence, [deletion])
-        expected_count = head.last_sequence - head.first_sequence + 1
-        if len(chunks) != expected_count:
-            raise RegistryError(f"the registry's log has {len(chunks)} entries, expected {expected_count}")
-        for sequence, entry_chunks in enumerate(chunks.values(), head.first_sequence):
-            self._apply_writes(_entry_decoder.decode(b"".join(entry_chunks)), sequence)
-
-    def _apply_writes(self, writes: Mapping[str, bytes | None], sequence: int) -> None:
-        rows, sequences = self._rows, self._sequences
-        for key, value in writes.items():
-            sequences.pop(key, None)
-            if value is None:
-                rows.pop(key, None)
-            else:
-                rows[key], sequences[key] = value, sequence
+        end_key = log.get_entry_key(log.head.last_sequence + 1)
+        deletion = {"request_delete_range": {"key": end_key, "range_end": log.log_key + b"\xff"}}
+        await self._write_head(msgspec.structs.replace(log.head, fence=self._fence), [deletion])
 
     def _select_oldest_rows(self, min_bytes: float, sequence: int) -> dict[str, bytes]:
         """Return rows of entries before `sequence`: at least `min_bytes`, and one entry's quota."""
         selected: dict[str, bytes] = {}
-        min_count = len(self._rows) / _MAX_LOG_ENTRY_COUNT
-        for key, written_in in self._sequences.items():
+        min_count = len(self._log.rows) / _MAX_LOG_ENTRY_COUNT
+        for key, written_in in self._log.sequences.items():
             if written_in == sequence or (min_bytes <= 0 and len(selected) >= min_count):
                 break
-            selected[key] = value = self._rows[key]
+            selected[key] = value = self._log.rows[key]
             min_bytes -= len(key) + len(value)
         return selected
 
-    async def _write_head(
-        self, first_sequence: int, last_sequence: int, operations: Sequence[Mapping[str, Any]]
-    ) -> int:
+    async def _write_head(self, head: Head, operations: Sequence[Mapping[str, Any]]) -> int:
         """Run `operations` and replace `head` in one transaction, which therefore applies at most once."""
-        head = _Head(FORMAT_VERSION, first_sequence, last_sequence, self._fence)
         head_value = msgspec.json.encode(head)
-        head_put = {"request_put": {"key": self._head_key, "value": head_value}}
+        head_put = {"request_put": {"key": self._log.head_key, "value": head_value}}
         revision = await self._write([*operations, head_put], head_value)
-        self._head, self._head_value = head, head_value
+        self._log.head, self._log.head_value = head, head_value
         return revision
 
     def _compare_head(self) -> dict[str, Any]:
         """A comparison of values fails for a missing key, whose creation revision compares as 0."""
-        if self._head_value is None:
-            return {"key": self._head_key, "target": "CREATE", "create_revision": 0}
-        return {"key": self._head_key, "target": "VALUE", "value": self._head_value}
+        if self._log.head_value is None:
+            return {"key": self._log.head_key, "target": "CREATE", "create_revision": 0}
+        return {"key": self._log.head_key, "target": "VALUE", "value": self._log.head_value}
 
     async def _write(
         self, operations: Sequence[Mapping[str, Any]], new_head_value: bytes | None = None
@@ -301,10 +277,10 @@ class EtcdLease:
         transaction = {
             "compare": [*self._fence_comparisons, self._compare_head()],
             "success": operations,
-            "failure": [{"request_range": {"key": self._head_key}}],
+            "failure": [{"request_range": {"key": self._log.head_key}}],
         }
         value_bytes = sum(len(each["request_put"]["value"]) for each in operations if "request_put" in each)
-        reply = await self._call("kv/txn", transaction, upload_s=value_bytes / _MIN_UPLOAD_BYTES_PER_S)
+        reply = await self._call("kv/txn", transaction, value_bytes)
         if not reply.get("succeeded"):
             pairs = reply["responses"][0]["response_range"].get("kvs")
             if not pairs or b64decode(pairs[0]["value"]) != new_head_value:
@@ -314,12 +290,12 @@ class EtcdLease:
     async def _compact_history(self, revision: int) -> None:
         """etcd keeps every overwritten and deleted value until its history is compacted."""
         try:
-            await self._call("kv/compaction", {"revision": revision})
+            deadline = asyncio.get_running_loop().time() + _REQUEST_DEADLINE_S
+            await self._gateway.call_until(deadline, "kv/compaction", {"revision": revision})
         except RegistryError as error:
             logger.warning("etcd compaction failed", extra={"error": str(error)})
 
-    async def _call(
-        self, method: str, request: dict[str, Any], timeout_s: float = 1.0, upload_s: float = 0.0
-    ) -> dict[str, Any]:
-        deadline = asyncio.get_running_loop().time() + _REQUEST_DEADLINE_S + upload_s
-        return await self._gateway.call_until(deadline, method, request, timeout_s)
+    async def _call(self, method: str, request: dict[str, Any], value_bytes: int = 0) -> dict[str, Any]:
+        upload_s = value_bytes / _MIN_UPLOAD_BYTES_PER_S
+        call = self._gateway.call_until if value_bytes > _MAX_HEDGED_BYTES else self._gateway.call_hedged
+        return await call(asyncio.get_running_loop().time() + _REQUEST_DEADLINE_S + upload_s, method, request)

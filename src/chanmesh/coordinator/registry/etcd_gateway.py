@@ -4,6 +4,7 @@ The gateway encodes bytes as base64 and 64-bit integers as strings, and omits fi
 """
 
 import asyncio
+import contextlib
 import random
 import ssl
 from collections.abc import Sequence
@@ -26,6 +27,12 @@ _RETRYABLE_CODES = frozenset({1, 2, 4, 13, 14})
 _OVERLOAD_MESSAGE = "etcdserver: too many requests"
 """The member is behind in applying its log. The code, ResourceExhausted, is also that of a full quota."""
 
+MIN_HEDGE_DELAY_S = 0.1
+"""A request is hedged after this long, plus `_HEDGE_LATENCY_FACTOR` times its method's usual latency."""
+_HEDGE_LATENCY_FACTOR = 3
+_LATENCY_WEIGHT = 0.2
+_RETRY_INTERVAL_S = 0.05
+
 
 class EtcdRefusalError(RegistryError):
     """etcd rejected the request itself, for example over its size or the storage quota."""
@@ -45,6 +52,8 @@ class EtcdGateway:
             ) from error
         self._urls = [url.rstrip("/") for url in urls]
         self._index = random.randrange(len(urls))
+        self._latencies_s: dict[str, float] = {}
+        """For each method, a moving average over the successful calls."""
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context), headers=_HEADERS)
 
     async def close(self) -> None:
@@ -55,7 +64,8 @@ class EtcdGateway:
 
         `timeout_s` bounds the wait for each part of the reply, so a large one can arrive over a slow link.
         """
-        index, error_type = self._index, RegistryError
+        index, error_type, loop = self._index, RegistryError, asyncio.get_running_loop()
+        started_at = loop.time()
         url = f"{self._urls[index]}/v3/{method}"
         try:
             async with (
@@ -65,20 +75,57 @@ class EtcdGateway:
                 content = bytearray()
                 async for chunk in response.content.iter_any():
                     content += chunk
-                    timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
+                    timeout.reschedule(loop.time() + timeout_s)
                 # A missing lease also has the status 404.
                 if response.status == 404 and b"etcdserver:" not in content:
                     raise aiohttp.ClientError("HTTP 404; set `enable-grpc-gateway: true` in etcd's file")
                 reply: dict[str, Any] = msgspec.json.decode(content, type=dict)
             if response.status == 200 and "error" not in reply:
+                self._index, latency_s = index, self._latencies_s.get(method, 0.0)
+                self._latencies_s[method] = latency_s + _LATENCY_WEIGHT * (
+                    loop.time() - started_at - latency_s
+                )
                 return reply
             reason = str(reply.get("message") or reply.get("error"))
             if reply.get("code", 2) not in _RETRYABLE_CODES and reason != _OVERLOAD_MESSAGE:
                 error_type = EtcdRefusalError
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             reason = str(error) or f"no reply within {timeout_s:g} s"
-        self._index = (index + 1) % len(self._urls)
+        self._leave_member(index)
         raise error_type(f"{url}: {reason}")
+
+    def _leave_member(self, index: int) -> None:
+        """Concurrent requests that fail at one member move on by one member in all."""
+        if self._index == index:
+            self._index = (index + 1) % len(self._urls)
+
+    async def call_hedged(
+        self, deadline: float, method: str, request: dict[str, Any], timeout_s: float = 1.0
+    ) -> dict[str, Any]:
+        """Like `call_until`, but a late request is also sent to the other members, one at a time.
+
+        A member can hang, and etcd drops what a member has forwarded to a failed leader without an error.
+        """
+        index = self._index
+        tasks = [asyncio.create_task(self.call_until(deadline, method, request, timeout_s))]
+        delay_s = MIN_HEDGE_DELAY_S + _HEDGE_LATENCY_FACTOR * self._latencies_s.get(method, 0.0)
+        try:
+            done, _ = await asyncio.wait(tasks, timeout=delay_s)
+            if not done:
+                self._leave_member(index)
+                tasks.append(asyncio.create_task(self._send_hedges(method, request, 1.5 * delay_s)))
+                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            return min(done, key=lambda task: task.exception() is not None).result()
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _send_hedges(self, method: str, request: dict[str, Any], timeout_s: float) -> dict[str, Any]:
+        """A refusal does not end it, because it may be the answer to a duplicate of a successful request."""
+        while True:
+            with contextlib.suppress(RegistryError):
+                return await self.call(method, request, timeout_s)
+            await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def call_until(
         self, deadline: float, method: str, request: dict[str, Any], timeout_s: float = 1.0
@@ -99,4 +146,4 @@ class EtcdGateway:
                     raise
             if loop.time() - started_at > timeout_s / 2:
                 timeout_s *= 1.5
-            await asyncio.sleep(0.05)
+            await asyncio.sleep(_RETRY_INTERVAL_S)

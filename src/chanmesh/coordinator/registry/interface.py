@@ -43,6 +43,12 @@ class Registry(Protocol):
     async def elect_leader(self, address: str) -> Lease | str:
         """Acquire the lease for the replica at `address`, or return the address of its holder."""
 
+    async def preload_rows(self) -> None:
+        """Bring a copy of the rows up to date, so that the next lease reads only the later commits."""
+
+    async def is_lease_stale(self, address: str) -> bool:
+        """Return whether the replica at `address` holds the lease, and has not renewed it for a second."""
+
     async def depose_leader(self, address: str) -> None:
         """End the lease without waiting for its expiry, if the replica at `address` holds it.
 

@@ -69,6 +69,12 @@ class SqliteRegistry:
     async def elect_leader(self, address: str) -> Lease | str:
         return self
 
+    async def preload_rows(self) -> None:
+        pass
+
+    async def is_lease_stale(self, address: str) -> bool:
+        return False
+
     async def depose_leader(self, address: str) -> None:
         """The file lock ends with its holder's process."""
 

@@ -60,6 +60,12 @@ class ThreadedRegistry:
             return outcome
         return ThreadedLease(outcome, self._thread, self._max_stall_s)
 
+    async def preload_rows(self) -> None:
+        await self._thread.run(self._registry.preload_rows())
+
+    async def is_lease_stale(self, address: str) -> bool:
+        return await self._thread.run(self._registry.is_lease_stale(address))
+
     async def depose_leader(self, address: str) -> None:
         await self._thread.run(self._registry.depose_leader(address))
 

@@ -193,6 +193,9 @@ class HostSession:
                 self._enforce_rate_limit(1)
                 timeout_s = HOST_OPTIONS.heartbeat_timeout_s + extra_timeout_s
                 host.connection.set_options(replace(HOST_OPTIONS, heartbeat_timeout_s=timeout_s))
+            case wire.Moving():
+                self._enforce_rate_limit(1)
+                host.is_moving = True
             case wire.Renew(operator):
                 self._enforce_rate_limit(_CERTIFICATE_COST)
                 if operator in host.sessions:

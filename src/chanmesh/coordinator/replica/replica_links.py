@@ -1,6 +1,7 @@
 """The connection from a following replica to the leader, at both ends."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
@@ -17,6 +18,7 @@ from chanmesh.coordinator.replica.router import Router
 from chanmesh.errors import ChanmeshError
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, ConnectionOptions, connect, format_address, parse_address
+from chanmesh.net.silence import TICK_S, SilenceDetector
 from chanmesh.net.tls import TlsContext
 
 logger = logging.getLogger(__name__)
@@ -33,7 +35,12 @@ _UPLINK_OPTIONS = ConnectionOptions(
 A long timeout delays no failover, because the election of another leader cancels the attempt.
 """
 _REPLICA_PORT_OPTIONS = replace(_UPLINK_OPTIONS, connect_timeout_s=0.5)
-_RECONNECT_INTERVAL_S = 0.1
+_RECONNECT_INTERVAL_S = 0.05
+_MIN_SILENCE_S = 0.8
+_SILENCE_PER_MEMBER_S = 20e-6
+"""A full garbage collection at the leader grows with the members, and so does the cost of a failover."""
+NEW_LEADER_GRACE_S = 3.0
+"""All members reconnect to a new leader. If that load could depose it, it would depose the next one too."""
 
 
 class LeaderAddress(NamedTuple):
@@ -105,12 +112,14 @@ async def follow_leader(
     router: Router,
     log_warning: Callable[[str, Exception], None],
     on_leader_exit: Callable[[], Awaitable[None]],
+    on_leader_silent: Callable[[], None],
     on_tls_error: Callable[[], Awaitable[None]],
 ) -> None:
     """Keep `router` connected to `leader` until cancelled.
 
     The attempts use `contexts` in turn, because during a rotation the leader may trust only one authority.
     `on_leader_exit` is called if the leader has answered and its port then refuses connections.
+    `on_leader_silent` is called repeatedly while it answers no ping.
     `on_tls_error` is called if its certificate is not trusted.
     """
 
@@ -133,7 +142,7 @@ async def follow_leader(
             try:
                 router.open_uplink(own_address, _RemoteUplink(connection).send_event)
                 connection.start(publish_frame, is_closed.set)
-                await is_closed.wait()
+                await _watch_leader(connection, is_closed, router, on_leader_silent)
             finally:
                 if router.has_leader.is_set():
                     has_answered = True
@@ -141,6 +150,20 @@ async def follow_leader(
                 connection.close()
                 router.close_uplink()
         await asyncio.sleep(_RECONNECT_INTERVAL_S)
+
+
+async def _watch_leader(
+    connection: Connection, is_closed: asyncio.Event, router: Router, on_silent: Callable[[], None]
+) -> None:
+    """Return once `connection` is closed."""
+    detector, interval_s = SilenceDetector(connection, _MIN_SILENCE_S, on_silent), NEW_LEADER_GRACE_S
+    while True:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(is_closed.wait(), interval_s)
+            return
+        detector.timeout_s = max(_MIN_SILENCE_S, _SILENCE_PER_MEMBER_S * router.directory_size)
+        detector.expect_input()
+        interval_s = TICK_S
 
 
 async def _connect_to_leader(

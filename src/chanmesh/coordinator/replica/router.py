@@ -26,7 +26,7 @@ from chanmesh.net.connection import Connection
 from chanmesh.net.pki import Authority, Identity
 from chanmesh.net.revocations import RemovalRecord, Revocation
 from chanmesh.versions import Build, get_build
-from chanmesh.wire.control import AgentMessage, LeaderMessage
+from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
 
 Result = TypeVar("Result")
 
@@ -34,7 +34,7 @@ CALL_TIMEOUT_S = 10.0
 
 _MESSAGES_PER_FRAME = 256
 _MOVE_TIMEOUT_S = 3.0
-"""How long the operators of a host that was asked to move stay online after it has left."""
+"""How long the operators of a host that moves to another replica stay online after it has left."""
 _UNKNOWN_ENTRY = wire.DirectoryEntry()
 
 
@@ -50,7 +50,7 @@ class Host:
     is_member: bool = False
     """Whether a leader has accepted one of its operators. Until then the directory is withheld."""
     has_stale_revocations: bool = False
-    is_asked_to_move: bool = False
+    is_moving: bool = False
     policy: Policy | None = None
     """The last one that the host was sent."""
     outbox: DeliveryOutbox = field(init=False)
@@ -69,6 +69,8 @@ class Router:
         self.policy = Policy()
         self.revocations = SignedRevocations(state, authority)
         self.has_leader = asyncio.Event()
+        self.is_standby = False
+        """The last leader has chosen this replica to keep a copy of the registry, and to replace it."""
         self.on_revocation: Callable[[], None] = lambda: None
         self.on_rotation: Callable[[bytes], None] = lambda _: None
         """Gets `Publication.rotation`, before hosts get that publication's policy."""
@@ -86,6 +88,14 @@ class Router:
     @property
     def addresses(self) -> tuple[str, ...]:
         return self.policy.addresses
+
+    def list_offline(self) -> list[str]:
+        """Return the members in force that the last leader has published as offline."""
+        return [name for name, entry in self._directory.items() if entry.presence is Presence.OFFLINE]
+
+    @property
+    def directory_size(self) -> int:
+        return len(self._directory)
 
     # The leader's side
 
@@ -139,6 +149,8 @@ class Router:
         self._deliver_messages(publication.messages)
         for request in publication.connection_requests:
             self._deliver_connection_request(request)
+        if publication.is_standby is not None:
+            self.is_standby = publication.is_standby
         if publication.surplus_count:
             self._move_hosts(publication.surplus_count)
         for reply in publication.replies:
@@ -270,7 +282,7 @@ class Router:
         self.hosts.discard(host)
         for operator in host.claims:
             del self.routes[operator]
-        if host.is_asked_to_move:
+        if host.is_moving:
             asyncio.get_running_loop().call_later(_MOVE_TIMEOUT_S, self._detach_operators, list(host.claims))
         else:
             self._detach_operators(host.claims)
@@ -292,11 +304,11 @@ class Router:
                 self._relay_event(uplink.Detach(operator))
 
     def _move_hosts(self, operator_count: int) -> None:
-        candidates = [host for host in self.hosts if host.sessions and not host.is_asked_to_move]
+        candidates = [host for host in self.hosts if host.sessions and not host.is_moving]
         for host in candidates[balancing.MIN_HOST_COUNT :]:
             if len(host.sessions) <= operator_count:
                 operator_count -= len(host.sessions)
-                host.is_asked_to_move = True
+                host.is_moving = True
                 host.send(wire.Move())
 
     def _forward_claim(self, host: Host, claim: uplink.Attach) -> None:

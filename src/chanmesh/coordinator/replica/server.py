@@ -25,11 +25,15 @@ from chanmesh.core.leader import Leader, StartKind
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.errors import ChanmeshError, IncompatibleReplicaError
 from chanmesh.net import pki
+from chanmesh.net.silence import TICK_S
 from chanmesh.net.tls import TlsContext
 
 logger = logging.getLogger(__name__)
 
 _ELECTION_INTERVAL_S = 0.2
+_URGENT_ELECTION_INTERVAL_S = 0.05
+"""While the replica has no leader, or a silent one."""
+_PRELOAD_INTERVAL_S = 0.5
 _WARNING_INTERVAL_S = 10.0
 _MAINTENANCE_INTERVAL_S = 1.0
 _FETCH_TIMEOUT_S = 3.0
@@ -70,6 +74,8 @@ class Replica:
         self._failure: ChanmeshError | None = None
         self._lease_value = ""
         self._following: tuple[str, asyncio.Task[None]] | None = None
+        self._silent_until = 0.0
+        self._is_election_due = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._warned_at = -_WARNING_INTERVAL_S
         self._reissue_at = 0.0
@@ -88,6 +94,7 @@ class Replica:
         coroutines = (
             self._registry.watch_reachability(self._continuity.on_registry_reached),
             self._run_elections(),
+            self._preload_registry(),
             self.endpoints.hosts.verify_registrations(),
             self._maintain_certificates(),
             self.state.save_regularly(),
@@ -144,6 +151,13 @@ class Replica:
                 except OSError as error:
                     self._log_warning("cannot renew the replica's certificate", error)
 
+    async def _preload_registry(self) -> None:
+        while True:
+            await asyncio.sleep(_PRELOAD_INTERVAL_S)
+            if self.router.is_standby and self.router.has_leader.is_set():
+                with contextlib.suppress(RegistryError):  # The next leader reads whatever the copy lacks.
+                    await self._registry.preload_rows()
+
     async def _run_elections(self) -> None:
         is_first_outcome = True
         while self._failure is None:
@@ -164,8 +178,16 @@ class Replica:
                     elif is_first_outcome:
                         # A lease under this replica's own address is that of its previous process.
                         await self._depose_leader(outcome)
+                elif self._is_leader_silent:
+                    await self._depose_if_stale(outcome)
                 is_first_outcome = False
-            await asyncio.sleep(_ELECTION_INTERVAL_S)
+            is_urgent = self._is_leader_silent or not self.router.has_leader.is_set()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(
+                    _URGENT_ELECTION_INTERVAL_S if is_urgent else _ELECTION_INTERVAL_S
+                ):
+                    await self._is_election_due.wait()
+            self._is_election_due.clear()
         raise self._failure
 
     def _get_start_kind(self) -> StartKind:
@@ -176,7 +198,7 @@ class Replica:
     async def _lead_term(self, lease: Lease) -> None:
         self.counters["elections"] += 1
         election_delay_s = 2 * _ELECTION_INTERVAL_S
-        start_kind = self._get_start_kind()
+        start_kind, self.router.is_standby = self._get_start_kind(), False
         try:
             await self._stop_following()
             async with asyncio.TaskGroup() as tasks:
@@ -197,6 +219,8 @@ class Replica:
                 fields = {"replica": self.address, "row_count": len(stored), "start": start_kind.name.lower()}
                 logger.info("leading", extra=fields)
                 del stored
+                if start_kind is StartKind.CONTINUED:
+                    leadership.inherit_offline_members(self.router.list_offline())
                 link = ReplicaLink(self.router)
                 self.router.open_uplink(self.address, lambda event: leadership.submit(link, event))
                 tasks.create_task(isolation.detect_isolation(self._registry, leadership.count_operators))
@@ -230,8 +254,25 @@ class Replica:
             self.router,
             self._log_warning,
             lambda: self._depose_leader(lease_value),
+            self._on_leader_silent,
             lambda: self._depose_if_retired(lease_value),
         )
+
+    def _on_leader_silent(self) -> None:
+        self._silent_until = time.monotonic() + 1.5 * TICK_S
+        self._is_election_due.set()
+
+    @property
+    def _is_leader_silent(self) -> bool:
+        return time.monotonic() < self._silent_until
+
+    async def _depose_if_stale(self, lease_value: str) -> None:
+        """A leader that is only busy, or cut off from this replica, still renews its lease in a thread."""
+        with contextlib.suppress(RegistryError):
+            is_stale = self.router.is_standby and await self._registry.is_lease_stale(lease_value)
+            if is_stale and self._is_leader_silent:
+                logger.warning("deposing a leader that does not answer", extra={"leader": lease_value})
+                await self._depose_leader(lease_value)
 
     async def _depose_if_retired(self, lease_value: str) -> None:
         """A replica that missed a rotation can lead on an old or empty registry, and nobody can reach it."""
@@ -243,11 +284,12 @@ class Replica:
                 await self._depose_leader(lease_value)
 
     async def _depose_leader(self, lease_value: str) -> None:
-        """End the lease of a process that has exited. On failure the lease expires instead."""
+        """End the lease of a process that has exited or hangs. On failure the lease expires instead."""
         try:
             await self._registry.depose_leader(lease_value)
         except RegistryError as error:
             self._log_warning("the registry is unreachable", error)
+        self._is_election_due.set()
 
     async def _stop_following(self) -> None:
         if self._following is not None:
