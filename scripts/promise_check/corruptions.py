@@ -1,11 +1,12 @@
-#!/usr/bin/env python3
-"""Corrupt a clean history in one way at a time. Exit with 0 if history_checker.py reports each."""
+"""Corrupts a clean history in one way at a time, and requires that the checks report each."""
 
 import itertools
 import json
-import sys
 
-from history_checker import HistoryChecker, get_state, satisfies_relation, split_reference
+from scripts.promise_check.checks.checker import HistoryChecker
+from scripts.promise_check.checks.run import run_checks
+from scripts.promise_check.model.answers import get_state
+from scripts.promise_check.model.documents import satisfies_relation, split_reference
 
 
 def find_answer(checker, predicate):
@@ -231,16 +232,121 @@ def revert_to_other_document(checker):
 
 def corrupt_watch_events(checker):
     for events in checker.history["watches"].values():
-        events[:] = [event | {"is_enforced": True} for event in events[::4]] + [
-            events[1]
-            | {"status": "solved", "changes": {name: [None, 0] for name in events[-1]["assignment"]}}
-        ]
-    return (
-        "C5 watch goes back",
-        "C5 watch gives wrong channels",
-        "C5 watch ends on outdated channels",
-        "C6 is_enforced",
+        changes = {name: [None, 0] for name in events[0].get("assignment", ())}
+        events.append(events[0] | {"status": "solved", "changes": changes, "assignment": {"c0": 0}})
+    return "C5 watch goes back", "C5 watch gives wrong channels", "P2 watch mixes epochs"
+
+
+def enforce_watch_events(checker):
+    for event in itertools.chain(*checker.history["watches"].values()):
+        event.update(is_enforced=True, status="solved", unenforced=[])
+    return "C6 is_enforced"
+
+
+def list_starts(checker):
+    return [use for use in checker.history["uses"] if use["source"] != "current"]
+
+
+def keep_radios_on(checker):
+    """No radio ever leaves a channel."""
+    for use in checker.history["uses"]:
+        use.pop("end_s", None)
+    return "P13 start into a conflict"
+
+
+def keep_removed_radios_on(checker):
+    """A removed cell is on every channel from its last start on."""
+    epoch = checker.epochs[-1]
+    for use in list(checker.history["uses"]):
+        if use["cell"] not in get_state(checker.table[epoch].get(use["operator"]))[1]:
+            checker.history["uses"] += [use | {"channel": each, "end_s": 1e6} for each in range(1, 9)]
+    return "P13 start into a conflict", "P13 start on another channel than the target"
+
+
+def start_without_consent(checker):
+    epoch, operator, answer = find_answer(
+        checker, lambda answer: "unbound" in answer and "assignment" in answer
     )
+    cell = checker.get_document(operator, epoch)["constraints"][answer["unbound"][0]]["cells"][0]
+    use = {"operator": operator, "cell": cell, "channel": answer["assignment"][cell], "epoch": epoch}
+    checker.history["uses"].append(list_starts(checker)[-1] | use | {"is_first": True})
+    return "P13 first start without consent"
+
+
+def close_windows(checker):
+    for write in itertools.chain(*checker.writes.values()):
+        for cell in write["document"]["cells"].values():
+            cell["window"] = "02:00-02:30 UTC"
+    return "P13 retuning outside the window"
+
+
+def corrupt_final_cells(checker):
+    air = next(each["air"] for each in checker.history["checkpoints"] if "air" in each)
+    first, second, third, *_ = (
+        (operator, name, cell)
+        for operator, cells in air["cells"].items()
+        for name, cell in cells.items()
+        if cell["state"] == "on_air"
+    )
+    blocker = {"operator": second[0], "cell": second[1], "constraint": "absent", "cause": "consent"}
+    first[2].update(state="needs_consent", waiting_for=[blocker])
+    air["radios"][second[0]][second[1]] = 0
+    third[2]["target"] = 0
+    return "P13 no progress", "P13 radio differs from its claims", "P13 outdated target"
+
+
+def corrupt_checkpoint(checker):
+    checkpoint = next(each for each in checker.history["checkpoints"] if each["status"]["changes"])
+    checkpoint["status"]["verdict"], checkpoint["audit"][0] = "solved", 1
+    checkpoint["/explanation"], checkpoint["/retunings"] = {}, dict.fromkeys(checkpoint["/retunings"], ())
+    checkpoint["status"]["band_plan"] = {"unit_hz": 1}
+    return (
+        "O20 status",
+        "P10 audit failed",
+        "P10 empty explanation",
+        "C9 retuning not listed",
+        "O16 outdated band plan",
+    )
+
+
+def withhold_verdicts(checker):
+    checker.history["checkpoints"][-1]["is_converged"] = False
+    return "P6 no verdict"
+
+
+def retune_in_nightly_run(checker):
+    checker.history["nightly_after"] = 1
+    return "P9 nightly run retunes"
+
+
+def violate_rule(checker):
+    for write in itertools.chain(*checker.writes.values()):
+        for rule in write["document"]["rules"].values():
+            rule.update(type="separation", distance=99)
+    return "P1 rule violated"
+
+
+def refuse_intact_member(checker):
+    """A member is still said to be frozen after its recovery."""
+    loss = next(each for each in checker.history["losses"][::-1] if "recovered_s" in each)
+    write = checker.writes[loss["operator"]][-1] | {"invoked_s": 1e6, "completed_s": 1e6, "status": 409}
+    checker.history["writes"].append(
+        write | {"reply": {"error": "the agent is frozen"}, "expected_status": 200}
+    )
+    return "A5 unexpected status"
+
+
+def lose_mirrored_save(checker):
+    loss = next(each for each in checker.history["losses"] if "mirrored_document" in each)
+    loss["stored_document"] = {"operator": loss["operator"]}
+    return "P4 mirror lacks an acknowledged save"
+
+
+def unprotect_lost_members(checker):
+    for write in itertools.chain(*checker.writes.values()):
+        for entry in (*write["document"]["constraints"].values(), *write["document"]["accepted"].values()):
+            entry.update(type="separation", distance=99)
+    return "P12 lost member unprotected"
 
 
 def drop_recovered_entries(checker):
@@ -265,7 +371,13 @@ def forget_lost_revisions(checker):
     return "O3 backup lacks a revision", "O4 lost revision is unnoticed"
 
 
-LOSS_CORRUPTIONS = (drop_recovered_entries, forget_lost_revisions)
+LOSS_CORRUPTIONS = (
+    drop_recovered_entries,
+    forget_lost_revisions,
+    refuse_intact_member,
+    lose_mirrored_save,
+    unprotect_lost_members,
+)
 CORRUPTIONS = (
     violate_constraint,
     violate_domain,
@@ -293,24 +405,29 @@ CORRUPTIONS = (
     bind_without_consent,
     revert_to_other_document,
     corrupt_watch_events,
+    enforce_watch_events,
+    keep_radios_on,
+    keep_removed_radios_on,
+    start_without_consent,
+    close_windows,
+    corrupt_final_cells,
+    corrupt_checkpoint,
+    withhold_verdicts,
+    retune_in_nightly_run,
+    violate_rule,
 )
 
 
-def main(history_path):
-    with open(history_path) as history_file:
-        text = history_file.read()
+def check_corruptions(text):
+    """Return 0 if each corruption of the history `text` is reported, 1 if not, and 2 if it is not clean."""
     missed_count = 0
     for corrupt_history in LOSS_CORRUPTIONS if json.loads(text)["losses"] else CORRUPTIONS:
-        if (checker := HistoryChecker(json.loads(text)).run_checks()).violations:
-            print(f"{history_path} has the violations {list(checker.violations)}; expected none")
+        if (checker := run_checks(HistoryChecker(json.loads(text)))).violations:
+            print(f"the history has the violations {list(checker.violations)}; expected none")
             return 2
         expected = corrupt_history(checker)
         kinds = {expected} if isinstance(expected, str) else set(expected)
-        is_detected = kinds <= HistoryChecker(checker.history).run_checks().violations.keys()
-        missed_count += not is_detected
-        print("detected" if is_detected else "MISSED", corrupt_history.__name__, expected, flush=True)
+        missed = kinds - run_checks(HistoryChecker(checker.history)).violations.keys()
+        missed_count += bool(missed)
+        print(f"MISSED {missed} of" if missed else "detected", corrupt_history.__name__, expected, flush=True)
     return int(bool(missed_count))
-
-
-if __name__ == "__main__":
-    sys.exit(main(sys.argv[1]))

@@ -1,0 +1,1 @@
+"""Checks a history against the promises. Each module has the checks of one subject."""

@@ -1,0 +1,106 @@
+"""P1, P3 and P9: walks the epochs in order, and checks what each has changed."""
+
+from collections import defaultdict
+from math import inf
+
+from scripts.promise_check.checks.results import check_exclusions, check_result
+from scripts.promise_check.model.answers import get_state, is_refuted
+from scripts.promise_check.model.documents import fix_channels
+
+
+def list_moves(epoch, previous, answer):
+    """Return (epoch, cell, old channel, new channel) for each retuned or added cell."""
+    old, new = get_state(previous)[1], get_state(answer)[1]
+    return [
+        (epoch, cell, old.get(cell), channel) for cell, channel in new.items() if old.get(cell) != channel
+    ]
+
+
+def check_transition(checker, operator, epoch, previous):
+    """Record the moves of `operator` from the answer `previous`. Return whether a cell was retuned."""
+    answer, summary = checker.table[epoch][operator], checker.history["epochs"].get(str(epoch), {})
+    old_revision, revision = get_state(previous)[0], get_state(answer)[0]
+    min_revision = min([old_revision, *previous.get("held", {}).values()])
+    if revision < min_revision and not checker.may_follow_loss(epoch, [operator]):
+        checker.report(
+            "P4 revision in force decreased", f"{operator} epoch {epoch}: {old_revision} to {revision}"
+        )
+    moves = list_moves(epoch, previous, answer)
+    checker.additions[operator] += [move for move in moves if move[2] is None]
+    checker.moves[operator] += (moves := [move for move in moves if move[2] is not None])
+    if summary.get("kind") != "cold":
+        checker.counts["own_retunings" if revision != old_revision else "neighbour_retunings"] += len(moves)
+    is_nightly = epoch > (checker.history.get("nightly_after") or inf)
+    if moves and is_nightly and checker.history["checkpoints"][-1]["is_converged"]:
+        checker.report("P9 nightly run retunes", f"{operator}: {moves}")
+    return bool(moves)
+
+
+def check_refuted_count(checker, epoch, answers, refuted):
+    counts = {answer.get("refuted_count", 0) for answer in answers}
+    is_exact = checker.is_complete(epoch)
+    if counts and (len(counts) > 1 or len(refuted) > max(counts) or (is_exact and counts != {len(refuted)})):
+        checker.report("A9 refuted_count", f"epoch {epoch}: counts {counts}, unsatisfiable at {refuted}")
+
+
+def find_refutation_core(checker, operator, epoch, previous):
+    """Return the operators of a contradiction with the saved revision of `operator`, or report none."""
+    answer = checker.table[epoch][operator]
+    checker.counts["refutation_checks"] += 1
+    if core := checker.solve_epoch(epoch, {operator: checker.get_document(operator, epoch, True)}):
+        return core | {operator}
+    is_new = (previous.get("status"), previous.get("revision")) != ("unsatisfiable", answer["revision"])
+    kind = "P3 false refutation" if is_new else "P3 refutation outlives its proof"
+    return checker.report(kind, f"epoch {epoch}: {answer}")
+
+
+def check_epochs(checker):
+    checker.moves, checker.additions = defaultdict(list), defaultdict(list)
+    previous, last_row, cores, was_complete, read_answers = {}, {}, {}, False, defaultdict(list)
+    is_sparse = checker.history["has_sparse_scans"]
+    for read in checker.reads if is_sparse else ():
+        read_answers[read["answer"]["epoch"]] += [read["answer"]] * (read["answer"]["status"] != "pending")
+    for epoch in checker.epochs:
+        row, summary = checker.table[epoch], checker.history["epochs"].get(str(epoch), {})
+        current = {operator: answer for operator, answer in row.items() if answer}
+        touched = {
+            operator
+            for operator, answer in current.items()
+            if answer is not last_row.get(operator)
+            and answer | {"refuted_count": 0} != (last_row.get(operator) or {}) | {"refuted_count": 0}
+        }
+        refuted = [operator for operator, answer in current.items() if is_refuted(answer)]
+        is_complete = checker.is_complete(epoch)
+        checker.counts["epochs"] += 1
+        checker.counts["complete_epochs"] += is_complete
+        answers = read_answers[epoch] if is_sparse else current.values()
+        check_refuted_count(checker, epoch, [*answers, *filter(None, [summary])], refuted)
+        for operator in touched.union(*(checker.neighbours[each] for each in touched)) & current.keys():
+            check_result(checker, operator, epoch)
+            check_exclusions(checker, operator, epoch, refuted)
+        has_moves = [check_transition(checker, each, epoch, previous.get(each, {})) for each in touched]
+        cores = {name: core for name, core in cores.items() if name in refuted and core.isdisjoint(touched)}
+        for operator in (each for each in refuted if each not in cores and checker.is_complete(epoch, each)):
+            if core := find_refutation_core(checker, operator, epoch, previous.get(operator, {})):
+                cores[operator] = core
+        if (
+            any(has_moves)
+            and is_complete
+            and was_complete
+            and summary.get("kind") == "change"
+            and not is_sparse
+        ):
+            check_retuning(checker, epoch, previous)
+        previous |= current
+        last_row, was_complete = row, is_complete
+
+
+def check_retuning(checker, epoch, previous):
+    """Count the epochs that needed no retuning. Concurrent changes can cause them."""
+    documents = {}
+    for operator, answer in checker.table[epoch].items():
+        if document := checker.get_document(operator, epoch):
+            values = get_state(answer)[1] | get_state(previous.get(operator))[1]
+            documents[operator] = fix_channels(document, values)
+    if not checker.solve_epoch(epoch, documents):
+        checker.counts["avoidable_retuning_epochs"] += 1

@@ -1,0 +1,94 @@
+"""P12: locks, band plans and the channels of lost members."""
+
+import itertools
+from math import inf
+
+from scripts.promise_check.model.answers import get_state
+from scripts.promise_check.model.consent import find_bound_terms
+from scripts.promise_check.model.documents import get_peer, satisfies_relation, split_reference
+
+
+def check_protections(checker):
+    for operator, writes in checker.writes.items():
+        for index, write in enumerate(writes):
+            old_cells = writes[index - 1]["document"]["cells"] if index else {}
+            for name, cell in write["document"]["cells"].items():
+                if (channel := cell.get("locked")) in (None, old_cells.get(name, {}).get("locked")):
+                    continue
+                unlocks = (
+                    each["invoked_s"]
+                    for each in writes[index:]
+                    if each["document"]["cells"].get(name, {}).get("locked") != channel
+                )
+                end_s = min(
+                    next(unlocks, inf),
+                    *(each for each in [*checker.loss_times[operator], inf] if each > write["invoked_s"]),
+                )
+                first, last = checker.get_max_epoch(write["completed_s"]), checker.get_min_epoch(end_s)
+                checker.counts["locks"] += 1
+                for move in checker.moves[operator]:
+                    if (
+                        first < move[0] <= last
+                        and move[1:3] == (name, channel)
+                        and checker.get_write(operator, checker.list_epochs(0, move[0])[-2])
+                    ):
+                        checker.report(
+                            "A10 locked cell moved", f"{operator} revision {write['revision']}: {move}"
+                        )
+    for plan, successor in itertools.pairwise([*checker.history["plans"], {"invoked_s": inf}]):
+        first, last = (
+            checker.get_max_epoch(plan["completed_s"]),
+            checker.get_min_epoch(successor["invoked_s"]),
+        )
+        checker.counts["band_plans"] += 1
+        for operator, moves in checker.moves.items():
+            for move in (
+                move
+                for move in moves + checker.additions[operator]
+                if first < move[0] <= last and move[3] in plan["withdrawn"]
+            ):
+                checker.report("P12 move onto a withdrawn channel", f"{operator}: {move} after {plan}")
+    last_told, readmitted = (
+        {},
+        {loss["operator"] for loss in checker.history["losses"] if loss["kind"] == "readmit"},
+    )
+    for epoch in checker.epochs if checker.has_losses else ():
+        row = checker.table[epoch]
+        last_told |= {operator: epoch for operator, answer in row.items() if get_state(answer)[0]}
+        for operator, told_epoch in last_told.items():
+            is_lost = any(
+                checker.get_max_epoch(each) < epoch
+                and checker.get_min_epoch(each) <= told_epoch <= checker.get_max_epoch(each)
+                for each in checker.loss_times[operator]
+            )
+            if told_epoch < epoch and is_lost and operator not in readmitted.union(checker.revoked):
+                check_lost_member(checker, operator, told_epoch, epoch)
+
+
+def check_lost_member(checker, operator, told_epoch, epoch):
+    """A neighbour that is `solved` in `epoch` must fit the channels that `operator` lost."""
+    document, values = (
+        checker.get_document(operator, told_epoch),
+        get_state(checker.table[told_epoch][operator])[1],
+    )
+    for peer, answer in checker.table[epoch].items():
+        if answer and answer["status"] == "solved" and (other := checker.get_document(peer, epoch)):
+            for first, second, own, others in (
+                (document, other, values, answer["assignment"]),
+                (other, document, answer["assignment"], values),
+            ):
+                for name in (
+                    name
+                    for name, entry in first["constraints"].items()
+                    if get_peer(entry) == second["operator"]
+                ):
+                    if terms := find_bound_terms(first, name, second):
+                        checker.counts["lost_member_constraints"] += 1
+                        if not satisfies_relation(
+                            terms, (own[terms["cells"][0]], others[split_reference(terms["cells"][1])[1]])
+                        ):
+                            checker.report(
+                                "P12 lost member unprotected",
+                                f"{name}: {operator} had {values} in epoch {told_epoch}; "
+                                f"epoch {epoch}: {answer}",
+                            )

@@ -1,0 +1,27 @@
+"""The answers of what-ifs."""
+
+from scripts.promise_check.model.answers import get_state
+from scripts.promise_check.model.documents import fix_channels
+
+
+def check_what_ifs(checker):
+    for what_if in checker.history["what_ifs"]:
+        status, epochs = what_if["answer"]["status"], checker.list_epochs(*what_if["epochs"])
+        checker.counts[f"what_if_{status}"] += 1
+        if status in ("undecided", "fits_alone") or not epochs or not all(map(checker.is_complete, epochs)):
+            continue
+        if not any(is_what_if_correct(checker, what_if, epoch) for epoch in epochs):
+            checker.report("A16 wrong what-if", str(what_if | {"document": None}))
+
+
+def is_what_if_correct(checker, what_if, epoch):
+    operator, answer, document = what_if["operator"], what_if["answer"], what_if["document"]
+    if answer["status"] == "unsatisfiable":
+        return checker.solve_epoch(epoch, {operator: document})
+    documents = {operator: fix_channels(document, answer["assignment"])}
+    for peer, each in checker.table[epoch].items() if answer["status"] == "fits" else ():
+        if get_state(each)[0] and peer != operator:
+            documents[peer] = fix_channels(checker.get_document(peer, epoch), get_state(each)[1])
+    return not checker.solve_epoch(
+        epoch, documents, is_restricted=False, omitted=checker.list_unlinked(epoch) - {operator}
+    )

@@ -1,0 +1,1 @@
+"""The checker's own model of documents, consent and satisfiability."""
