@@ -27,6 +27,7 @@ RECORD_OPTIONS = {
     "duration-s": (20.0, "load and faults of one round"),
     "first-save-s": (0.0, "spreads the first saves over this time, under the load and the faults"),
     "contradictory-fraction": (0.0, "of first documents that contradict a neighbour's or themselves"),
+    "towns": (0, "groups of 20 operators whose cells need a long search"),
     "rate": (20.0, "actions a second"),
     "read-rate": (40.0, "reads a second"),
     "fault-interval-s": (2.0, "mean time between two faults"),

@@ -38,6 +38,9 @@ def check_checkpoints(checker):
         checker.counts["max_recovery_s"] = max(
             checker.counts["max_recovery_s"], round(checkpoint["recovery_s"])
         )
+        checker.counts["datagrams"] = max(
+            checker.counts["datagrams"], round(checkpoint.get("datagram_count", 0))
+        )
         if not checkpoint["is_converged"]:
             keys = ("state", "saved_revision", "waiting_for", "unverified")
             open_states = {

@@ -36,6 +36,17 @@ def report_missing_epoch(checker, read):
         checker.report("P2 reported epoch is 404", str(read))
 
 
+def has_same_state(pending, result):
+    """A result that holds only acceptances has the number of the saved revision, not of the one in force."""
+    holds_acceptances = "assignment" in result and result.get("held")
+    if holds_acceptances and (pending["revision"], pending.get("held")) == (
+        result["revision"],
+        result["held"],
+    ):
+        return get_state(pending)[1] == result["assignment"]
+    return get_state(pending) == get_state(result)
+
+
 def check_reads(checker):
     for read in checker.history["reads"]:
         has_old_token = read["status"] == 401 and checker.get_generation(
@@ -79,7 +90,7 @@ def check_reads(checker):
             ):
                 report_missing_epoch(checker, read)
         elif (
-            get_state(answer) != get_state(row[operator])
+            not has_same_state(answer, row[operator])
             if answer["status"] == "pending"
             else not checker.is_same_answer(fields, row[operator])
         ):

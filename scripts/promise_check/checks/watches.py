@@ -36,7 +36,8 @@ def check_events(checker, operator, events):
             checker.report("P2 watch mixes epochs", f"{event}; expected {answer}")
         if event["is_enforced"]:
             status_epoch = check_enforcement(checker, event, status_epoch if is_whole else 0)
-        last_epoch = event["epoch"]
+        if event.get("is_delivered"):  # After a failure, an event keeps the epoch of the last success.
+            last_epoch = event["epoch"]
 
 
 def check_watches(checker):

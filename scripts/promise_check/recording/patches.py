@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from scripts.promise_check.model.documents import mirror_constraint, split_reference
-from scripts.promise_check.recording.workload import create_relation
+from scripts.promise_check.recording.workload import create_relation, is_town_entry
 
 
 def select_channels(recorder, low=1, high=5):
@@ -14,10 +14,13 @@ def select_channels(recorder, low=1, high=5):
     )
 
 
+def list_editable(section):
+    return [name for name in section if not is_town_entry(name)]
+
+
 def select_cell(recorder, operator):
-    return recorder.rng.choice(
-        list(recorder.documents[operator]["cells"] or recorder.initial[operator]["cells"])
-    )
+    cells = list_editable(recorder.documents[operator]["cells"])
+    return recorder.rng.choice(cells or list_editable(recorder.initial[operator]["cells"]))
 
 
 def list_incoming(recorder, operator):
@@ -39,7 +42,7 @@ def list_cell_pairs(recorder, operator):
         (split_reference(entry["cells"][1])[1], peer, entry["cells"][0])
         for peer, _, entry in list_incoming(recorder, operator)
     ]
-    return [pair for pair in pairs if pair[0] in recorder.documents[operator]["cells"]]
+    return [pair for pair in pairs if pair[0] in list_editable(recorder.documents[operator]["cells"])]
 
 
 def create_constraint(recorder, operator, cell):
@@ -47,7 +50,7 @@ def create_constraint(recorder, operator, cell):
         (peer, name)
         for peer, document in recorder.documents.items()
         for name, each in document["cells"].items()
-        if operator in each.get("shared_with", ())
+        if operator in each.get("shared_with", ()) and not is_town_entry(name)
     ]
     peer = recorder.rng.choice([each for each in recorder.operators if each != operator])
     peer, peer_cell = (
@@ -101,8 +104,8 @@ async def add_constraint(recorder, operator, document):
 
 
 async def edit_constraint(recorder, operator, document):
-    if document["constraints"]:
-        name, old = recorder.rng.choice(list(document["constraints"].items()))
+    if names := list_editable(document["constraints"]):
+        old = document["constraints"][name := recorder.rng.choice(names)]
         peer = split_reference(old["cells"][1])[0]
         cells = (
             old["cells"]
@@ -159,7 +162,7 @@ async def unlock_cells(recorder, operator, document):
 
 
 async def edit_rule(recorder, operator, document):
-    cells, choice = list(document["cells"]), recorder.rng.random()
+    cells, choice = list_editable(document["cells"]), recorder.rng.random()
     if document["rules"] and choice < 0.4:
         return {"rules": {recorder.rng.choice(list(document["rules"])): None}}
     if len(cells) > 2 and choice < 0.7:
@@ -215,3 +218,17 @@ async def set_window(recorder, operator, document):
     if not cells and (cell := select_cell(recorder, operator)) in document["cells"]:
         cells = {cell: {"window": f"{hour:02}:00-{hour:02}:30 UTC"}}
     return cells and {"cells": cells}
+
+
+async def move_town_cell(recorder, operator, document):
+    """Take a town's cell off its channel, or fix it to its planted one. Either starts a long search."""
+    if cells := [name for name in document["cells"] if (operator, name) in recorder.planted]:
+        planted = recorder.planted[operator, cell := recorder.rng.choice(cells)]
+        channels = {*recorder.initial[operator]["cells"][cell]["channels"]} - {
+            recorder.channels[operator].get(cell)
+        }
+        return {
+            "cells": {
+                cell: {"channels": sorted(channels | {planted}) if recorder.rng.random() < 0.7 else [planted]}
+            }
+        }

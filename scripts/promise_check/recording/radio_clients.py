@@ -43,10 +43,13 @@ async def serve_hook(recorder, reader, writer):
     with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
         event = json.loads(await reader.readline())
         operator, channels = event["operator"], {cell: new for cell, (_, new) in event["changes"].items()}
-        recorder.history["watches"].setdefault(operator, []).append(event | {"told_s": recorder.get_time()})
+        event["told_s"], watcher = recorder.get_time(), recorder.watchers[operator]
+        recorder.history["watches"].setdefault(operator, []).append(event)
+        child = watcher.child
         if recorder.is_loading and recorder.rng.random() < 0.04:
-            recorder.watchers[operator].kill()  # The hook outlives its `watch`.
+            watcher.kill()  # The hook outlives its `watch`.
         outcome = await recorder.radios.retune_cells(operator, channels, source="watch", epoch=event["epoch"])
+        event["is_delivered"] = outcome == "done" and child is not None and watcher.child is child
         writer.write(f"{outcome}\n".encode())
         await writer.drain()
 

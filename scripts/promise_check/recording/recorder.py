@@ -10,11 +10,13 @@ from collections import defaultdict
 from scripts.promise_check.cluster.processes import wait_until
 from scripts.promise_check.model.documents import apply_write, normalize_document
 from scripts.promise_check.recording.radios import Radios
-from scripts.promise_check.recording.workload import add_contradictions, generate_documents
+from scripts.promise_check.recording.workload import add_contradictions, add_towns, generate_documents
 
 MAX_EPOCH_GAP = 300  # Epoch numbers jump by more than this at a change of leader.
 MAX_SCANNED_OPERATOR_COUNT = 100
 """Up to this number of operators, each agent is asked for each epoch."""
+TERM_END_COUNT = 8
+"""The last known epoch of a term and the numbers after it, which a scan tries too."""
 RETRIED_STATUSES = (0, 429, 500, 503)
 
 
@@ -25,6 +27,7 @@ class Recorder:
         self.arguments, self.cluster, self.get_time = arguments, cluster, cluster.get_time
         self.rng = random.Random(arguments.seed)
         self.initial = generate_documents(self.rng, arguments.operators, arguments.channels)
+        self.planted = add_towns(self.rng, self.initial, arguments.towns, arguments.channels)
         add_contradictions(self.rng, self.initial, arguments.contradictory_fraction)
         self.operators = list(self.initial)
         self.documents = {operator: normalize_document({"operator": operator}) for operator in self.operators}
@@ -60,6 +63,7 @@ class Recorder:
         """The loss of each operator whose agent may still be frozen."""
         self.is_registry_recovering, self.outage_process = False, None
         self.backups, self.backup_locks, self.watchers = {}, defaultdict(asyncio.Lock), {}
+        self.read_epochs = defaultdict(set)
         self.joiners = set()
         """The operators whose first save is scheduled."""
         self.radios = Radios(self)
@@ -110,6 +114,7 @@ class Recorder:
         if response.status != 200:
             return None
         answer = response.body
+        self.read_epochs[operator].add(answer["epoch"])
         if "epoch" not in query and "latest_epoch" not in answer:
             self.channels[operator] = answer.get("in_force", answer).get("assignment", {})
             (self.refuted.add if answer["status"] == "unsatisfiable" else self.refuted.discard)(operator)
@@ -267,5 +272,5 @@ class Recorder:
         }
         epochs = observed - {0}
         for first, second in itertools.pairwise(sorted(epochs)):
-            epochs.update(range(first, second if second - first <= MAX_EPOCH_GAP else first + 8))
+            epochs.update(range(first, second if second - first <= MAX_EPOCH_GAP else first + TERM_END_COUNT))
         return sorted(epochs)

@@ -7,6 +7,7 @@ import itertools
 import json
 
 from scripts.promise_check.cluster.processes import HOST, read_http_response
+from scripts.promise_check.recording.recorder import TERM_END_COUNT
 
 LOSS_SCAN_TIMEOUT_S = 30
 
@@ -81,8 +82,10 @@ async def scan_changes(recorder, operator, epochs):
         return await scan_epochs(recorder, operator, epochs)
     probed, answers = {0, len(epochs) - 1}, {}
     jumps = [second for first, second in itertools.pairwise(epochs) if second > first + 1]
-    for index in (bisect.bisect_left(epochs, epoch) for epoch in (*feed_epochs, *jumps)):
+    read_epochs = sorted(recorder.read_epochs[operator])
+    for index in (bisect.bisect_left(epochs, epoch) for epoch in (*feed_epochs, *jumps, *read_epochs[:3])):
         probed |= {max(index - 1, 0), min(index, len(epochs) - 1)}
+    probed |= {max(bisect.bisect_left(epochs, epoch) - TERM_END_COUNT, 0) for epoch in jumps}
     while probed:
         for index in probed:
             response = await recorder.cluster.call_agent(

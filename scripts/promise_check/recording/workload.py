@@ -1,8 +1,17 @@
 """Generates the first documents."""
 
 import itertools
+import math
 
 from scripts.promise_check.model.documents import list_peers, mirror_constraint, satisfies_relation
+
+TOWN_OPERATOR_COUNT = 20
+TOWN_CELL_COUNT = 4
+
+
+def is_town_entry(name):
+    """Random edits leave these cells and constraints alone, so that a town keeps its solution."""
+    return name.startswith("t")
 
 
 def create_relation(rng, cells, channel_count):
@@ -79,3 +88,29 @@ def add_contradictions(rng, documents, fraction):
         documents[peer]["cells"][f"x-{operator}"] = {"channels": [1], "shared_with": [operator]}
         cells = ["x", f"{peer}/x-{operator}"]
         document["constraints"]["kx"] = {"type": "separation", "cells": cells, "distance": 1}
+
+
+def add_towns(rng, documents, town_count, channel_count):
+    """Give groups of operators cells whose solution backtracking alone does not find, and return it."""
+    solution = {}
+    operators, channels = list(documents)[2:], range(1, channel_count - 1)  # No band plan withdraws these.
+    for town in range(town_count):
+        members = operators[town * TOWN_OPERATOR_COUNT :][:TOWN_OPERATOR_COUNT]
+        planted = {
+            (each, f"t{index}"): rng.choice(channels) for each in members for index in range(TOWN_CELL_COUNT)
+        }
+        solution |= planted
+        for operator, cell in planted:
+            documents[operator]["cells"][cell] = {"channels": list(channels), "shared_with": []}
+        pairs = [
+            (a, b) for a, b in itertools.combinations(planted, 2) if a[0] != b[0] and planted[a] != planted[b]
+        ]
+        # Random graphs with k colours are hardest near the mean degree (2k - 1) ln k.
+        pair_count = round(len(planted) * (len(channels) - 0.5) * math.log(len(channels)) * 0.9)
+        for number, pair in enumerate(rng.sample(pairs, min(pair_count, len(pairs)))):
+            (operator, cell), (peer, peer_cell) = rng.sample(pair, 2)
+            entry = {"type": "separation", "cells": [cell, f"{peer}/{peer_cell}"], "distance": 1}
+            documents[operator]["constraints"][f"t{number}"] = entry
+            if operator not in (shared_with := documents[peer]["cells"][peer_cell]["shared_with"]):
+                shared_with.append(operator)
+    return solution
