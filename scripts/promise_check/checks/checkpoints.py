@@ -38,9 +38,11 @@ def check_checkpoints(checker):
         checker.counts["max_recovery_s"] = max(
             checker.counts["max_recovery_s"], round(checkpoint["recovery_s"])
         )
-        checker.counts["datagrams"] = max(
-            checker.counts["datagrams"], round(checkpoint.get("datagram_count", 0))
+        # Lane datagrams show that long searches took part. An agent counts them since its last start.
+        datagram_count = sum(
+            each["counters"].get("datagram_count", 0) for each in checkpoint["/status"].values()
         )
+        checker.counts["datagrams"] = max(checker.counts["datagrams"], datagram_count)
         if not checkpoint["is_converged"]:
             keys = ("state", "saved_revision", "waiting_for", "unverified")
             open_states = {

@@ -1,7 +1,6 @@
 """Waits for every verdict after the faults have ended, and records the listings."""
 
 import asyncio
-import re
 
 from scripts.promise_check.model.documents import normalize_document
 from scripts.promise_check.recording.radio_clients import record_cells
@@ -43,15 +42,6 @@ async def release_pinned_cells(recorder, members, epoch):
         )
         for operator in withdrawing & {name for each in blocked.values() for name in each["waiting_for"]}:
             await relax_document(recorder, operator)
-
-
-async def count_datagrams(recorder, members):
-    """Return the lane datagrams since the agents' last starts, which show that long searches took part."""
-    responses = await asyncio.gather(
-        *(recorder.cluster.call_agent(each, "GET", "/metrics") for each in members)
-    )
-    text = "".join(each.body for each in responses if each.status == 200)
-    return sum(map(float, re.findall(r"^chanmesh_agent_datagram\S* (\S+)", text, re.MULTILINE)))
 
 
 async def record_checkpoint(recorder):
@@ -132,7 +122,7 @@ async def record_checkpoint(recorder):
         air = await record_cells(recorder) | {"time_s": recorder.get_time()}
         if (await recorder.record_epochs()).get("epoch") == status["epoch"]:
             checkpoint["air"] = air
-    checkpoint["datagram_count"] = await count_datagrams(recorder, members)
+
     recorder.history["checkpoints"].append(checkpoint)
     return is_converged
 
