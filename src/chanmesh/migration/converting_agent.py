@@ -27,6 +27,8 @@ class Conversion(Struct, frozen=True):
 
     has_implied_consent: bool
     """The store had format 1, so its log may have constraints that bound by implication."""
+    may_hold_consent: bool = False
+    """The store had format 2, so a neighbour may have rejoined since the last epoch that it applied."""
 
 
 class _OldEndUpdate(Struct, frozen=True, array_like=True):
@@ -39,12 +41,6 @@ class _ConvertingReplayer(LogReplayer):
 
     old_ends: dict[str, Declaration] | None = None
     """While it is not None, it collects the neighbours' declarations from those of format 1."""
-
-    def _drop_link(self, peer: str, epoch: int) -> None:
-        if self.old_ends is not None:  # The reset may be that of a member that rejoined under 0.3.0.
-            accepted = self._committed.links[peer].peer.declaration.accepted
-            returned_consent.hold_consent(self._context.transaction, peer, epoch, accepted)
-        super()._drop_link(peer, epoch)
 
     def _open_end(self, link: Link, sealed: bytes, peer: str, entry: LogEntry) -> LinkEnd:
         try:
@@ -107,6 +103,8 @@ class ConvertingAgent(Agent):
         if not self.session.answered_sequence:
             return
         context.transaction.delete(CONVERSION_KEY)
+        if conversion.may_hold_consent and self._committed.is_in_force:
+            returned_consent.hold_consent(context)
         if conversion.has_implied_consent and is_old:
             self._tracker.suspect_store(lacks_revision=True)
         elif self._tracker.is_intact and header.state_epoch:

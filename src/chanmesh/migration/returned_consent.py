@@ -36,9 +36,11 @@ def await_consent(transaction: Transaction, reset_epoch: int, settled_peers: Ite
     transaction.put(_AWAITED_KEY, _Awaited(reset_epoch, frozenset(settled_peers)))
 
 
-def hold_consent(transaction: Transaction, peer: str, reset_epoch: int, accepted: NamedConstraints) -> None:
-    if accepted:
-        transaction.put(_HELD_PREFIX + peer, (reset_epoch, accepted))
+def hold_consent(context: AgentContext) -> None:
+    """Hold those of every link, because the converted log does not name the members that rejoined."""
+    for peer, link in context.committed.links.items():
+        if accepted := link.peer.declaration.accepted:
+            context.transaction.put(_HELD_PREFIX + peer, (0, accepted))
 
 
 def build_reply(context: AgentContext, peer: str) -> CopyReply:
@@ -77,6 +79,8 @@ class ConsentRequester:
         for peer in sorted(committed.links.keys() - self._awaited.settled_peers):
             if (own := saved.get_declaration(peer)).accepted or own.declined:
                 self._settle_peer(peer)
+            elif committed.links[peer].state:
+                continue  # `receive_reply` needs the constraints of `peer`.
             elif now < (retry_at := previous.get(peer, now)):
                 self._retry_at[peer] = retry_at
             else:
@@ -89,7 +93,7 @@ class ConsentRequester:
         if peer not in self._retry_at or not isinstance(reply, CopyReply) or reply.receiver_end is None:
             return
         self._settle_peer(peer)
-        if self._awaited.reset_epoch not in (0, reply.written_epoch):
+        if len({self._awaited.reset_epoch, reply.written_epoch} - {0}) > 1:  # 0 matches any reset.
             return
         document, link = self._context.revisions.saved_document, self._context.committed.links[peer]
         # The terms in the link have passed the checks of a handshake, and those of `reply` have not.

@@ -146,6 +146,7 @@ def _encode_header(header: dict[str, Any], is_rejoining: bool, recorded: Any) ->
 def _convert_format_2(transaction: Transaction, data: bytes) -> _Writes:
     header = decode(data)
     header["awaits_consent"] = bool(transaction.load("consent/rejoin-epoch", int))
+    header["may_hold_consent"] = True
     is_rejoining, recorded = header.get("is_rejoining", False), header.get("recorded", NO_REVISION)
     rows: _Writes = {HEADER_KEY: _encode_header(header, is_rejoining, recorded)}
     for peer, (own, other, state, _) in transaction.load_all("link/", tuple[LinkEnd, LinkEnd, int, bytes]):

@@ -72,6 +72,7 @@ class _Format3Header(Struct):
     unconfirmed: tuple[str, ...] = ()
     lost_revision: int = 0
     has_implied_consent: bool = False
+    may_hold_consent: bool = False
     awaits_consent: bool = False
     restored_consent: tuple[str, ...] | None = None
     copy_check: int = 0
@@ -167,7 +168,7 @@ def _convert_header(transaction: Transaction, old: _Format3Header, links: dict[s
         FORMAT_VERSION, old.secret, *state, refuted=old.refuted, gap=gap, is_removed=old.is_removed
     )
     transaction.put(HEADER_KEY, header)
-    transaction.put(CONVERSION_KEY, Conversion(old.has_implied_consent))
+    transaction.put(CONVERSION_KEY, Conversion(old.has_implied_consent, old.may_hold_consent))
 
 
 def _convert_earlier_terms(

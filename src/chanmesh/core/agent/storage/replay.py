@@ -87,13 +87,10 @@ class LogReplayer:
                 self._recovery.open_gap(epoch, has_missed_entries=False)
             dropped = [peer for peer in operators if peer in committed.links]
             for peer in dropped:
-                self._drop_link(peer, epoch)
+                committed.set_link(peer, None)
             if dropped or epoch in entries or (operators and committed.header.gap is not None):
                 self._apply_entry(entry, update)
         return is_removed
-
-    def _drop_link(self, peer: str, epoch: int) -> None:
-        self._committed.set_link(peer, None)
 
     def _release_unanswered_results(self, epoch: int) -> None:
         """The answer omits a member that `epoch` removes, so the earlier results list every neighbour."""
