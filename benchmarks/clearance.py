@@ -51,9 +51,7 @@ class InstantRadio:
     async def follow_agent(self) -> None:
         version, sequence = None, 0
         while True:
-            request = InstructionRequest(
-                "per_cell", "benchmark", True, last_sequence=sequence, version=version
-            )
+            request = InstructionRequest("benchmark", True, last_sequence=sequence, version=version)
             reply = await self.client.radios.request_instructions(request, TIMEOUT_S / 2)
             version, received_at = reply.version, time.monotonic()
             if reply.run is not None:

@@ -60,7 +60,7 @@ P13 grants these through the limits in [the clearance page](../../docs/clearance
 | The constraint of a removed cell, if either operator has lost a store or been revoked since the removal. | A lost store forgets removed cells. |
 | Any start after an undetectable rollback of either operator's store. In a history, that is any silent rollback in a run that also loses the registry. | E2 |
 | A cell stays off if it declares an unbound constraint or is named by a rule or acceptance that is only saved, and was not confirmed on the air since its last loss or confirmed removal. The `current` of a renamed cell is no confirmation. | The second sentence of P13 |
-| A cell misses its target if that is withdrawn, or its operator or a neighbour is frozen. So do the late cells of its operator, and those that a constraint ties to them or to an unconfirmed cell among them. | P12, and a frozen member reports nothing. |
+| A cell misses its target if that is withdrawn, or its operator or a neighbour is frozen. So do the late cells that a rule or a constraint ties to them or to an unconfirmed cell among them. | P12, and a frozen member reports nothing. |
 | A cell that goes off is checked for a cycle only in runs without failures and restarts. | A failed run leaves claims that no radio has used. |
 
 ## What is not checked exactly
@@ -88,7 +88,7 @@ P13 grants these through the limits in [the clearance page](../../docs/clearance
 | The cooperative cancels an attempt of a refuted owner. | The simulator requests one more nightly run, which retries the variant. |
 | A history has a frozen member. | It checks only that its disk was replaced, and not whether it could have resumed. |
 | A cell is on a withdrawn channel in a history. | Its result need not list it in `outside_band_plan` before the final nightly run. |
-| A history takes earlier terms from all writes. | After a lost disk, terms that were never in force can give a false report about `excluded` or `unbound`. |
+| A disk is lost after a save that no read of a history shows in force. | The replacement may or may not continue the terms of that save. The checker takes the reading with fewer violations. |
 | A member was not read at an epoch of a history, and once had a lock. | The lock counts unless the results before and after show the cell elsewhere. It can confirm a refutation that it did not cause. |
 | A withdrawal is not in force in a history. | The history does not check its pin. |
 | A neighbour gave no result for the last epoch, or has no revision in force. | A history does not check the consent listings of its constraints. |

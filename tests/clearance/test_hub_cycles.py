@@ -30,7 +30,7 @@ def count_probes(cooperative):
     return len(cooperative.list_messages(CycleProbe))
 
 
-@pytest.mark.parametrize(("hub_cells", "hub_client"), [(["x"] * LEAF_COUNT, "per_cell"), (LEAVES, "whole")])
+@pytest.mark.parametrize(("hub_cells", "hub_client"), [(["x"] * LEAF_COUNT, "per_cell"), (LEAVES, "serial")])
 def test_hub_goes_off_once_for_all_leaves(hub_cells, hub_client):
     cooperative = start_swap(hub_cells, hub_client)
     cooperative.run_for(10)

@@ -23,7 +23,7 @@ def test_current_channel_is_counted_before_it_is_reported():
     assert cooperative.agents["b"].agent.get_disclosure() == {"x": {"a": 2}}
 
 
-@pytest.mark.parametrize("client", ["whole", "per_cell"])
+@pytest.mark.parametrize("client", ["serial", "per_cell"])
 def test_swap_names_no_private_cell_or_channel(client):
     cooperative = create_radio_pair(b_channels=(2, 1), a=client)
     rule = create_separation("x", "private") | {"type": "offset", "distance": 70}

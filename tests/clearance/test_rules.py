@@ -7,6 +7,7 @@ from chanmesh.clearance import blockers, cycles, exchange, gate, groups
 from chanmesh.clearance.neighbour_claims import NeighbourClaims
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.rows import CellRow
+from chanmesh.clearance.saved_entries import SavedEntries
 from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.wire.clearance import ClaimReport, CycleAnswer
 from tests.support.cooperative import create_separation, replace_attribute, wrap_method
@@ -197,6 +198,17 @@ def assume_returned_probe(forward, breaker, wave, node, *arguments):
     return visit
 
 
+def add_held_rule():
+    cooperative = RadioCooperative(create_cell_document("a", [7], current=None), a="absent")
+    cooperative.patch_document("a", {"cells": {"y": {"channels": [7], "current": 7}}})
+    cooperative.run_for(5)
+    cooperative.patch_document("a", {"rules": {"r": create_separation("x", "y")}})
+    cooperative.run_for(5)
+    cooperative.set_client("a", "per_cell")
+    cooperative.run_for(5)
+    return cooperative
+
+
 RULES = {
     "claims_block": (
         take_channel_of_failed_radio,
@@ -273,7 +285,12 @@ RULES = {
     "new_cell_needs_consent": (
         add_cell_without_consent,
         replace_attribute(CommittedView, "iterate_unbound", lambda *_: ()),
-        "unbound",
+        "saved entry",
+    ),
+    "new_cell_waits_for_a_held_rule": (
+        add_held_rule,
+        replace_attribute(SavedEntries, "compare_documents", lambda *_: None),
+        "saved entry",
     ),
 }
 
@@ -292,3 +309,8 @@ def test_checker_finds_the_removal_of_a_rule(rule, monkeypatch):
     assert [violation.split(":")[0] for violation in run_script().list_air_violations()][:1] == [
         expected_kind
     ]
+
+
+def test_checker_finds_a_first_start_without_consent_from_the_epochs_alone(monkeypatch):
+    RULES["new_cell_needs_consent"][1](monkeypatch)
+    assert any(each.startswith("unbound:") for each in add_cell_without_consent().list_air_violations())

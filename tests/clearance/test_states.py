@@ -50,12 +50,12 @@ def test_failed_radio_delays_only_the_cell_that_needs_its_channel():
     assert cooperative.get_air("free")["a"] == 8
 
 
-def test_whole_mode_moves_all_cells_together():
-    cooperative = create_radio_pair(a="whole", b="absent")
+def test_waiting_cell_delays_no_other_cell_of_a_serial_hook():
+    cooperative = create_radio_pair(a="serial", b="absent")
     add_free_cell(cooperative, "a")
     cooperative.move_cell("a", 2)
     cooperative.move_cell("a", 8, cell="free")
-    assert cooperative.get_cell("a", "free").waiting_for == (Blocker("a", "x", "", "own_cell"),)
+    assert (cooperative.get_air()["a"], cooperative.get_air("free")["a"]) == (1, 8)
     assert cooperative.list_air_violations() == []
 
 
@@ -85,7 +85,7 @@ def test_skipped_target_is_no_claim():
     assert cooperative.get_air() == {"a": 3, "b": 2}
 
 
-@pytest.mark.parametrize("clients", [{}, {"a": "whole", "b": "whole"}, {"a": "person", "b": "person"}])
+@pytest.mark.parametrize("clients", [{}, {"a": "serial", "b": "serial"}, {"a": "person", "b": "person"}])
 def test_swap_turns_one_cell_off(clients):
     cooperative = create_radio_pair(b_channels=(2, 1), **clients)
     cooperative.move_cell("a", 2)
@@ -136,7 +136,7 @@ def test_instruction_to_a_person_is_valid_only_while_the_cell_is_clear(patch, ex
     cooperative = RadioCooperative(*documents, a="absent", b="absent")
     cooperative.move_cell("a", 2)
     clearance = cooperative.get_clearance("a")
-    clearance.finish_run(clearance.issue_run("per_cell", ()).sequence, "delivered")
+    clearance.finish_run(clearance.issue_run(()).sequence, "delivered")
     assert cooperative.get_cell("a").may_transmit
     cooperative.patch_document("a", patch)
     cooperative.run_for(5)
@@ -179,7 +179,7 @@ def test_new_cell_waits_for_a_held_acceptance():
     cooperative.run_for(5)
     cell = cooperative.get_cell("a")
     assert (cell.may_transmit, cell.waiting_for) == (False, (Blocker("b", "x", f"b/{name}", "saved_entry"),))
-    cooperative.set_client("a", "whole")
+    cooperative.set_client("a", "serial")
     cooperative.run_for(5)
     assert cooperative.get_air().get("a") is None
     assert cooperative.list_air_violations() == []
@@ -206,7 +206,7 @@ def test_cell_without_consent_releases_an_earlier_target_by_going_off():
     cooperative = RadioCooperative(document, create_cell_document("b", [2]), a="absent")
     cooperative.move_cell("a", 3)
     assert cooperative.get_cell("a").must_stop
-    cooperative.set_client("a", "whole")
+    cooperative.set_client("a", "serial")
     cooperative.run_for(5)
     assert (cooperative.get_cell("a").state, cooperative.get_cell("a").claims) == ("needs_consent", ())
 
@@ -250,10 +250,10 @@ def test_cell_that_may_be_off_needs_a_confirmation_after_its_hook_has_ended():
     cooperative = create_radio_pair(b="absent")
     clearance, cells = cooperative.get_clearance("b"), cooperative.documents["b"]["cells"]
     cell = dict(cells["x"])
-    clearance.issue_run("per_cell", ())
+    clearance.issue_run(())
     cooperative.patch_document("b", {"cells": {"x": None, "y": {"channels": [7], "current": 7}}})
     cooperative.run_for(5)
-    clearance.finish_run(clearance.issue_run("per_cell", ()).sequence, "failed")
+    clearance.finish_run(clearance.issue_run(()).sequence, "failed")
     clearance.set_manual_mode()
     cooperative.patch_document("b", {"cells": {"x": cell}})
     cooperative.run_for(5)
@@ -275,12 +275,12 @@ def test_current_of_a_removed_cell_is_doubted_only_in_the_same_change(is_one_cha
 def test_late_confirmation_keeps_the_later_instruction_claimed():
     cooperative = create_radio_pair(b="absent")
     clearance = cooperative.get_clearance("b")
-    clearance.issue_run("per_cell", ())
+    clearance.issue_run(())
     cooperative.move_cell("b", 3)
-    first = clearance.issue_run("per_cell", ())
+    first = clearance.issue_run(())
     cooperative.move_cell("b", 4)
-    assert clearance.issue_run("per_cell", [first.sequence]) is None
-    second = clearance.issue_run("per_cell", ())
+    assert clearance.issue_run([first.sequence]) is None
+    second = clearance.issue_run(())
     clearance.finish_run(first.sequence, "done")
     assert (cooperative.get_cell("b").on_air, cooperative.get_cell("b").claims) == (3, (3, 4))
     clearance.finish_run(second.sequence, "done")
@@ -290,7 +290,7 @@ def test_late_confirmation_keeps_the_later_instruction_claimed():
 def test_client_that_is_ahead_of_the_store_makes_the_cells_unknown():
     cooperative = create_radio_pair(b="absent")
     clearance = cooperative.get_clearance("b")
-    assert clearance.issue_run("per_cell", (), last_sequence=10**15) is None
+    assert clearance.issue_run((), last_sequence=10**15) is None
     assert (cooperative.get_cell("b").state, clearance.get_status().sequence) == ("unknown", 10**15)
     with pytest.raises(ConflictError, match="confirm it first"):
         clearance.force_cell("x")
@@ -308,9 +308,9 @@ def test_adopted_store_resumes_its_epochs_and_instructs_nothing_until_confirmed(
     cooperative.start_agent("b")
     assert cooperative.read_latest("b").assignment == {"x": 3}
     clearance = cooperative.get_clearance("b")
-    assert (cooperative.get_cell("b").state, clearance.issue_run("per_cell", ())) == ("unknown", None)
+    assert (cooperative.get_cell("b").state, clearance.issue_run(())) == ("unknown", None)
     clearance.confirm_channels({"x": 2})
-    assert clearance.issue_run("per_cell", ()).changes == {"x": (2, 3)}
+    assert clearance.issue_run(()).changes == {"x": (2, 3)}
 
 
 def test_store_without_rows_of_clearance_assumes_all_targets():

@@ -103,7 +103,9 @@ def test_invalid_request_changes_nothing(operators):
         with pytest.raises(InputError, match=message):
             birch.call_client(lambda client, body=confirmation: client.radios.send_confirmation(body))
     with pytest.raises(InputError, match="no watcher"):
-        birch.call_client(lambda client: client.radios.request_instructions(InstructionRequest("whole")))
+        birch.call_client(
+            lambda client: client.radios.request_instructions(InstructionRequest(is_paused=True))
+        )
     assert read_cell(birch, "y").on_air == 2
 
 
@@ -192,12 +194,10 @@ def test_client_polls_as_a_watcher_and_reports_each_cell(live):
     alder = live.add_operator("alder", cells={"x": {"channels": [1]}, "y": {"channels": [2]}})
 
     async def retune_radios(client):
-        request = InstructionRequest("per_cell", "first", is_confirming=True)
+        request = InstructionRequest("first", is_confirming=True)
         run = (await client.radios.request_instructions(request)).run
         with pytest.raises(ConflictError, match="another"):
-            await client.radios.request_instructions(
-                InstructionRequest("whole", "second", is_confirming=True)
-            )
+            await client.radios.request_instructions(InstructionRequest("second", is_confirming=True))
         assert (await client.radios.request_instructions()).run is None
         await client.radios.finish_run(run.sequence, "failed", ["y"])
         return run, await client.radios.finish_run(run.sequence, cells=["x"])
@@ -223,7 +223,7 @@ def test_window_names_its_time_zone(live):
     assert alder.read_json("get cells") == {"x": {"channels": [1]}}
 
 
-def test_cell_that_waits_for_the_window_of_another_names_the_remedy(live):
+def test_cell_waits_for_the_window_of_another_only_under_a_rule(live):
     def format_window(start_hours):
         start, end = (datetime.now(UTC) + timedelta(hours=start_hours + hours) for hours in (0, 2))
         return f"{start:%H:%M}-{end:%H:%M} UTC"
@@ -233,9 +233,13 @@ def test_cell_that_waits_for_the_window_of_another_names_the_remedy(live):
         for name, channel, start_hours in (("x", 1, -1), ("y", 2, 5))
     }
     alder = live.add_operator("alder", cells=cells)
-    request = InstructionRequest("whole", "hook", is_confirming=True)
+    request = InstructionRequest("hook", is_confirming=True)
     alder.call_client(lambda client: client.radios.request_instructions(request))
-    assert "never overlap: x. With `chanmesh watch --per-cell`" in alder.run_command("get")
+    assert (read_cell(alder, "x").state, read_cell(alder, "y").state) == ("retune_due", "scheduled")
+    alder.run_command("confirm x --channel 9")
+    alder.apply_document(cells=cells, rules={"r": {"type": "offset", "cells": ["x", "y"], "distance": 1}})
+    alder.call_client(lambda client: client.radios.request_instructions(request))
+    assert "together with others, whose windows must overlap: x." in alder.run_command("get")
 
 
 def test_agent_with_a_replaced_key_clears_no_cell(live, operators):

@@ -5,6 +5,7 @@ import csv
 import io
 import itertools
 import json
+import os
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -222,3 +223,43 @@ def test_cell_retunes_only_in_its_window_and_its_neighbour_waits(operators, radi
     birch.run_command(f"set B --window {format_window(-1, 1)}")
     radios.wait_for_channels({pair.a: 2, pair.b: 3})
     radios.check_separation(pair.a, pair.b)
+
+
+def test_cell_that_waits_for_a_neighbour_delays_no_other_cell_of_its_operator(operators, radios, start_watch):
+    pair = Pair(operators, radios, start_watch, b_channels=(1, 2))
+    radios.set_fault(pair.a, "broken")
+    pair.birch.run_command("set B --locked 1 --wait")
+    wait_for_state(pair.alder, "A", "failed")
+    pair.birch.run_command("set C --locked 8 --wait")
+    wait_for_state(pair.birch, "C", "on_air", on_air=8)
+    event = radios.wait_for_event(pair.birch, changes={"C": [7, 8]})
+    assert (event["assignment"], event["transmit"]) == ({"C": 8}, {"B": 2, "C": 8})
+    radios.set_fault(pair.a, "broken", is_present=False)
+    radios.wait_for_channels({pair.a: 2, pair.b: 1})
+    radios.check_separation(pair.a, pair.b)
+
+
+def test_hung_command_is_killed_and_delays_no_other_cell_any_longer(operators, radios, start_watch):
+    pair = Pair(operators, radios, start_watch, "--confirm --exec-timeout 2")
+    radios.set_fault(pair.b, "slow")
+    pair.birch.run_command("set B --locked 3 --wait")
+    wait_for_state(pair.birch, "B", "failed")
+    pair.birch.run_command("set C --locked 8 --wait")
+    radios.wait_for_channels({pair.b: 2, pair.c: 8})
+    pair.watches[1].terminate()
+    pair.watches[1].wait(TIMEOUT_S)
+    with pytest.raises(ProcessLookupError):
+        poll_until(lambda: os.killpg(pair.watches[1].pid, 0), TIMEOUT_S)
+    assert "manual" in pair.birch.run_command("mode manual")  # The signal has released the lease.
+
+
+def test_state_file_without_runs_tells_the_agent_which_radio_lags(operators, radios, start_watch, tmp_path):
+    alder, birch = operators
+    birch.apply_document(cells={"B": {"channels": [2], "current": 2, "shared_with": [alder.name]}})
+    constraint = {"type": "separation", "cells": ["A", f"{birch.name}/B"], "distance": 1}
+    alder.apply_document(cells={"A": {"channels": [1], "current": 1}}, constraints={"k": constraint})
+    state = {"operator": birch.name, "epoch": 1, "assignment": {"B": 1}}
+    (tmp_path / f"{birch.name}.state").write_text(json.dumps(state))
+    radios.set_fault(f"{birch.name}/B", "broken")
+    start_watch(birch)
+    wait_for_state(birch, "B", "failed", on_air=1, claims=(1, 2))

@@ -144,7 +144,7 @@ class RadioService:
         if self._find_refusal() is not None:
             return None
         return self._runner.get_clearance().issue_run(
-            request.mode, request.running, request.last_sequence, is_confirming=request.is_confirming
+            request.running, request.last_sequence, is_confirming=request.is_confirming
         )
 
     async def _instruct_watcher(

@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterator
 from itertools import chain
 from math import inf
 
+from msgspec.structs import replace
+
 from chanmesh.clearance.blockers import BlockerTable
 from chanmesh.clearance.groups import Groups, list_couplings
 from chanmesh.clearance.own_cells import OwnCells
@@ -37,7 +39,7 @@ class Gate:
         self._change_count = -1
         self.stale: dict[str, set[int] | None] = {}
         """As in `OwnCells.find_stale_claims`."""
-        self.groups = Groups({}, {}, (), False)
+        self.groups = Groups({}, {}, ())
         self._unready: set[str] = set()
         self._openings: dict[str, float] = {}
         """For each cell whose window keeps it from retuning: when that window opens."""
@@ -50,7 +52,7 @@ class Gate:
             targets = {cell: cells.state.targets[cell] for cell in cells.rows if cell in cells.state.targets}
             removed = (each for row in cells.rows.values() for each in row.couplings)
             couplings = chain(list_couplings(cells.state.document), removed)
-            self.groups = Groups(targets, self.stale, couplings, cells.header.mode == "whole")
+            self.groups = Groups(targets, self.stale, couplings)
         if any(row.is_new for row in cells.rows.values()):
             self._saved_entries.compare_documents(cells.state.document, self._view.saved_document)
         self._openings, wall_time, boundary = {}, self._wall_clock(), inf
@@ -83,6 +85,9 @@ class Gate:
         if row.is_forced or cell not in self._cells.state.targets:
             return {}
         blockers = self._blockers.by_cell.get(cell, {})
+        if row.is_new and cell not in self._view.saved_document.cells:
+            # The save has removed the entries that name the cell too, and those may never have bound.
+            return {self._view.operator: {Blocker(self._view.operator, cell, "", "removal")}}
         if not row.is_new or (saved := self._saved_entries.by_cell.get(cell)) is None:
             return blockers
         return blockers | {
@@ -91,6 +96,17 @@ class Gate:
 
     def _iterate_blockers(self, cell: str) -> Iterator[Blocker]:
         return chain.from_iterable(self._get_blockers_by_peer(cell).values())
+
+    def _explain_blockers(self, cell: str) -> Iterator[Blocker]:
+        """Like `_iterate_blockers`, but a constraint that has its consent gets the cause that delays it."""
+        for peer, blockers in self._get_blockers_by_peer(cell).items():
+            has_unbound = any(each.cause == "consent" for each in blockers)
+            consented = self._view.collect_consented_names(peer) if has_unbound else {}
+            for each in blockers:
+                if each.cause == "consent" and each.constraint in consented:
+                    yield replace(each, cause="no_room" if consented[each.constraint] else "saved_entry")
+                else:
+                    yield each
 
     def get_group(self, cell: str) -> frozenset[str]:
         """A removed cell goes off alone."""
@@ -144,12 +160,12 @@ class Gate:
             )
         is_clear, group = self.is_clear(cell), self.get_group(cell)
         own = (Blocker(self._view.operator, each, "", "own_cell") for each in group & self._unready - {cell})
-        blockers = tuple(sorted(chain(self._iterate_blockers(cell), own)))
+        blockers = tuple(sorted(chain(self._explain_blockers(cell), own)))
         opens_at = max((self._openings[each] for each in self._openings.keys() & group), default=None)
         state: CellState = "waiting"
         if row.stage is Stage.FAILED:
             state = "failed"
-        elif any(each.cause == "consent" for each in blockers):
+        elif any(each.cause in ("consent", "no_room") for each in blockers):
             state = "needs_consent"
         elif is_clear or must_stop:
             state = "retune_due"

@@ -24,7 +24,6 @@ class Groups:
         targets: Mapping[str, int],
         stale: Mapping[str, set[int] | None],
         couplings: Iterable[Coupling],
-        is_whole: bool,
     ) -> None:
         """`targets` has the cells that have yet to start, and `stale` the old channels, or None for any."""
         self._needs: dict[str, set[str]] = {}
@@ -34,13 +33,12 @@ class Groups:
                 self._needs.setdefault(cell, set()).update(
                     each for each in others if _is_in_way(stale[each], targets[cell], coupling.distance)
                 )
-        self._common = frozenset(stale if is_whole else ())
-        self._groups: dict[str, frozenset[str]] = dict.fromkeys(self._common, self._common)
+        self._groups: dict[str, frozenset[str]] = {}
 
     def get_group(self, cell: str) -> frozenset[str]:
         """Return `cell` with all cells that it needs, directly or not."""
         if cell not in self._groups:
-            self._groups[cell] = self._common.union(_find_reachable(cell, self._needs))
+            self._groups[cell] = frozenset(_find_reachable(cell, self._needs))
         return self._groups[cell]
 
     def split_run(self, cells: Collection[str]) -> tuple[tuple[str, ...], ...]:

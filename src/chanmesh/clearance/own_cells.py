@@ -126,8 +126,6 @@ class OwnCells:
             for cell in ({**old.targets, **state.targets} if state.targets != old.targets else ())
             if old.targets.get(cell) != state.targets.get(cell)
         }
-        if changed and self.header.mode == "whole" and not self.find_stale_claims():
-            self.record_whole_epoch(self.state_epoch)
         if changed or state.document.rules != old.document.rules:
             self.state_epoch, self.change_count = epoch, self.change_count + 1
         self.state = state
@@ -168,9 +166,6 @@ class OwnCells:
         instructions = (Instruction(current, 0, 0, Stage.LOST),) if needs_run else ()
         return CellRow(current, self._wall_clock(), is_new=current is None, instructions=instructions)
 
-    def record_whole_epoch(self, epoch: int) -> None:
-        self.header.whole_epoch, self.header.whole_targets = epoch, dict(self.state.targets)
-
     def find_stale_claims(self) -> dict[str, set[int] | None]:
         """Return the channels other than its target that each cell may be on. None stands for any."""
         stale = {
@@ -185,6 +180,20 @@ class OwnCells:
         """The store is old or empty, so its rows may lack any instruction and confirmation."""
         self.header.is_lost, self.state = True, NO_STATE
         self.change_count += 1
+
+    def add_lost_cells(self, peers_by_cell: Mapping[str, Collection[str]]) -> None:
+        """These may be on the air. `regain_state` keeps the rows of those that the new state lacks."""
+        for cell, peers in peers_by_cell.items():
+            row = self.rows.get(cell) or CellRow(None, self._wall_clock(), is_new=True, is_unknown=True)
+            self.rows.put(cell, replace(row, peers=tuple(sorted({*row.peers, *peers}))))
+
+    def claim_earlier_targets(self, targets: Mapping[str, Collection[int]]) -> None:
+        """Without any confirmation, a cell may still be on one of its `targets`."""
+        for cell in sorted(targets.keys() & self.state.targets.keys()):
+            if channels := tuple(sorted(set(targets[cell]) - {self.get_target(cell)})):
+                self._update_row(
+                    cell, CellRow(self.get_target(cell), self._wall_clock(), manual_targets=channels)
+                )
 
     def regain_state(self, state: StateView, epoch: int) -> None:
         self.header.is_lost, self.state, self.state_epoch = False, state, epoch

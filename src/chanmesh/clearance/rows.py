@@ -26,9 +26,6 @@ class Header(Struct, gc=False, omit_defaults=True):
     has_had_state: bool = False
     is_lost: bool = False
     """The cells of the next state in force are unknown."""
-    whole_epoch: int = 0
-    whole_targets: dict[str, int] = {}
-    """In the mode `whole`: the targets of `whole_epoch`, the last epoch to which all cells were cleared."""
 
 
 class Stage(IntEnum):

@@ -52,9 +52,7 @@ class RunScheduler:
 
     def issue_run(self, stops: Collection[str], epoch: int, now: float) -> Run | None:
         """The gate must be up to date with `epoch`. `stops` are the cells that must go off."""
-        cells, gate, header = self._cells, self._gate, self._cells.header
-        if header.mode == "whole" and any(row.stage is Stage.RUNNING for row in cells.rows.values()):
-            return None
+        cells, gate = self._cells, self._gate
         cleared: set[str] = set()
         for cell in cells.rows:
             if (
@@ -69,20 +67,4 @@ class RunScheduler:
             return None
         changes = {cell: (cells.rows[cell].confirmed, channel) for cell, channel in channels.items()}
         groups, sequence = gate.groups.split_run(channels), cells.issue_instructions(channels)
-        if header.mode != "whole":
-            return Run(sequence, changes, groups, epoch)
-        has_start = any(channel is not None for channel in channels.values())
-        if has_start or gate.stale.keys() <= channels.keys() or not header.whole_epoch:
-            cells.record_whole_epoch(epoch)
-        assignment = {
-            cell: channel
-            for cell, channel in header.whole_targets.items()
-            if channel == self._get_cleared_channel(cell)
-        }
-        return Run(sequence, changes, groups, header.whole_epoch, assignment)
-
-    def _get_cleared_channel(self, cell: str) -> int | None:
-        """A hook may apply the whole assignment, so it must not repeat an instruction of a failed run."""
-        if (row := self._cells.rows.get(cell)) is None:
-            return self._cells.get_target(cell)
-        return None if row.stage in (Stage.FAILED, Stage.LOST) else row.last_channel
+        return Run(sequence, changes, groups, epoch)

@@ -28,7 +28,6 @@ from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.model.clearance import (
     CellStatus,
-    ClearanceMode,
     ClearanceStatus,
     RetuningCounts,
     Run,
@@ -48,6 +47,8 @@ CLIENT_TIMEOUT_S = 60.0
 MAX_WINDOW_SLEEP_S = 60.0
 """The wall clock can jump, so a window is checked at least this often."""
 MAX_WAITING_MESSAGE_COUNT = 50_000
+MAX_UPGRADE_LAG_S = 86_400.0
+"""In a store without rows of clearance, the radios count as having followed the retunings older than this."""
 
 
 class Clearance:
@@ -91,7 +92,9 @@ class Clearance:
         self._client_deadline = self._evaluate_at = -inf
         self._wake_at = inf
         if not cells.is_stored:  # Only the rows that are written with a state can say otherwise.
-            neighbours.assume_targets()
+            cells.claim_earlier_targets(view.collect_earlier_targets(wall_clock() - MAX_UPGRADE_LAG_S))
+            if not cells.rows:  # Otherwise a neighbour may have moved with them, and has to report.
+                neighbours.assume_targets()
         if not view.is_store_intact:  # The first update can end the mark of a restored store.
             cells.record_loss()
 
@@ -134,7 +137,6 @@ class Clearance:
 
     def issue_run(
         self,
-        mode: ClearanceMode,
         running: Collection[int],
         last_sequence: int = 0,
         is_confirming: bool = False,
@@ -144,11 +146,9 @@ class Clearance:
         `running` has the runs that the client still executes, and `last_sequence` is the last that it saw.
         With `is_confirming`, the cells of runs that were only delivered are cleared again.
         """
-        if mode == "manual":
-            raise InputError("mode is 'manual'; expected 'whole' or 'per_cell'")
         now, cells = self._clock(), self._cells
         self._client_deadline = now + CLIENT_TIMEOUT_S
-        cells.set_mode(mode)
+        cells.set_mode("per_cell")
         if self._is_current:
             cells.witness_sequence(last_sequence)
             self._runs.abandon_runs(running, is_confirming)
@@ -278,6 +278,8 @@ class Clearance:
                 if cells.header.has_client:
                     self._changed_peers[peer] = True
             self._has_event = True
+        if (lost_cells := view.take_lost_cells()) and cells.header.is_lost:
+            cells.add_lost_cells(lost_cells)
         if cells.header.is_lost and view.is_current and (state := view.get_state()) is not None:
             cells.regain_state(state, view.applied_epoch)
             self._neighbours.forget_reports(view.applied_epoch)

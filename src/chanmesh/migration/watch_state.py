@@ -13,6 +13,8 @@ def convert_watch_state(data: object) -> object:
     if not isinstance(data, dict):
         return data
     converted = {name: value for name, value in data.items() if name not in _REPLAY_FIELDS}
+    if "sequence" not in data:
+        converted["is_unreported"] = True
     if data.get("undelivered") is not None:
         converted["attempted"] = msgspec.convert(data["undelivered"], Result).channels or {}
     return converted

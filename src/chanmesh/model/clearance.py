@@ -4,15 +4,17 @@ from typing import Literal
 
 from msgspec import Struct
 
-ClearanceMode = Literal["manual", "whole", "per_cell"]
+ClearanceMode = Literal["manual", "per_cell"]
 """How the radios learn their channels.
 
 manual: from the cells' states. The operator may use any target, so every target stays claimed.
-whole: from runs, each of which retunes all cells that are on an old channel.
 per_cell: from runs, in which a cell waits only for the cells that an own rule ties to it.
 """
 CellState = Literal[
     "on_air", "retune_due", "failed", "waiting", "scheduled", "needs_consent", "off", "unknown"
+]
+BlockerCause = Literal[
+    "channel", "no_report", "consent", "no_room", "saved_entry", "removal", "own_cell", "band_plan"
 ]
 RunOutcome = Literal["done", "failed", "delivered"]
 """`delivered` means that a person was told, and confirms later. The agent repeats only a `failed` run."""
@@ -25,12 +27,14 @@ class Blocker(Struct, frozen=True, order=True):
     cell: str
     constraint: str = ""
     """A neighbour's constraint is named "operator/name". Empty for an own cell or an unverified link."""
-    cause: Literal["channel", "no_report", "consent", "saved_entry", "own_cell", "band_plan"] = "channel"
+    cause: BlockerCause = "channel"
     """channel: `cell` may still be on a conflicting channel.
     no_report: `operator` has not said which channels `cell` may be on.
     consent: `constraint` is unbound, and the waiting cell has never been on the air.
-    saved_entry: `constraint` is a saved rule or acceptance that is not in force, and names the waiting cell,
-        which has never been on the air.
+    no_room: as `consent`, but `operator` has consented, and a refutation holds `constraint` or that consent.
+    saved_entry: `constraint` is a saved entry that is not in force, and names the waiting cell, which has
+        never been on the air.
+    removal: `cell` is the waiting cell itself, which has never been on the air. The saved document lacks it.
     own_cell: both cells must retune in one run, and `cell` is not ready.
     band_plan: `cell` is the waiting cell itself, and the band plan lacks its target.
     """
@@ -82,6 +86,4 @@ class Run(Struct, frozen=True):
     groups: tuple[tuple[str, ...], ...]
     """The cells of `changes`, in sets that the own rules allow to retune independently of each other."""
     epoch: int
-    """The epoch that has all channels of `changes` and `assignment`."""
-    assignment: dict[str, int] | None = None
-    """In the mode `whole`: the cells that are on their channel of `epoch` after this run."""
+    """The epoch that has all channels of `changes`."""

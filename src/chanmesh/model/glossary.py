@@ -74,7 +74,6 @@ CELL_STATES = {
 
 CLEARANCE_MODES = {
     "manual": "nothing stops a radio that takes a target before it may transmit, which can start a conflict",
-    "whole": "the cells that are on an old channel are cleared together",
     "per_cell": "each cell is cleared by itself",
 }
 

@@ -36,7 +36,6 @@ class RadioStatus(Struct, frozen=True):
 
 
 class InstructionRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    mode: Literal["whole", "per_cell"] = "per_cell"
     watcher: WatcherId | None = None
     """Identifies a program that polls continuously. Without it, a person is told, and confirms later."""
     is_confirming: bool = False

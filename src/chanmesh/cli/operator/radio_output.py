@@ -24,6 +24,8 @@ _BLOCKER_FORMATS = {
     "channel": "{0.operator}/{0.cell}",
     "no_report": "a report from {0.operator}",
     "consent": "consent of {0.operator} to {0.constraint}",
+    "no_room": "room for {0.constraint}, to which {0.operator} has consented",
+    "removal": "its removal to come into force",
     "saved_entry": "{0.constraint} to come into force",
     "own_cell": "your cell {0.cell}",
     "band_plan": "a target inside the band plan",
@@ -159,10 +161,9 @@ def _awaits_own_window(cell: CellStatus) -> bool:
 
 def list_next_steps(radios: RadioStatus) -> Iterator[str]:
     """Yield what a person has to do, which includes no retuning while a confirming `watch` is connected."""
-    if radios.mode == "whole" and (names := _list_cells(radios, _awaits_own_window)):
+    if names := _list_cells(radios, _awaits_own_window):
         yield (
-            f"These cells also wait for the windows of your other cells, which may never overlap: {names}. "
-            "With `chanmesh watch --per-cell`, each needs only its own."
+            f"Your rules make these cells retune together with others, whose windows must overlap: {names}."
         )
     if radios.watcher == "confirming":
         return

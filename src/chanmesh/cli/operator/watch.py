@@ -33,6 +33,7 @@ from chanmesh.model.result import Result, compare_assignments
 
 MIN_STALE_AFTER_S = 1.0
 MAX_STALE_AFTER_S = 1e9
+DEFAULT_COMMAND_TIMEOUT_S = 60.0
 
 
 class ResultPrinter:
@@ -192,7 +193,16 @@ def _create_default_state_path(endpoint: Endpoint) -> Path:
     "--per-cell",
     "is_per_cell",
     is_flag=True,
-    help="Run COMMAND for each cell that is cleared, also concurrently, so that no cell waits for another.",
+    help="Run COMMAND for each cell that is cleared, and concurrently, instead of one run at a time.",
+)
+@click.option(
+    "--exec-timeout",
+    "command_timeout_s",
+    type=NumberRange(0.1, MAX_STALE_AFTER_S),
+    default=DEFAULT_COMMAND_TIMEOUT_S,
+    show_default=True,
+    metavar="SECONDS",
+    help="Kill COMMAND after this long. Its retunings count as failed, and are repeated.",
 )
 @click.option(
     "--stale-after",
@@ -227,6 +237,7 @@ async def _watch_operator(
     command: str | None,
     is_confirming: bool | None,
     is_per_cell: bool,
+    command_timeout_s: float,
     stale_after_s: float | None,
     state_path: Path | None,
     is_resumed: bool,
@@ -252,11 +263,15 @@ async def _watch_operator(
                 )
             return await _print_results(feed, printer, state_file, result_count)
         options = HookOptions(
-            command, bool(is_confirming), is_per_cell, stale_after_s, result_count, lock_descriptor
+            command,
+            bool(is_confirming),
+            is_per_cell,
+            stale_after_s,
+            result_count,
+            lock_descriptor,
+            command_timeout_s,
         )
-        request = InstructionRequest(
-            "per_cell" if is_per_cell else "whole", create_watcher_id(state_path), options.is_confirming
-        )
+        request = InstructionRequest(create_watcher_id(state_path), options.is_confirming)
         driver = HookDriver(AgentConnection(client, request), state_file, options)
         feed = Feed(client, initial.epoch, stale_after_s and stale_after_s / STALE_CHECK_COUNT)
         printer = ResultPrinter(StateFile(initial, None), is_unfiltered, is_json)

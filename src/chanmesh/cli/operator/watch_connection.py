@@ -36,7 +36,7 @@ class AgentConnection:
     def __init__(self, client: AgentClient, template: InstructionRequest) -> None:
         """`template` has the fields that all requests share."""
         self._client = client
-        self.template = template
+        self._template = template
         self._confirmations: deque[Confirmation] = deque()
         self._poll: asyncio.Task[Instructions] | None = None
         self._is_paused = False
@@ -50,7 +50,7 @@ class AgentConnection:
             self._cancel_poll()
         if self._poll is None or self._poll.done():
             request = replace(
-                self.template,
+                self._template,
                 is_paused=is_paused,
                 running=tuple(sorted(running)),
                 last_sequence=last_sequence,
@@ -72,7 +72,7 @@ class AgentConnection:
     async def close(self) -> None:
         self._cancel_poll()
         with contextlib.suppress(TimeoutError, ChanmeshError):
-            watcher = self.template.watcher or ""
+            watcher = self._template.watcher or ""
             await asyncio.wait_for(self._client.radios.release_watcher(watcher), FLUSH_TIMEOUT_S)
 
     def _cancel_poll(self) -> None:

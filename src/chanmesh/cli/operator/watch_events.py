@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from chanmesh.cli.operator.watch_state import WatchState, compute_frequencies, list_unenforced
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.clearance import CellStatus, Run
-from chanmesh.model.instructions import InstructionRequest, Instructions
+from chanmesh.model.instructions import Instructions
 from chanmesh.model.result import ChannelChanges, Result, compare_assignments
 
 
@@ -46,14 +46,17 @@ class Delivery(NamedTuple):
     """The cells of `run` that the outcome applies to."""
     is_group: bool = False
     """`cells` is one of `run.groups`, and `changes` has no other cell."""
+    lagging: tuple[str, ...] = ()
+    """The cells of `assignment` that stay on a channel of another epoch than `epoch`."""
 
     def build_event(self, state: WatchState, is_per_cell: bool) -> dict[str, object]:
         event: dict[str, object] = {"operator": state.operator, "epoch": self.epoch}
-        if is_per_cell:
-            event["transmit"] = {**dict.fromkeys(self.changes), **self.assignment}
-        else:
-            event["assignment"] = self.assignment
+        if not is_per_cell:
+            event["assignment"] = {
+                cell: channel for cell, channel in self.assignment.items() if cell not in self.lagging
+            }
         event |= {
+            "transmit": {**dict.fromkeys(self.changes), **self.assignment},
             "changes": self.changes,
             "status": self.verdict.status,
             "is_enforced": self.verdict.status == "solved",
@@ -61,6 +64,7 @@ class Delivery(NamedTuple):
             "is_latest": True,
         }
         optional = {
+            "status_epoch": self.verdict.epoch if self.verdict.epoch > self.epoch else None,
             "sequence": self.run and self.run.sequence,
             "reason": self.verdict.reason,
             "is_stale": self.verdict.is_stale or None,
@@ -86,6 +90,7 @@ class Delivery(NamedTuple):
             state,
             assignment=update_values(state.assignment, self.assignment),
             attempted=update_values(state.attempted, {}),
+            lagging=tuple(sorted({*state.lagging, *(cells if self.epoch != state.epoch else ())})),
             frequencies_hz=state.frequencies_hz
             if frequencies is None
             else update_values(state.frequencies_hz or {}, frequencies),
@@ -96,6 +101,7 @@ class Delivery(NamedTuple):
         return replace(
             self.apply_to_cells(state, {*self.assignment, *self.changes}),
             epoch=self.epoch,
+            lagging=self.lagging,
             is_enforced=self.verdict.status == "solved",
             unenforced=self.verdict.unenforced,
             is_latest=True,
@@ -131,37 +137,45 @@ def _select_channel(cell: CellStatus, delivered: int | None, is_confirming: bool
     return None if delivered is None else cell.on_air
 
 
+def _select_channels(state: WatchState, instructions: Instructions, is_confirming: bool) -> dict[str, int]:
+    cells = sorted(instructions.status.cells.items())
+    selected = (
+        (name, _select_channel(cell, state.assignment.get(name), is_confirming)) for name, cell in cells
+    )
+    return {name: channel for name, channel in selected if channel is not None}
+
+
+def _select_epoch(delivery: Delivery, state: WatchState, instructions: Instructions) -> Delivery:
+    """While a cell waits, an event that moves no other keeps the delivered epoch, which has that cell."""
+    targets = {name: cell.target for name, cell in instructions.status.cells.items()}
+    lagging = tuple(name for name, channel in delivery.assignment.items() if channel != targets.get(name))
+    if not lagging:
+        return delivery
+    moved = {name for name, (_, channel) in delivery.changes.items() if channel is not None}
+    if not moved.issubset(lagging):
+        return delivery._replace(lagging=lagging)
+    earlier = sorted(moved.union(state.lagging).intersection(delivery.assignment))
+    return delivery._replace(epoch=state.epoch, lagging=tuple(earlier))
+
+
 def build_report(
     state: WatchState,
     verdict: Verdict,
     instructions: Instructions,
-    request: InstructionRequest,
+    is_confirming: bool,
     busy_cells: Collection[str] = (),
 ) -> Delivery:
     """Return the event for the cells as they are. It leaves out `busy_cells`, whose runs are unfinished."""
-    cells = instructions.status.cells
-    selected = {
-        name: _select_channel(cell, state.assignment.get(name), request.is_confirming)
-        for name, cell in cells.items()
-    }
-    assignment = {name: channel for name, channel in sorted(selected.items()) if channel is not None}
-    epoch = max(instructions.status.epoch, verdict.epoch)
-    if request.mode == "whole" and any(channel != cells[name].target for name, channel in assignment.items()):
-        # The delivered epoch stays, so a cell that it lacks would mix two epochs.
-        epoch = state.epoch
-        assignment = {
-            name: channel
-            for name, channel in assignment.items()
-            if name in state.assignment or cells[name].state != "on_air"
-        }
+    assignment = _select_channels(state, instructions, is_confirming)
     changes = _compute_changes(state, assignment)
-    return Delivery(
+    report = Delivery(
         verdict,
-        epoch,
+        max(instructions.status.epoch, verdict.epoch),
         {name: channel for name, channel in assignment.items() if name not in busy_cells},
         {name: pair for name, pair in changes.items() if name not in busy_cells},
         instructions.band_plan,
     )
+    return _select_epoch(report, state, instructions)
 
 
 def build_unconfirmed_report(
@@ -170,7 +184,7 @@ def build_unconfirmed_report(
     """Return the event that repeats the delivered channels, apart from those that were released since."""
     delivered = {name: channel for name, channel in state.assignment.items() if name not in busy_cells}
     if instructions is None:
-        return Delivery(verdict, state.epoch, delivered, {}, None)
+        return Delivery(verdict, state.epoch, delivered, {}, None, lagging=state.lagging)
     assignment, status = dict(delivered), instructions.status
     for name, channel in delivered.items() if status.sequence >= state.sequence else ():
         cell = status.cells.get(name)
@@ -181,7 +195,12 @@ def build_unconfirmed_report(
         elif cell is not None or _has_removed_cell(instructions, state, name):
             del assignment[name]
     changes = compare_assignments(delivered, assignment)
-    return Delivery(verdict, state.epoch, assignment, changes, instructions.band_plan)
+    report = Delivery(
+        verdict, state.epoch, assignment, changes, instructions.band_plan, lagging=state.lagging
+    )
+    if not changes:
+        return report
+    return _select_epoch(report._replace(epoch=status.epoch, lagging=()), state, instructions)
 
 
 def _has_removed_cell(instructions: Instructions, state: WatchState, name: str) -> bool:
@@ -204,27 +223,21 @@ def build_removal(state: WatchState, reason: str, instructions: Instructions | N
 def build_group_retuning(
     verdict: Verdict, run: Run, cells: tuple[str, ...], plan: BandPlan | None
 ) -> Delivery:
-    """Return the event for one of `run.groups` in the mode `per_cell`."""
+    """Return the event for one of `run.groups`, with no other cell."""
     changes = {name: run.changes[name] for name in cells}
     assignment = {name: channel for name, (_, channel) in changes.items() if channel is not None}
     return Delivery(verdict, run.epoch, assignment, changes, plan, run, cells, is_group=True)
 
 
-def build_whole_retuning(
-    state: WatchState, verdict: Verdict, run: Run, instructions: Instructions, request: InstructionRequest
+def build_retuning(
+    state: WatchState, verdict: Verdict, run: Run, instructions: Instructions, is_confirming: bool
 ) -> Delivery:
-    """Return the event for all of `run` in the mode `whole`."""
-    if any(channel is not None for _, channel in run.changes.values()):
-        epoch, assignment = run.epoch, run.assignment or {}
-    else:  # The cells that wait stay on the air, so the event keeps their epoch.
-        report = build_report(state, verdict, instructions, request)
-        epoch = report.epoch
-        assignment = {name: channel for name, channel in report.assignment.items() if name not in run.changes}
-    cells = instructions.status.cells
-    changes = {
-        name: (old, new)
-        for name, (old, new) in _compute_changes(state, assignment).items()
-        if new is not None or name not in cells or not cells[name].claims
-    }
-    changes = dict(sorted((changes | run.changes).items()))
-    return Delivery(verdict, epoch, assignment, changes, instructions.band_plan, run, tuple(run.changes))
+    """Return the event for all of `run`, which also has the channels that the other cells keep."""
+    channels: dict[str, int | None] = {**_select_channels(state, instructions, is_confirming)}
+    channels |= {name: channel for name, (_, channel) in run.changes.items()}
+    assignment = {name: channel for name, channel in sorted(channels.items()) if channel is not None}
+    changes = dict(sorted({**_compute_changes(state, assignment), **run.changes}.items()))
+    delivery = Delivery(
+        verdict, run.epoch, assignment, changes, instructions.band_plan, run, tuple(run.changes)
+    )
+    return _select_epoch(delivery, state, instructions)

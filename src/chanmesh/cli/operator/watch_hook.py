@@ -45,6 +45,7 @@ class HookOptions:
     stale_after_s: float | None
     run_count: int | None
     lock_descriptor: int | None
+    command_timeout_s: float
 
 
 class HookDriver:
@@ -64,6 +65,8 @@ class HookDriver:
         """Until this monotonic time, an `unconfirmed` report waits for the agent's first reply."""
         self._is_stop_confirmed = False
         """The agent's next reply follows the confirmation of `WatchState.stopped_cells`."""
+        self._has_reported = False
+        """The agent's next reply follows the confirmation for `WatchState.is_unreported`."""
         self._queue: deque[Delivery] = deque()
         self._commands: dict[asyncio.Task[int], Delivery] = {}
         self._report_failure_count = 0
@@ -91,15 +94,17 @@ class HookDriver:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._wake.wait(), FIRST_OBSERVATION_TIMEOUT_S)
         self._first_reply_deadline = time.monotonic() + FIRST_REPLY_TIMEOUT_S
-        try:
-            while self._queue or not self._is_count_reached:
-                self._queue_report()
-                if self._queue:
-                    await self._execute_queue()
-                else:
-                    await self._wait_for_event(may_get_run=True)
-        finally:
-            await self._connection.close()
+        loop = asyncio.get_running_loop()
+        with defer_signals(lambda: loop.call_soon_threadsafe(self._wake.set)) as signals:
+            try:
+                while (self._queue or not self._is_count_reached) and not signals:
+                    self._queue_report()
+                    if self._queue:
+                        await self._execute_queue(signals)
+                    else:
+                        await self._wait_for_event(may_get_run=True)
+            finally:
+                await self._connection.close()
         if self._has_failure:
             return ExitCode.FAILURE
         return ExitCode.UNDECIDED if self._state.is_removed else ExitCode.DONE
@@ -110,21 +115,20 @@ class HookDriver:
         is_removed = self._state.is_removed and self._loss is not None and self._loss.is_removed
         return (count := self._options.run_count) is not None and (is_removed or self._started_count >= count)
 
-    async def _execute_queue(self) -> None:
+    async def _execute_queue(self, signals: list[int]) -> None:
         """Return once no command is left, and the agent has had time to take the outcomes."""
         max_count = MAX_COMMAND_COUNT if self._options.is_per_cell else 1
-        with defer_signals() as signals:
-            while self._commands or (self._queue and not signals):
-                while self._queue and len(self._commands) < max_count and not signals:
-                    self._start_command(self._queue.popleft())
-                is_open = self._options.is_per_cell and not (signals or self._is_count_reached)
-                has_report = any(each.run is None for each in self._list_deliveries())
-                await self._wait_for_event(may_get_run=is_open and not has_report)
-                if self._find_removal_reason() is not None:
-                    self._queue.clear()
-                if is_open and not has_report:
-                    self._queue_report()
-            await self._connection.flush_confirmations()
+        while self._commands or (self._queue and not signals):
+            while self._queue and len(self._commands) < max_count and not signals:
+                self._start_command(self._queue.popleft())
+            is_open = self._options.is_per_cell and not (signals or self._is_count_reached)
+            has_report = any(each.run is None for each in self._list_deliveries())
+            await self._wait_for_event(may_get_run=is_open and not has_report)
+            if self._find_removal_reason() is not None:
+                self._queue.clear()
+            if is_open and not has_report:
+                self._queue_report()
+        await self._connection.flush_confirmations()
 
     def _list_deliveries(self) -> list[Delivery]:
         return [*self._commands.values(), *self._queue]
@@ -134,7 +138,7 @@ class HookDriver:
     async def _wait_for_event(self, may_get_run: bool) -> None:
         """Wait for a reply of the agent, an observation, the end of a command, or a timer."""
         self._confirm_stopped_cells()
-        is_paused = not may_get_run or self._find_pause_reason() is not None
+        is_paused = not may_get_run or self._find_pause_reason() is not None or self._state.is_unreported
         running = {each.run.sequence for each in self._list_deliveries() if each.run is not None}
         poll = self._connection.start_poll(is_paused, running, self._state.sequence)
         wake = asyncio.create_task(self._wake.wait())
@@ -165,8 +169,25 @@ class HookDriver:
         if self._is_stop_confirmed:
             self._is_stop_confirmed = False
             self._state_file.save_state(replace(self._state, stopped_cells=()))
+        if self._state.is_unreported:
+            self._report_delivered_channels(instructions)
         if run is not None:
             self._queue_run(run, instructions)
+
+    def _report_delivered_channels(self, instructions: Instructions) -> None:
+        """Tell an agent that has issued no run where the radios are, so that those that lag get cleared."""
+        state, status = self._state, instructions.status
+        channels: dict[str, int | None] = {
+            name: channel
+            for name, channel in state.assignment.items()
+            if (cell := status.cells.get(name)) and cell.state != "unknown" and cell.claims != (channel,)
+            if state.attempted.get(name, channel) in (channel, cell.target)
+        }
+        if channels and self._options.is_confirming and not (status.sequence or self._has_reported):
+            self._connection.add_confirmation(Confirmation(channels=channels))
+            self._instructions, self._has_reported = None, True
+        else:
+            self._state_file.save_state(replace(state, is_unreported=False))
 
     def _confirm_stopped_cells(self) -> None:
         """After a readmission, tell the agent that the cells are off, so that each one is cleared again."""
@@ -227,8 +248,8 @@ class HookDriver:
             )
         else:
             self._queue.append(
-                watch_events.build_whole_retuning(
-                    self._state, verdict, run, instructions, self._connection.template
+                watch_events.build_retuning(
+                    self._state, verdict, run, instructions, self._options.is_confirming
                 )
             )
         self._started_count += 1
@@ -268,7 +289,7 @@ class HookDriver:
             return None
         else:
             report = watch_events.build_report(
-                state, verdict, instructions, self._connection.template, busy_cells
+                state, verdict, instructions, self._options.is_confirming, busy_cells
             )
         if deliveries and not (report.assignment or report.changes):
             return None
@@ -304,7 +325,9 @@ class HookDriver:
             self._state_file.save_state(started)
         options = self._options
         event = delivery.build_event(state, options.is_per_cell)
-        task = asyncio.create_task(run_command(options.command, event, options.lock_descriptor))
+        task = asyncio.create_task(
+            run_command(options.command, event, options.lock_descriptor, options.command_timeout_s)
+        )
         self._commands[task] = delivery
 
     def _finish_command(self, delivery: Delivery, exit_code: int) -> None:

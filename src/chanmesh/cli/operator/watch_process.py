@@ -7,11 +7,12 @@ import itertools
 import os
 import signal
 import threading
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from chanmesh.cli.operator import output
 from chanmesh.errors import ChanmeshError
@@ -54,7 +55,7 @@ async def lock_state_file(state_path: Path) -> AsyncIterator[int]:
 
 
 @contextlib.contextmanager
-def defer_signals() -> Iterator[list[int]]:
+def defer_signals(on_signal: Callable[[], object]) -> Iterator[list[int]]:
     """Postpone the first SIGTERM, SIGINT or SIGHUP until the block ends. A second one acts at once.
 
     The yielded list gets the number of the postponed signal.
@@ -71,6 +72,7 @@ def defer_signals() -> Iterator[list[int]]:
     def record_signal(number: int, frame: object) -> None:
         received.append(number)
         restore_handlers()
+        on_signal()
 
     for number, handler in handlers.items():
         if handler is not signal.SIG_IGN:
@@ -83,7 +85,22 @@ def defer_signals() -> Iterator[list[int]]:
             signal.raise_signal(received[0])
 
 
-async def run_command(command: str, event: dict[str, object], lock_descriptor: int | None) -> int:
+def _kill_process_tree(pid: int) -> None:
+    """Each process is stopped before its children are listed, so that it starts no other."""
+    pids, processes = [pid], []
+    for each in pids:
+        with contextlib.suppress(psutil.Error):
+            processes.append(process := psutil.Process(each))
+            process.suspend()
+            pids += [child.pid for child in process.children()]
+    for process in processes:
+        with contextlib.suppress(psutil.Error):
+            process.kill()
+
+
+async def run_command(
+    command: str, event: dict[str, object], lock_descriptor: int | None, timeout_s: float
+) -> int:
     """Return the exit code. Names reach `command` only as JSON on standard input, never through a shell."""
     epoch = event["epoch"]
     environment = {
@@ -100,5 +117,9 @@ async def run_command(command: str, event: dict[str, object], lock_descriptor: i
         if lock_descriptor is None
         else partial(_lock_byte, lock_descriptor, _COMMAND_LOCK_OFFSET, fcntl.LOCK_SH),
     )
-    await process.communicate(msgspec.json.encode(event) + b"\n")
+    try:
+        await asyncio.wait_for(process.communicate(msgspec.json.encode(event) + b"\n"), timeout_s)
+    except TimeoutError:
+        output.print_line(f"The command is killed after --exec-timeout, {timeout_s:g} s.", is_error=True)
+        _kill_process_tree(process.pid)
     return await process.wait()

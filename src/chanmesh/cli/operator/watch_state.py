@@ -40,6 +40,10 @@ class WatchState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The last delivery said that no coordinator had confirmed the channels within --stale-after."""
     confirmed_at: float | None = None
     """With --stale-after: when a coordinator last confirmed the channels, in seconds since 1970."""
+    lagging: tuple[str, ...] = ()
+    """The cells whose channels in `assignment` are not those of `epoch`."""
+    is_unreported: bool = False
+    """No run has preceded this file's deliveries, and the agent has yet to be told `assignment`."""
 
     def is_outdated_by(self, new: "WatchState") -> bool:
         """Return whether a delivery of `new` is due. Removing the band plan changes no frequency."""

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT
 from chanmesh.core.agent.link.state import Link, LinkState, map_values
 from chanmesh.core.agent.storage.commit_feed import OwnState
 from chanmesh.core.consent.binding import bind_constraints
@@ -69,7 +70,7 @@ class CommittedView:
         self._session = session
         self._taken = (self._committed.header.values, self._committed.index)
         self._compared: tuple[DeclarationIndex, DeclarationIndex] | None = None
-        self._compared_revision = context.revisions.saved
+        self._compared_revision, self._compared_index = context.revisions.saved, self._committed.index
 
     @property
     def applied_epoch(self) -> int:
@@ -143,14 +144,19 @@ class CommittedView:
     # The constraints that the saved document or the one in force declares
 
     def _get_indexes(self) -> tuple[DeclarationIndex, DeclarationIndex]:
-        return self._committed.index, self._committed.get_index(self._context.revisions.saved)
+        """The first has the deferred declarations too, which are unbound."""
+        committed = self._committed
+        held = committed.held_revision
+        in_force = committed.get_index(held.completed) if held.deferred else committed.index
+        return in_force, committed.get_index(self._context.revisions.saved)
 
     def take_redeclared_peers(self) -> list[str]:
         """Return the peers whose declarations have changed since the last call."""
         previous, saved = self._compared, self._context.revisions.saved
-        if previous and previous[0] is self._committed.index and saved == self._compared_revision:
+        if previous and self._compared_index is self._committed.index and saved == self._compared_revision:
             return []
         self._compared, self._compared_revision = self._get_indexes(), saved
+        self._compared_index = self._committed.index
         if previous is None:
             return [peer for index in self._compared for peer in index.declarations]
         return [
@@ -168,6 +174,39 @@ class CommittedView:
             for name, constraint in declaration.constraints if declaration else ():
                 if not have_same_terms(bound.get(name), constraint):
                     yield name, constraint
+
+    def collect_consented_names(self, peer: str) -> dict[str, bool]:
+        """Return the saved constraints that `peer` consents to, each with whether a refutation holds it."""
+        committed, saved = self._committed, self._context.revisions.saved
+        link, exclusion = committed.links.get(peer), committed.exclusions.get(peer)
+        ends = [
+            (exclusion.refuted if exclusion else None, True),
+            (link.peer.declaration if link else None, committed.header.refuted == saved),
+        ]
+        own = committed.get_index(saved).get_declaration(peer)
+        declared = dict(own.constraints)
+        return {
+            each.name: is_refuted
+            for end, is_refuted in ends
+            if end is not None and end != UNKNOWN_CONSENT
+            for each in bind_constraints(own, end)
+            if each.is_own and have_same_terms(declared[each.name], each.constraint)
+        }
+
+    # Losses and upgrades
+
+    def take_lost_cells(self) -> dict[str, list[str]]:
+        """Return the shared cells of the lost state that a vote has just replaced, with their neighbours."""
+        cells, self._committed.feed.lost_cells = self._committed.feed.lost_cells, {}
+        return cells
+
+    def collect_earlier_targets(self, since: float) -> dict[str, set[int]]:
+        """Return the channels that epochs have moved each cell off since the wall time `since`."""
+        targets: dict[str, set[int]] = {}
+        for each in self._context.history.list_retunings():
+            if each.time is not None and each.time >= since:
+                targets.setdefault(each.cell, set()).add(each.previous_channel)
+        return targets
 
     # The only effects
 

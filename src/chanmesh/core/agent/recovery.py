@@ -267,7 +267,10 @@ class StoreRecovery:
 
     def on_state_committed(self, revision: Revision, stamp: bytes, epoch: int) -> None:
         """Call it before the state is set."""
-        header = self._header
+        header, committed, recorded = self._header, self._committed, self._tracker.recorded
+        for peer, end in (committed.draft_ends | (recorded.declarations if recorded else {})).items():
+            for cell in end.cells:
+                committed.feed.lost_cells.setdefault(cell, []).append(peer)
         self.lost_terms.on_state_committed(revision)
         self._tracker.on_state_committed()
         self._committed.draft_ends.replace_ends(())

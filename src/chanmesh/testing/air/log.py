@@ -28,7 +28,6 @@ class Order(Struct, frozen=True, tag="order", gc=False):
     mode: str
     epoch: int
     channels: dict[str, int | None]
-    assignment: dict[str, int] | None = None
     closed_cells: frozenset[str] = frozenset()
     """The cells whose window was closed from the request until the reply."""
 
@@ -76,6 +75,8 @@ class AirLog:
     """(time, operator) for each store that was lost or went back, and each revocation."""
     saves: dict[str, list[tuple[float, JsonObject]]] = field(default_factory=dict)
     """(time, document) of each operator's saves, in order. They may not be in force."""
+    has_save_times: bool = False
+    """Each time in `saves` is that at which the agent took the save, and not that of its request."""
     frozen_operators: set[str] = field(default_factory=set)
     """Those whose agents have not regained their channels by the end."""
     withdrawn_channels: frozenset[int] = frozenset()

@@ -4,9 +4,9 @@ from collections.abc import Iterator, Mapping
 from itertools import pairwise
 from math import inf
 
-from chanmesh.checkers.problem import get_terms, is_shared
+from chanmesh.checkers.problem import is_shared
 from chanmesh.testing.air.log import AirLog, Cell, Confirmation, Order, Tuning
-from chanmesh.testing.air.relations import EpochRelations, Timeline
+from chanmesh.testing.air.relations import EpochRelations, Timeline, find_unbound_cells
 
 Channels = dict[Cell, set[int]]
 
@@ -31,14 +31,13 @@ def _find_group(
     return set(group)
 
 
-def _is_on_cycle(start: Cell, possible: Channels, whole: set[str], timeline: Timeline, index: int) -> bool:
+def _is_on_cycle(start: Cell, possible: Channels, timeline: Timeline, index: int) -> bool:
     """Return whether `start` waits for a cell that waits for it, directly or not."""
     targets, relations = timeline.epochs[index].targets, timeline.relations[index]
     old = {cell: possible.get(cell, set()) - {target} for cell, target in targets.items()}
     reached = [start]
     for cell in reached:
         group = _find_group(cell, old, targets, relations)
-        group.update(each for each in old if old[each] and each[0] == cell[0] and cell[0] in whole)
         blockers = {
             other
             for relation in relations.constraints.values()
@@ -52,32 +51,6 @@ def _is_on_cycle(start: Cell, possible: Channels, whole: set[str], timeline: Tim
             return True
         reached += blockers.difference(reached)
     return False
-
-
-def _find_unbound_cells(log: AirLog, timeline: Timeline, index: int, time: float) -> set[Cell]:
-    """Return the cells of the relations that epoch `index` does not enforce.
-
-    Those are the unbound constraints in force, and the constraints, rules and acceptances saved at `time`.
-    """
-    relations = timeline.relations[index]
-    bound = {key for key, each in relations.constraints.items() if each.removed_at is None}
-    cells = set(relations.unbound_cells)
-    for operator, saves in log.saves.items():
-        saved = next((document for saved_at, document in reversed(saves) if saved_at <= time), {})
-        in_force = timeline.epochs[index].documents.get(operator, {})
-        cells.update(
-            (operator, constraint["cells"][0])
-            for name, constraint in saved.get("constraints", {}).items()
-            if (operator, name, get_terms(constraint)) not in bound
-        )
-        cells.update(
-            (operator, cell)
-            for section in ("rules", "accepted")
-            for name, entry in saved.get(section, {}).items()
-            if in_force.get(section, {}).get(name) != entry
-            for cell in entry["cells"]
-        )
-    return cells
 
 
 def _find_renamed_cells(timeline: Timeline) -> set[Cell]:
@@ -109,7 +82,6 @@ class StopChecker:
         self._reset_epochs: dict[Cell, int] = {}
         """The epoch of that confirmation or order."""
         self._confirmed: set[Cell] = set()
-        self._modes: dict[str, str] = {}
         self._hook_epochs: dict[str, int] = {}
         """For each operator with a hook: the epoch in which the hook first asked for a run."""
 
@@ -131,7 +103,6 @@ class StopChecker:
         self._confirmed.update(() if channel is None else (cell,))
 
     def _check_order(self, order: Order) -> Iterator[str]:
-        self._modes[order.operator] = order.mode
         if order.mode != "manual":
             self._hook_epochs.setdefault(order.operator, order.epoch)
         cells = {(order.operator, name): channel for name, channel in order.channels.items()}
@@ -159,14 +130,13 @@ class StopChecker:
     def _is_stop_needed(self, cell: Cell, order: Order) -> bool:
         """The reason may be that of any epoch from the order's on, because no later one recalls it."""
         timeline, possible = self._timeline, self._collect_possible_channels()
-        whole = {operator for operator, mode in self._modes.items() if mode == "whole"}
         return any(
             cell not in timeline.epochs[index].targets
             or (
                 cell not in self._confirmed
-                and cell in _find_unbound_cells(self._log, timeline, index, order.time)
+                and cell in find_unbound_cells(self._log, timeline, index, order.time)
             )
-            or _is_on_cycle(cell, possible, whole, timeline, index)
+            or _is_on_cycle(cell, possible, timeline, index)
             for index in range(timeline.get_index(order.epoch), timeline.get_index_at(order.time) + 1)
         )
 
@@ -186,7 +156,7 @@ def _find_held_cells(log: AirLog, timeline: Timeline) -> set[Cell]:
             seen.add(event.cell)
         elif isinstance(event, Confirmation) and _is_removal_confirmed(event, timeline):
             seen.discard(event.cell)
-    return _find_unbound_cells(log, timeline, -1, inf) - seen
+    return find_unbound_cells(log, timeline, -1, inf) - seen
 
 
 def _find_unconfirmed_cells(log: AirLog) -> set[Cell]:
@@ -213,7 +183,10 @@ def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> lis
     excused += [cell for cell in unsettled if epoch.targets.get(cell) in log.withdrawn_channels]
     for cell in excused:
         related = {other for each in constraints if cell in each.cells for other in each.cells}
-        excused += [each for each in unsettled.difference(excused) if each in related or each[0] == cell[0]]
+        related.update(
+            other for each in timeline.relations[-1].rules if cell in each.cells for other in each.cells
+        )
+        excused += sorted(related & unsettled.difference(excused))
     return excused
 
 

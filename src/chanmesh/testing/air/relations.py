@@ -6,7 +6,7 @@ from itertools import combinations
 from typing import NamedTuple
 
 from chanmesh.checkers.problem import JsonObject, build_problem, get_terms, is_satisfied, is_shared
-from chanmesh.testing.air.log import AirEpoch, Cell
+from chanmesh.testing.air.log import AirEpoch, AirLog, Cell
 
 
 class Relation(NamedTuple):
@@ -86,3 +86,28 @@ class Timeline:
 
     def get_index_at(self, time: float) -> int:
         return max((index for index, epoch in enumerate(self.epochs) if epoch.time <= time), default=-1)
+
+
+def find_saved_cells(operator: str, saved: JsonObject, timeline: Timeline, index: int) -> set[Cell]:
+    """Return the cells that `saved` lacks, or names in an entry which epoch `index` does not enforce."""
+    constraints, in_force = timeline.relations[index].constraints, timeline.epochs[index].documents
+    document = in_force.get(operator, {})
+    names = set(document.get("cells", ())).difference(saved["cells"])
+    for name, constraint in saved.get("constraints", {}).items():
+        bound = constraints.get((operator, name, get_terms(constraint)))
+        if bound is None or bound.removed_at is not None:
+            names.add(constraint["cells"][0])
+    for section in ("rules", "accepted"):
+        for name, entry in saved.get(section, {}).items():
+            if document.get(section, {}).get(name) != entry:
+                names.update(entry["cells"])
+    return {(operator, name) for name in names}
+
+
+def find_unbound_cells(log: AirLog, timeline: Timeline, index: int, time: float) -> set[Cell]:
+    """Return the cells of the unbound constraints in epoch `index`, and `find_saved_cells` at `time`."""
+    cells = set(timeline.relations[index].unbound_cells)
+    for operator, saves in log.saves.items():
+        if saved := next((document for saved_at, document in reversed(saves) if saved_at <= time), None):
+            cells |= find_saved_cells(operator, saved, timeline, index)
+    return cells

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from math import inf
 
 from chanmesh.testing.air.log import AirLog, Cell, Completion, Order, Tuning
-from chanmesh.testing.air.relations import Timeline
+from chanmesh.testing.air.relations import Timeline, find_saved_cells
 
 
 def _format_cell(cell: Cell) -> str:
@@ -25,6 +25,7 @@ def check_safety(log: AirLog, timeline: Timeline) -> Iterator[str]:
             aired.update(() if event.channel is None else (event.cell,))
         elif isinstance(event, Order):
             yield from _check_order(event, tunings, timeline)
+            yield from _check_saved_entries(event, aired, timeline, log)
         elif isinstance(event, Completion):
             yield from _check_rules(event, tunings, timeline)
 
@@ -55,7 +56,7 @@ def _check_start(
 
 def _check_order(order: Order, tunings: dict[Cell, Tuning], timeline: Timeline) -> Iterator[str]:
     targets = timeline.epochs[timeline.get_index(order.epoch)].targets
-    for name, channel in (order.channels | (order.assignment or {})).items():
+    for name, channel in order.channels.items():
         if channel is not None and channel != targets.get((order.operator, name)):
             yield f"mixed epochs: {order.operator}/{name} is told {channel}, which epoch {order.epoch} lacks"
     for name in order.closed_cells.intersection(order.channels):
@@ -63,6 +64,25 @@ def _check_order(order: Order, tunings: dict[Cell, Tuning], timeline: Timeline) 
         is_moved = last is not None and last.channel not in (None, order.channels[name])
         if is_moved and (order.operator, name) in timeline.epochs[timeline.get_index_at(order.time)].targets:
             yield f"window: {order.operator}/{name} is told {order.channels[name]} at {order.time}"
+
+
+def _check_saved_entries(order: Order, aired: set[Cell], timeline: Timeline, log: AirLog) -> Iterator[str]:
+    """A first start waits for the saved entries that name the cell, in any save that the agent may hold."""
+    started = {(order.operator, name) for name, channel in order.channels.items() if channel is not None}
+    if not (log.has_save_times and (cells := started - aired)):
+        return
+    saves = [each for each in log.saves.get(order.operator, ()) if each[0] <= order.time]
+    # A save at the time of the order may follow it, and a lost store may hold any earlier one.
+    known_count = sum(time < order.time for time, _ in saves)
+    since = saves[known_count - 1][0] if known_count else -inf
+    if not known_count or any(
+        name == order.operator and since <= at <= order.time for at, name in log.losses
+    ):
+        return
+    for _, saved in saves[known_count - 1 :]:
+        cells &= find_saved_cells(order.operator, saved, timeline, timeline.get_index(order.epoch))
+    for cell in sorted(cells):
+        yield f"saved entry: {_format_cell(cell)} first starts at {order.time}, before its save binds"
 
 
 def _check_rules(run: Completion, tunings: dict[Cell, Tuning], timeline: Timeline) -> Iterator[str]:

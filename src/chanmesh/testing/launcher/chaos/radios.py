@@ -6,7 +6,6 @@ import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
-from typing import Literal
 
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.clearance import Run, RunOutcome
@@ -73,7 +72,6 @@ class _Station:
 
     def __post_init__(self) -> None:
         self.radios = self.recorder.clients[self.operator].radios
-        self.mode: Literal["whole", "per_cell"] = "whole" if self.random.random() < 0.3 else "per_cell"
         self.max_delay_s = self.random.choice((0.0, 0.0, 0.3, 3.0))
         self.fault_probability = self.random.choice((0.0, 0.0, 0.1, 0.3))
 
@@ -82,7 +80,7 @@ class _Station:
             version = None
             while True:
                 request = InstructionRequest(
-                    self.mode, "chaos", True, False, tuple(self.running), self.last_sequence, version
+                    "chaos", True, False, tuple(self.running), self.last_sequence, version
                 )
                 try:
                     async with asyncio.timeout(REQUEST_TIMEOUT_S):
@@ -147,7 +145,7 @@ class _Station:
         closed = (name for name in run.changes if now < self.openings.get((self.operator, name), 0))
         channels = {name: channel for name, (_, channel) in run.changes.items()}
         order = Order(
-            now, self.operator, self.mode, run.epoch, channels, None, frozenset(() if is_open else closed)
+            now, self.operator, "per_cell", run.epoch, channels, frozenset(() if is_open else closed)
         )
         self.recorder.record_radio(order)
 

@@ -14,7 +14,7 @@ from chanmesh.testing.simulator.history import Epoch, History
 from chanmesh.testing.simulator.radios.station import Behaviour, Client, Station
 
 SETTLE_TIMEOUT_S = 900.0
-_HOOKS: tuple[Client, ...] = ("per_cell", "per_cell", "whole")
+_HOOKS: tuple[Client, ...] = ("per_cell", "per_cell", "serial")
 
 
 def draw_behaviour(random: Random, has_faults: bool, operator: str) -> Behaviour:
@@ -106,7 +106,7 @@ class Fleet:
         faults = [(operator, fault) for operator, each in history.disk_faults.items() for fault in each]
         log.losses = [(fault.time, operator) for operator, fault in faults]
         log.losses += [(time, operator) for operator, times in history.revocations.items() for time in times]
-        drivers = self._cluster.agents.items()
+        drivers, log.has_save_times = self._cluster.agents.items(), True
         for name, driver in drivers:  # After a loss, the present document may be an earlier one.
             saves = [(each.time, each.revision.document) for each in history.saves.get(name, ())]
             log.saves[name] = [*saves, (self._cluster.scheduler.now, convert_document(driver.agent.document))]

@@ -15,7 +15,7 @@ from chanmesh.testing.simulator.cluster import Cluster
 POLL_INTERVAL_S = 2.0
 _SECONDS_PER_DAY = 86_400
 
-Client = Literal["whole", "per_cell", "person", "careless", "absent"]
+Client = Literal["serial", "per_cell", "person", "careless", "absent"]
 """A hook, a person who follows the cells' states, one who follows the targets at once, or nobody."""
 
 
@@ -66,7 +66,7 @@ class Station:
         self._request: object = None
         """The agent whose reply is awaited."""
         self._version = -1
-        self._announced: Client | None = None
+        self._is_announced = False
 
     @property
     def is_idle(self) -> bool:
@@ -96,7 +96,7 @@ class Station:
 
     def _follow_steps(self, driver: AgentDriver) -> bool:
         """A long poll returns as soon as the agent has news."""
-        if driver.clearance.version != self._version and self.behaviour.client in ("whole", "per_cell"):
+        if driver.clearance.version != self._version and self.behaviour.client in ("serial", "per_cell"):
             self.poll_agent()
         return False
 
@@ -110,8 +110,10 @@ class Station:
         self._add_radios()
         if self.is_idle and self._state_channels(driver):
             return
-        if client == "whole" or client == "per_cell":
-            self._take_run(driver, client)
+        if client == "per_cell" or (client == "serial" and not self._running):
+            self._take_run(driver)
+        elif client == "serial":
+            self._version = driver.clearance.version
         elif self.is_idle:
             driver.clearance.set_manual_mode()
             self._follow_status(driver, driver.clearance.get_status(), is_careful=client == "person")
@@ -160,33 +162,31 @@ class Station:
 
     # A hook
 
-    def _take_run(self, driver: AgentDriver, mode: Literal["whole", "per_cell"]) -> None:
-        if self._announced != mode:
-            self._announced = mode
+    def _take_run(self, driver: AgentDriver) -> None:
+        mode = "per_cell"
+        if not self._is_announced:
+            self._is_announced = True
             self._log.events.append(
                 Order(self._scheduler.now, self._operator, mode, driver.agent.applied_epoch, {})
             )
-        run = driver.clearance.issue_run(mode, self._running.keys(), self._last_sequence, is_confirming=True)
+        run = driver.clearance.issue_run(self._running.keys(), self._last_sequence, is_confirming=True)
         self._version = driver.clearance.version
         if run is not None:
             channels = {cell: channel for cell, (_, channel) in run.changes.items()}
             closed = self._list_closed_cells(driver)
-            order = Order(
-                self._scheduler.now, self._operator, mode, run.epoch, channels, run.assignment, closed
-            )
+            order = Order(self._scheduler.now, self._operator, mode, run.epoch, channels, closed)
             self._log.events.append(order)
             self._await_reply(driver, partial(self._start_run, run, channels))
 
     def _start_run(self, run: Run, channels: dict[str, int | None]) -> None:
         self._last_sequence = run.sequence
-        is_whole = run.assignment is not None and self._random.random() < 0.7
+        is_whole = self.behaviour.client == "serial" and self._random.random() < 0.7
         groups = [tuple(channels)] if is_whole else run.groups
         self._running[run.sequence] = len(groups)
         for group in groups:
             part = {cell: channels[cell] for cell in group}
-            tuned = {**(run.assignment or {}), **part} if is_whole else part
             finish = partial(self._finish_part, run, part)
-            self._tune_radios(self._random.sample(list(tuned.items()), len(tuned)), run.epoch, True, finish)
+            self._tune_radios(self._random.sample(list(part.items()), len(part)), run.epoch, True, finish)
         self.poll_agent()
 
     def _tune_radios(
@@ -238,7 +238,7 @@ class Station:
         if is_careful:
             closed = self._list_closed_cells(driver)
             self._log.events.append(
-                Order(self._scheduler.now, self._operator, "manual", status.epoch, channels, None, closed)
+                Order(self._scheduler.now, self._operator, "manual", status.epoch, channels, closed)
             )
 
         def finish_work(outcome: RunOutcome | None) -> None:

@@ -1,0 +1,91 @@
+"""Cells that a save, a lost store or an upgrade leaves without a confirmed channel."""
+
+import pytest
+
+from chanmesh.clearance.rows import PREFIX
+from chanmesh.model.clearance import Blocker
+from chanmesh.testing.simulator.store import SimulatedStore
+from chanmesh.wire.control import Vote
+from tests.support.cooperative import LEADER, create_separation
+from tests.support.radios import RadioCooperative, create_cell_document, create_radio_pair
+
+NEW_CELL = {"cells": {"new": {"channels": [2]}}}
+REQUEST = create_separation("new", "b/x")
+
+
+@pytest.mark.parametrize("removes_cell", [False, True])
+@pytest.mark.parametrize(("section", "name"), [("constraints", "k"), ("accepted", "b/k")])
+def test_new_cell_does_not_start_while_the_removal_of_its_deferred_entry_is_pending(
+    section, name, removes_cell
+):
+    cooperative = RadioCooperative(create_cell_document("a", [1]), create_cell_document("b", [2]))
+    cooperative.stop_agent("b")
+    cooperative.patch_document("a", NEW_CELL | {section: {name: REQUEST}})
+    cooperative.run_for(10)
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.patch_document("a", {section: {name: None}, "cells": {"new": None} if removes_cell else {}})
+    cooperative.run_for(5)
+    may_start = section == "accepted" and not removes_cell  # That cell declares nothing.
+    assert cooperative.get_air("new")["a"] == (2 if may_start else None)
+    votes.release()
+    cooperative.run_for(10)
+    assert cooperative.get_air("new")["a"] == (None if removes_cell else 2)
+
+
+@pytest.mark.parametrize("has_standing_consent", [False, True])
+def test_new_cell_whose_constraint_has_consent_waits_for_room(has_standing_consent):
+    b = create_cell_document("b", [2], "a" * has_standing_consent)
+    cooperative = RadioCooperative(create_cell_document("a", [1]), b, a="absent")
+    cooperative.patch_document("a", NEW_CELL)
+    cooperative.run_for(5)
+    cooperative.patch_document("a", {"constraints": {"k": REQUEST}})
+    cooperative.run_for(5)
+    if not has_standing_consent:
+        assert cooperative.get_cell("a", "new").waiting_for == (Blocker("b", "x", "k", "consent"),)
+        cooperative.patch_document("b", {"accepted": {"a/k": create_separation("x", "a/new")}})
+        cooperative.run_for(5)
+    cell = cooperative.get_cell("a", "new")
+    assert (cell.state, cell.waiting_for) == ("needs_consent", (Blocker("b", "x", "k", "no_room"),))
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_cell_that_a_replacement_lacks_keeps_its_channel_until_it_is_confirmed_off(has_key):
+    cooperative = create_radio_pair(a="absent")
+    cooperative.lose_disk("a", has_key)
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    cooperative.confirm_document("a", {"operator": "a", "cells": {"y": {"channels": [9]}}})
+    cooperative.run_for(10)
+    assert cooperative.get_cell("a").state == "unknown"
+    cooperative.get_clearance("a").confirm_channels({"y": 9})
+    cooperative.move_cell("b", 1)
+    cooperative.run_for(60)
+    assert cooperative.get_air() == {"a": 1, "b": 2}
+    cooperative.get_clearance("a").confirm_channels({"x": 1})
+    assert cooperative.get_cell("a").must_stop
+    cooperative.get_clearance("a").confirm_channels({"x": None})
+    cooperative.run_for(5)
+    assert cooperative.get_air()["b"] == 1
+
+
+def test_upgrade_clears_no_cell_onto_the_channel_that_a_recent_retuning_has_yet_to_leave():
+    cooperative = create_radio_pair(a="absent", b="absent")
+    for driver in cooperative.agents.values():
+        driver.agent._context.wall_clock = lambda: 0.0  # It dates the retunings.
+    cooperative.move_cell("a", 2)
+    for operator, driver in cooperative.agents.items():
+        cooperative.sync_store(operator)
+        cooperative.stop_agent(operator)
+        driver.store = SimulatedStore(
+            {key: row for key, row in driver.store.rows.items() if PREFIX not in key}
+        )
+    cooperative.set_client("a", "per_cell")
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    assert cooperative.get_cell("a").waiting_for == (Blocker("b", "x", "b", "no_report"),)
+    cooperative.start_agent("b")
+    cooperative.run_for(10)
+    assert cooperative.get_air() == {"a": 1, "b": 2}
+    cooperative.set_client("b", "per_cell")
+    cooperative.run_for(10)
+    assert cooperative.get_air() == {"a": 2, "b": 3}
