@@ -186,8 +186,14 @@ def check_progress(checker, checkpoint):
             return any("window" in cell for each in documents for cell in each["cells"].values())
         if blocker["cause"] == "band_plan":
             return bool(plans) and cells[operator][name]["target"] in plans[-1]["withdrawn"]
-        if blocker["cause"] in ("consent", "saved_entry"):
-            sections = ("constraints",) if blocker["cause"] == "consent" else ("rules", "accepted")
+        if blocker["cause"] == "removal":
+            return name not in documents[1]["cells"]
+        if blocker["cause"] in ("consent", "no_room", "saved_entry"):
+            sections = (
+                ("constraints", "rules", "accepted")
+                if blocker["cause"] == "saved_entry"
+                else ("constraints",)
+            )
             return blocker["constraint"] in answer.get("unbound", ()) or any(
                 documents[0][each].get(blocker["constraint"]) != documents[1][each].get(blocker["constraint"])
                 for each in sections

@@ -8,7 +8,8 @@ def check_enforcement(checker, event, min_epoch):
 
     The status can be later than the event's epoch, which is that of its channels.
     """
-    epochs = checker.list_epochs(max(min_epoch, event["epoch"]), checker.get_max_epoch(event["told_s"]))
+    first = max(min_epoch, event.get("status_epoch", event["epoch"]))
+    epochs = checker.list_epochs(first, checker.get_max_epoch(event["told_s"]))
     results = {epoch: checker.table[epoch].get(event["operator"]) for epoch in epochs}
     solved = [epoch for epoch, each in results.items() if not each or each["status"] == "solved"]
     if event["status"] != "solved" or event["unenforced"] or (epochs and not solved):
@@ -23,7 +24,8 @@ def check_events(checker, operator, events):
         answer = checker.table[event["epoch"]].get(operator)
         targets = get_state(answer)[1].items()
         started = {cell: new for cell, (_, new) in event["changes"].items() if new is not None}
-        if answer and not started.items() <= targets:
+        # An event also repeats a channel that the operator has confirmed by hand.
+        if answer and not started.items() - event["radios"].items() <= targets:
             checker.report("C5 watch gives wrong channels", f"{event}; expected {answer}")
         if event["status"] in ("unconfirmed", "revoked"):
             if event["is_enforced"]:

@@ -65,7 +65,11 @@ def is_refusal_justified(checker, write, has_own_revisions):
     if status == 409:
         return "no revision is in force" in error or (
             checker.may_be_frozen(operator, write["invoked_s"], write["completed_s"])
-            and ("is frozen" in error or (write["path"] == "/revert" and "in force is lost" in error))
+            and (
+                "is frozen" in error
+                or ("acceptances are not known" in error and "accepted" not in write["body"])
+                or (write["path"] == "/revert" and "in force is lost" in error)
+            )
         )
     if status != 400 or write["path"] == "/revert":
         return False

@@ -25,6 +25,11 @@ async def read_cells(recorder, operator):
     return response.body if response.status == 200 else None
 
 
+async def read_instructions(recorder, operator):
+    response = await recorder.cluster.call_agent(operator, "POST", "/instructions?timeout=0.5", {})
+    return response.body["status"] if response.status == 200 else None
+
+
 async def confirm_unknown_cells(recorder, operator, cells):
     """After a loss, the operator looks at each radio, and switches off those that the agent has forgotten."""
     radios = recorder.radios
@@ -45,7 +50,7 @@ async def serve_hook(recorder, reader, writer):
         operator, channels = event["operator"], {cell: new for cell, (_, new) in event["changes"].items()}
         event["told_s"], watcher = recorder.get_time(), recorder.watchers[operator]
         recorder.history["watches"].setdefault(operator, []).append(event)
-        child = watcher.child
+        event["radios"], child = recorder.radios.get_channels(operator), watcher.child
         if recorder.is_loading and recorder.rng.random() < 0.04:
             watcher.kill()  # The hook outlives its `watch`.
         outcome = await recorder.radios.retune_cells(operator, channels, source="watch", epoch=event["epoch"])
@@ -77,8 +82,8 @@ async def run_watch(recorder, operator, hook_port, is_per_cell):
         await asyncio.sleep(0.7)
 
 
-async def poll_instructions(recorder, operator, mode):
-    request = {"watcher": "radios", "mode": mode, "is_confirming": True, "last_sequence": 0}
+async def poll_instructions(recorder, operator):
+    request = {"watcher": "radios", "is_confirming": True, "last_sequence": 0}
     while True:
         requested_s = recorder.get_time()
         response = await recorder.cluster.call_agent(operator, "POST", "/instructions?timeout=15", request)
@@ -91,7 +96,7 @@ async def poll_instructions(recorder, operator, mode):
             request["last_sequence"] = max(request["last_sequence"], run["sequence"])
             channels = {cell: new for cell, (_, new) in run["changes"].items()}
             outcome = await recorder.radios.retune_cells(
-                operator, channels, source=mode, epoch=run["epoch"], requested_s=requested_s
+                operator, channels, source="api", epoch=run["epoch"], requested_s=requested_s
             )
             if outcome != "crashed":
                 body = {"sequence": run["sequence"], "outcome": "done" if outcome == "done" else "failed"}
@@ -102,13 +107,15 @@ async def poll_instructions(recorder, operator, mode):
             await asyncio.sleep(0.5)
 
 
-async def retune_by_hand(recorder, operator):
-    """A person in the mode `manual` follows `may_transmit` and `must_stop`, and confirms what is on air."""
+async def retune_by_hand(recorder, operator, source):
+    """A person follows `may_transmit` and `must_stop` of `get` or `get instructions`, and confirms."""
     radios = recorder.radios
     while True:
         await asyncio.sleep(recorder.rng.uniform(0.2, 1 + len(recorder.operators) / 200))
         requested_s = recorder.get_time()
-        if not (status := await read_cells(recorder, operator)):
+        if not (
+            status := await (read_cells if source == "manual" else read_instructions)(recorder, operator)
+        ):
             continue
         await confirm_unknown_cells(recorder, operator, status["cells"])
         channels = {
@@ -122,7 +129,7 @@ async def retune_by_hand(recorder, operator):
         }
         if channels:
             outcome = await radios.retune_cells(
-                operator, channels, source="manual", epoch=status["epoch"], requested_s=requested_s
+                operator, channels, source=source, epoch=status["epoch"], requested_s=requested_s
             )
             if outcome != "crashed":
                 stated = {name: radios.get_channels(operator).get(name) for name in channels}
@@ -139,11 +146,11 @@ async def start_radio_clients(recorder):
     ]
     others = () if recorder.arguments.no_radios else recorder.operators[count:]
     for index, operator in enumerate(others):
-        mode = ("whole", "per_cell", "manual")[index % 3]
+        source = ("api", "manual", "api", "instructions")[index % 4]
         clients.append(
-            retune_by_hand(recorder, operator)
-            if mode == "manual"
-            else poll_instructions(recorder, operator, mode)
+            poll_instructions(recorder, operator)
+            if source == "api"
+            else retune_by_hand(recorder, operator, source)
         )
     return [recorder.start_task(each) for each in clients]
 
