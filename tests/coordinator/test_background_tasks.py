@@ -42,6 +42,7 @@ async def test_malformed_coordinators_file_is_refused_at_the_start_and_replaced_
         with pytest.raises(InputError, match=r"coordinators\.txt.*is not HOST:PORT"):
             await cooperative.restart_agent("alder")
         files.apply_policy(Policy(addresses=("other:2",)))
+        await files.save_changes()
         assert pki.read_coordinators(credentials.directory) == ["other:2"]
 
 

@@ -11,6 +11,7 @@ from typing import Protocol
 from chanmesh import limits
 from chanmesh.backoff import Backoff
 from chanmesh.control_client.enrolment import fetch_refusals
+from chanmesh.control_client.file_saver import FileSaver
 from chanmesh.control_client.load_report import LoadMeter
 from chanmesh.control_client.member_files import MemberFiles
 from chanmesh.control_client.replica_dialler import ReplicaDialler
@@ -133,6 +134,7 @@ class ControlClient:
         self._loop = asyncio.get_running_loop()
         self._generator = random.Random()
         self._dialler = ReplicaDialler(self.files, self._generator)
+        self._saver = FileSaver(self.files, self._renew_postponed_certificates, self._use_renewed_certificate)
         self._is_leaving = asyncio.Event()
         self._is_asked_to_move = False
         self._silence: SilenceDetector | None = None
@@ -171,6 +173,7 @@ class ControlClient:
             self._flush()
             self._task.cancel()
             await asyncio.wait([self._task])
+        await self._saver.close()
 
     def send(self, operator: str, message: AgentMessage) -> None:
         """Send `message` to the leader in this event loop iteration, unless `operator` has no session."""
@@ -371,12 +374,19 @@ class ControlClient:
             self._connection.close("the replica has no leader")
         if now > self._save_retry_at:
             self._save_retry_at = now + _SAVE_RETRY_INTERVAL_S
-            self.files.retry_policy_saves()
-            self.files.save_revocations({})
-            self._renew_certificates(self.files.take_failed_renewals() & self._sessions)
+            self._saver.request_save()
+            self._renew_postponed_certificates()
         if self._sessions and now > self._renewal_check_at:
             self._renewal_check_at = now + _RENEWAL_CHECK_INTERVAL_S
             self._renew_certificates(self._sessions)
+
+    def _renew_postponed_certificates(self) -> None:
+        self._renew_certificates(self.files.take_postponed_renewals() & self._sessions)
+
+    def _use_renewed_certificate(self, operator: str) -> None:
+        if (credentials := self.files.credentials[operator]) is self.identity.credentials:
+            self.identity.use_credentials(credentials)
+        self._register([operator], self._challenge)
 
     def _renew_certificates(self, operators: Iterable[str]) -> None:
         for operator in operators:
@@ -411,13 +421,13 @@ class ControlClient:
             case wire.Rejected() as rejection:
                 self._handle_rejection(rejection)
             case wire.Renewed(operator, certificate):
-                if self.files.save_certificate(operator, certificate):
-                    self._register([operator], self._challenge)
+                self._saver.add_certificate(operator, certificate)
             case wire.PolicyChanged(policy):
                 self._return_policy_copy(policy)
                 self._apply_policy(policy)
             case wire.Revocations(entries):
-                self.files.save_revocations(entries)
+                self.files.merge_revocations(entries)
+                self._saver.request_save()
                 self._apply_removals(entries)
                 self._listener.on_revocations_changed()
 
@@ -470,6 +480,7 @@ class ControlClient:
             return
         self.policy = policy
         self.files.apply_policy(policy)
+        self._saver.request_save()
         self.watch(policy.relays)
         self._listener.on_policy_changed(policy)
         self._renew_certificates(self._sessions)

@@ -1,12 +1,10 @@
 """The credentials, policy and revocations that a host process keeps on disk."""
 
+import asyncio
 import contextlib
 import logging
-import random
 import time
 from collections.abc import Container, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from itertools import islice
 from pathlib import Path
 
 import msgspec
@@ -24,9 +22,6 @@ logger = logging.getLogger(__name__)
 REVOCATIONS_FILE = "revocations.json"
 
 _RENEWAL_MARGIN_S = pki.CERTIFICATE_LIFETIME_S / 2
-_THREAD_COUNT = 8
-_MAX_RETRY_COUNT = 32
-"""Operators in one retry of failed saves, whose fsyncs block the event loop."""
 
 
 def _read_common_cooperative_id(credentials: Sequence[pki.Credentials]) -> bytes:
@@ -50,7 +45,7 @@ class MemberFiles:
                 raise InputError(f"{entry.directory}: operator {entry.operator!r} appears twice")
         self._cooperative_id = _read_common_cooperative_id(credentials)
         self.revocations = RevocationList()
-        self._has_unsaved_revocations = False
+        self._has_unsaved_revocations = self._has_failed_revocation_save = False
         for entry in credentials:
             self._load_revocations(entry)
         self.policy_copy = StoredPolicy(entry.directory for entry in credentials)
@@ -65,7 +60,7 @@ class MemberFiles:
         self._policy = Policy()
         self._unsaved: set[str] = set()
         """Operators whose files may differ from `_policy`."""
-        self._failed_renewals: set[str] = set()
+        self._postponed_renewals: set[str] = set()
 
     def choose_primary(self, refused: Container[str]) -> pki.Credentials | None:
         """Return the credentials that are the most usable in TLS, apart from the operators in `refused`.
@@ -107,6 +102,7 @@ class MemberFiles:
         return True
 
     def apply_policy(self, policy: Policy) -> None:
+        """The next `save_changes` stores it."""
         self._policy = policy
         if policy.addresses and not self.is_overridden and policy.addresses != self.coordinators:
             self.coordinators = policy.addresses
@@ -114,43 +110,49 @@ class MemberFiles:
         if policy.authority_pem:
             self.identity.context.load_authorities(policy.authority_pem)
         self.policy_copy.replace_copy(PolicyCopy.extract_from(policy))
-        self.policy_copy.save_changes(self.identity.credentials.directory)
         self._unsaved = set(self.credentials)
-        if len(self.credentials) == 1:
-            self._save_policy(*self.credentials)
-            return
-        # Serial fsyncs for a thousand co-hosted operators would exceed the heartbeat timeout.
-        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            list(executor.map(self._save_policy, self.credentials))
 
-    def retry_policy_saves(self) -> None:
-        """One failure ends the call, since co-hosted operators share a disk. The next starts elsewhere."""
-        self.policy_copy.save_changes(self.identity.credentials.directory)
-        for operator in random.sample(sorted(self._unsaved), min(len(self._unsaved), _MAX_RETRY_COUNT)):
-            if not self._save_policy(operator):
-                break
+    def merge_revocations(self, entries: Mapping[str, Revocation]) -> None:
+        self._has_unsaved_revocations |= bool(self.revocations.merge_entries(entries))
 
-    def take_failed_renewals(self) -> set[str]:
-        """Return operators whose renewal a failed write has prevented, and whose policy is saved now."""
-        operators = set(islice(self._failed_renewals - self._unsaved, _MAX_RETRY_COUNT))
-        self._failed_renewals -= operators
+    @property
+    def has_unsaved_changes(self) -> bool:
+        return bool(self._unsaved) or self._has_unsaved_revocations or self.policy_copy.is_unsaved
+
+    async def save_changes(self) -> None:
+        """Write the revocations and the policy in another thread. What fails stays unsaved."""
+        directory = self.identity.credentials.directory
+        if self._has_unsaved_revocations:
+            content, self._has_unsaved_revocations = msgspec.json.encode(self.revocations.entries), False
+            if not await asyncio.to_thread(self._save_revocations, directory, content):
+                self._has_unsaved_revocations = True
+        if self.policy_copy.is_unsaved:
+            await asyncio.to_thread(self.policy_copy.save_changes, directory)
+        if self._unsaved:
+            policy, unsaved = self._policy, [self.credentials[name] for name in sorted(self._unsaved)]
+            saved = await asyncio.to_thread(self._save_policies, policy, unsaved)
+            self._unsaved.difference_update(saved if policy is self._policy else ())
+
+    def take_postponed_renewals(self) -> set[str]:
+        """Return the operators whose renewal has waited for a write, and whose policy is saved now."""
+        operators = self._postponed_renewals - self._unsaved
+        self._postponed_renewals -= operators
         return operators
 
     def is_renewal_due(self, operator: str) -> bool:
-        """Return whether `operator` needs a new certificate, after retrying a failed save of the policy.
+        """Return whether `operator` needs a new certificate, and can save it.
 
         It is called when a session opens, after each policy, and once an hour.
         """
-        # A certificate is saved only after its issuer.
-        if operator in self._unsaved and not self._save_policy(operator):
-            self._failed_renewals.add(operator)
+        if operator in self._unsaved:  # A certificate is saved only after its issuer.
+            self._postponed_renewals.add(operator)
             return False
         identity = self.credentials[operator].identity
         is_superseded = identity.issuer_number < self._policy.issuer_number
         return is_superseded or identity.expires_at < time.time() + _RENEWAL_MARGIN_S
 
     def save_certificate(self, operator: str, certificate: bytes) -> bool:
-        """Return whether the renewed `certificate` was saved and is now in use."""
+        """Return whether the renewed `certificate` was saved. It blocks, so call it in another thread."""
         credentials, expires_at = self.credentials[operator], pki.parse_identity(certificate).expires_at
         if expires_at < min(credentials.identity.expires_at, time.time() + _RENEWAL_MARGIN_S):
             fields = {"operator": operator, "expires_at": expires_at}
@@ -168,44 +170,47 @@ class MemberFiles:
             credentials.replace_certificate(certificate)
         except OSError as error:
             logger.error("cannot save the certificate", extra={"operator": operator, "error": str(error)})
-            self._failed_renewals.add(operator)
+            self._postponed_renewals.add(operator)
             return False
-        if credentials is self.identity.credentials:
-            self.identity.use_credentials(credentials)
         logger.info("renewed the certificate", extra={"operator": operator})
         return True
 
-    def save_revocations(self, entries: Mapping[str, Revocation]) -> None:
-        """Merge `entries`, and repeat a failed write. Co-hosted operators share one file."""
-        if self.revocations.merge_entries(entries) or self._has_unsaved_revocations:
-            path = self.identity.credentials.directory / REVOCATIONS_FILE
-            try:
-                write_private_file(path, msgspec.json.encode(self.revocations.entries))
-            except OSError as error:
-                if not self._has_unsaved_revocations:
-                    logger.error("cannot save the revocations", extra={"error": str(error)})
-                self._has_unsaved_revocations = True
-            else:
-                self._has_unsaved_revocations = False
-
-    def _save_policy(self, operator: str) -> bool:
-        """Write the files of `operator` that differ from the policy, and return whether all are current."""
-        policy, directory = self._policy, self.credentials[operator].directory
-        authority_path = directory / pki.AUTHORITY_FILE
+    def _save_revocations(self, directory: Path, content: bytes) -> bool:
+        """Co-hosted operators share one file."""
         try:
-            if policy.authority_pem and authority_path.read_bytes() != policy.authority_pem:
-                write_private_file(authority_path, policy.authority_pem)
-            if save_band_plan(directory, policy.band_plan):
-                logger.info("band plan changed", extra={"operator": operator})
-            if policy.addresses:
-                _save_coordinators(directory, policy.addresses, keeps_saved=self.is_overridden)
-        except (OSError, InputError) as error:
-            logger.error(
-                "cannot save the cooperative's policy", extra={"operator": operator, "error": str(error)}
-            )
-            return False
-        self._unsaved.discard(operator)
-        return True
+            write_private_file(directory / REVOCATIONS_FILE, content)
+        except OSError as error:
+            if not self._has_failed_revocation_save:
+                logger.error("cannot save the revocations", extra={"error": str(error)})
+            self._has_failed_revocation_save = True
+        else:
+            self._has_failed_revocation_save = False
+        return not self._has_failed_revocation_save
+
+    def _save_policies(self, policy: Policy, credentials: list[pki.Credentials]) -> list[str]:
+        """Return the operators whose files are current. They share a disk, so one error is logged."""
+        saved, failure = [], None
+        for entry in credentials:
+            try:
+                self._save_policy(policy, entry)
+            except (OSError, InputError) as error:
+                failure = {"operator": entry.operator, "error": str(error)}
+            else:
+                saved.append(entry.operator)
+        if failure is not None:
+            logger.error("cannot save the cooperative's policy", extra=failure)
+        return saved
+
+    def _save_policy(self, policy: Policy, credentials: pki.Credentials) -> None:
+        """Write the files that differ from `policy`."""
+        directory = credentials.directory
+        authority_path = directory / pki.AUTHORITY_FILE
+        if policy.authority_pem and authority_path.read_bytes() != policy.authority_pem:
+            write_private_file(authority_path, policy.authority_pem)
+        if save_band_plan(directory, policy.band_plan):
+            logger.info("band plan changed", extra={"operator": credentials.operator})
+        if policy.addresses:
+            _save_coordinators(directory, policy.addresses, keeps_saved=self.is_overridden)
 
     def _load_revocations(self, credentials: pki.Credentials) -> None:
         """A damaged file is skipped, because the coordinator sends the revocations again."""

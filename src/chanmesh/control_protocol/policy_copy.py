@@ -41,7 +41,7 @@ class StoredPolicy:
 
     def __init__(self, directories: Iterable[Path]) -> None:
         self.latest = PolicyCopy()
-        self._is_unsaved = self._has_failed_save = False
+        self._has_failed_save = False
         for path in (directory / POLICY_COPY_FILE for directory in directories):
             try:
                 copy = msgspec.json.decode(path.read_bytes(), type=PolicyCopy)
@@ -53,21 +53,25 @@ class StoredPolicy:
                 )
             else:
                 self.latest = copy if copy.is_ahead_of(self.latest) else self.latest
+        self._saved = self.latest
+
+    @property
+    def is_unsaved(self) -> bool:
+        return self.latest is not self._saved
 
     def replace_copy(self, copy: PolicyCopy) -> None:
         """Keep `copy` unless the present one is newer. The next `save_changes` stores it."""
         if copy.band_plan.version and copy != self.latest and not self.latest.is_ahead_of(copy):
-            self.latest, self._is_unsaved = copy, True
+            self.latest = copy
 
     def save_changes(self, directory: Path) -> None:
-        """Call it regularly, since it also repeats a write that has failed."""
-        if not self._is_unsaved:
-            return
+        """It may run in another thread than `replace_copy`."""
+        copy = self.latest
         try:
-            write_private_file(directory / POLICY_COPY_FILE, msgspec.json.encode(self.latest) + b"\n")
+            write_private_file(directory / POLICY_COPY_FILE, msgspec.json.encode(copy) + b"\n")
         except OSError as error:
             if not self._has_failed_save:
                 logger.error("cannot save the copy of the policy", extra={"error": str(error)})
             self._has_failed_save = True
         else:
-            self._is_unsaved = self._has_failed_save = False
+            self._saved, self._has_failed_save = copy, False

@@ -132,6 +132,7 @@ class Replica:
         self._reissue_at = issued_at + _CERTIFICATE_REISSUE_INTERVAL_S
 
     def _apply_rotation(self, content: bytes) -> None:
+        """It waits for the disk, because no member may come to depend on a key that a crash could lose."""
         try:
             if apply_rotation(
                 msgspec.msgpack.decode(content, type=Rotation), self.authority, self.directory.path
@@ -146,10 +147,13 @@ class Replica:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
             self.router.disconnect_expired_hosts(time.time())
             if time.time() >= self._reissue_at:
+                issuers = self.authority.issuers
                 try:
-                    self._issue_certificates()
+                    await asyncio.to_thread(self._issue_certificates)
                 except OSError as error:
                     self._log_warning("cannot renew the replica's certificate", error)
+                if self.authority.issuers != issuers:
+                    self._reissue_at = 0.0  # The thread may have overwritten the certificates of a rotation.
 
     async def _preload_registry(self) -> None:
         while True:
