@@ -6,12 +6,17 @@ no field holds a cell, channel or rule.
 
 import json
 import logging
+import queue
 import sys
 import traceback
 from datetime import UTC, datetime
+from logging.handlers import QueueHandler, QueueListener
+from typing import TextIO
 
 LOG_FORMATS = ("auto", "json", "text")
 LOG_LEVELS = ("debug", "info", "warning", "error")
+
+MAX_QUEUED_RECORD_COUNT = 100_000
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime", "taskName"}
 
@@ -44,10 +49,31 @@ class StructuredFormatter(logging.Formatter):
         return "".join(traceback.format_tb(error.__traceback__)) + type(error).__name__
 
 
+class BackgroundHandler(QueueHandler):
+    """Writes to `stream` in another thread, and drops the records that a full queue has no room for."""
+
+    def __init__(self, stream: TextIO) -> None:
+        super().__init__(queue.SimpleQueue())
+        self._listener: QueueListener | None = QueueListener(self.queue, logging.StreamHandler(stream))
+        self._listener.start()
+
+    def enqueue(self, record: logging.LogRecord) -> None:
+        assert isinstance(self.queue, queue.SimpleQueue)
+        if self.queue.qsize() < MAX_QUEUED_RECORD_COUNT:
+            super().enqueue(record)
+
+    def close(self) -> None:
+        """Write the queued records. `logging` calls it when the process exits."""
+        listener, self._listener = self._listener, None
+        if listener is not None:
+            listener.stop()
+        super().close()
+
+
 def configure_logging(level: str = "info", log_format: str = "auto") -> None:
     """With `log_format` "auto", a terminal gets text. Only `level` "debug" shows exceptions' text."""
     is_json = log_format == "json" or (log_format == "auto" and not sys.stderr.isatty())
-    handler = logging.StreamHandler(sys.stderr)
+    handler = BackgroundHandler(sys.stderr)
     handler.setFormatter(StructuredFormatter(is_json, includes_exception_text=level == "debug"))
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
     logging.getLogger("aiohttp.access").setLevel(logging.WARNING)

@@ -1,9 +1,11 @@
 """Bad input and unexpected exceptions end no background task and no term."""
 
+import threading
+
 import pytest
 
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.control_client import replica_dialler
+from chanmesh.control_client import member_files, replica_dialler
 from chanmesh.control_client.member_files import MemberFiles
 from chanmesh.control_protocol.policy import Policy
 from chanmesh.coordinator.leadership.schedule import Schedule
@@ -12,6 +14,7 @@ from chanmesh.coordinator.replica.hosts import HostSession
 from chanmesh.errors import InputError
 from chanmesh.net import peer_connector, pki
 from tests.support.control_plane import Cooperative, wait_until
+from tests.support.coordinator import RestorableCooperative, solve_channels
 from tests.support.mesh_network import Network
 from tests.support.transport import run_async
 
@@ -79,3 +82,26 @@ async def test_peer_is_dialled_again_after_an_unexpected_exception(tmp_path, mon
         alder, birch = await network.add_node("alder"), await network.add_node("birch")
         alder.mesh.send("alder", "birch", b"value")
         assert await wait_until(lambda: birch.messages, 20) == [("alder", "birch", b"value")]
+
+
+@run_async
+async def test_agent_solves_changes_while_the_write_of_the_revocations_hangs(tmp_path, monkeypatch):
+    has_started, is_released = threading.Event(), threading.Event()
+    write_file = member_files.write_private_file
+
+    def write_slowly(path, content):
+        has_started.set()
+        assert is_released.wait(60)
+        write_file(path, content)
+
+    async with RestorableCooperative(tmp_path) as cooperative:
+        alder, _ = await cooperative.start_pair()
+        monkeypatch.setattr(member_files, "write_private_file", write_slowly)
+        cooperative.callback(is_released.set)
+        for name in ("first", "second"):
+            await cooperative.client.revoke_member(name, is_forced=True)
+            await wait_until(has_started.is_set)
+        assert (await solve_channels(alder, "north", [3])).status == "solved"
+        is_released.set()
+        path = tmp_path / "alder" / member_files.REVOCATIONS_FILE
+        await wait_until(lambda: path.exists() and b"second" in path.read_bytes())
