@@ -59,9 +59,8 @@ async def test_offline_member_and_open_token_delay_the_end(tmp_path):
         await online.client.close()
         for operator in ("alder", "ash", "cedar", "dogwood"):
             await connect_from_disk(cooperative, operator)
-            assert (tmp_path / operator / "ca.pem").read_bytes() == (
-                tmp_path / "replica0/ca.pem"
-            ).read_bytes()
+            path, expected = tmp_path / operator / "ca.pem", (tmp_path / "replica0/ca.pem").read_bytes()
+            await wait_until(lambda path=path, expected=expected: path.read_bytes() == expected)
 
 
 @run_async
