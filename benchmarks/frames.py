@@ -1,12 +1,12 @@
 """The CPU time of a frame outside the search, beside its roofline: `python -m benchmarks.frames`.
 
 Real agent processes run a solve whose search does no work: at each tick it sends one item to each of its
-neighbours. The roofline is the encoding, encryption, decryption and decoding of the same frame in a loop.
+neighbours, in a datagram or a reliable frame. The roofline is the encoding, encryption, decryption and
+decoding of a datagram in a loop.
 """
 
 import asyncio
 import json
-import os
 import sys
 import tempfile
 import time
@@ -21,21 +21,27 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from benchmarks.cases import REFERENCE_WAN
 from chanmesh.cli.main import main as run_chanmesh
 from chanmesh.core.agent.attempt import search_pool
+from chanmesh.model.document import Document
+from chanmesh.model.parsing import parse_document
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.report import sum_counters
-from chanmesh.testing.workloads.generate import generate_scenario
-from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
+from chanmesh.wire.peer import Datagram
 from chanmesh.wire.search.abt import LiteralValues
+from chanmesh.wire.search.local_search import LaneValues
 
-ITEM_BYTES = 256
+ITEM_BYTES = 1024
 WARM_UP_S = 5.0
 
 
+def create_lane_values() -> LaneValues:
+    return LaneValues(1, "cell", (1, 2, 3, 4), bytes(ITEM_BYTES))
+
+
 class TickingSearch(SearchEngine):
-    tick_s = 0.0
+    tick_s, is_reliable = 0.0, False
     is_consistent = False
 
     def __init__(self, *arguments):
@@ -49,33 +55,50 @@ class TickingSearch(SearchEngine):
     def receive(self, peer, priority, items):
         pass
 
+    def receive_datagram(self, peer, item):
+        self._peers[peer] = item
+
     def step(self, now):
         if self.values is None:
             output = super().step(now)
             return SearchOutput(wake_at=now if self.values else output.wake_at)
+        return self._build_output(now)
+
+    def run_tick(self, now):
+        return None if self.is_reliable else self._build_output(now)
+
+    def _build_output(self, now):
         output = SearchOutput(is_batching=True)
         if now >= self._tick_at:
             self._tick_at = (now // self.tick_s + 1.001) * self.tick_s
-            item = LiteralValues(0, 0, os.urandom(ITEM_BYTES))
-            output.items = [(peer, "tick", item) for peer in self._peers]
-        output.wake_at = self._tick_at
+            if self.is_reliable:
+                item = LiteralValues(0, 0, bytes(ITEM_BYTES))
+                output.items = [(peer, "tick", item) for peer in self._peers]
+            else:
+                output.datagrams = [(tuple(self._peers), (create_lane_values(),))]
+        output.tick_at = self._tick_at
         return output
 
 
 class TickingCluster(LocalCluster):
-    tick_s = 0.0
+    tick_s, is_reliable = 0.0, False
 
     def build_command(self, name: str) -> list[str]:
         command = super().build_command(name)
         if self.processes[name].role != "agent":
             return command
-        return [sys.executable, "-m", "benchmarks.frames", *command[3:], str(self.tick_s)]
+        return [
+            sys.executable,
+            "-m",
+            "benchmarks.frames",
+            *command[3:],
+            json.dumps([self.tick_s, self.is_reliable]),
+        ]
 
 
 def measure_roofline_us() -> float:
-    attempt = AttemptId(2**55, 2**55, AttemptKind.COLD)
-    frame = Frame(attempt, 1, 1, 1, 2, 1, (1, 1), None, None, [LiteralValues(0, 0, bytes(ITEM_BYTES))])
-    encode, decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Frame).decode
+    frame = Datagram(2**55, 1, 1, (create_lane_values(),))
+    encode, decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Datagram).decode
     cipher, nonce, count = AESGCM(bytes(16)), bytes(12), 100_000
 
     def transfer_frame() -> None:
@@ -91,12 +114,35 @@ async def read_totals(cluster: LocalCluster) -> tuple[float, int, int]:
     return cpu_s, counters["received_message_count"], counters["step_count"]
 
 
-async def measure_frames(operator_count: int, process_count: int, tick_s: float, duration_s: float) -> dict:
-    documents = generate_scenario("small-operators", operator_count, 1)
+def create_ring(operator_count: int, neighbour_count: int) -> list[Document]:
+    """Each operator has one cell, which differs from those of the nearest `neighbour_count` operators."""
+    documents, offsets = [], range(1, neighbour_count // 2 + 1)
+    for index in range(operator_count):
+        earlier = [f"op{(index - offset) % operator_count}" for offset in offsets]
+        later = [f"op{(index + offset) % operator_count}" for offset in offsets]
+        constraints = {
+            peer: {"type": "separation", "cells": ["cell", f"{peer}/cell"], "distance": 1} for peer in later
+        }
+        cells = {"cell": {"channels": [index], "shared_with": earlier}}
+        documents.append(
+            parse_document({"operator": f"op{index}", "cells": cells, "constraints": constraints})
+        )
+    return documents
+
+
+async def measure_frames(
+    operator_count: int,
+    neighbour_count: int,
+    process_count: int,
+    tick_s: float,
+    is_reliable: bool,
+    duration_s: float,
+) -> dict:
+    documents = create_ring(operator_count, neighbour_count)
     options = ClusterOptions(process_count, conditions=REFERENCE_WAN)
     with tempfile.TemporaryDirectory(prefix="chanmesh-frames-") as directory:
         cluster = TickingCluster(documents, Path(directory), options)
-        cluster.tick_s = tick_s
+        cluster.tick_s, cluster.is_reliable = tick_s, is_reliable
         async with cluster:
             await cluster.driver.get_cooperative_client().request_solve("cold")
             await asyncio.sleep(WARM_UP_S)
@@ -115,6 +161,8 @@ async def measure_frames(operator_count: int, process_count: int, tick_s: float,
 
 @click.command(help=__doc__)
 @click.option("--operators", "operator_count", default=200, show_default=True)
+@click.option("--neighbours", "neighbour_count", default=22, show_default=True)
+@click.option("--reliable", "is_reliable", is_flag=True, help="Send frames of the stream, and no datagrams.")
 @click.option("--processes", "process_count", default=3, show_default=True)
 @click.option("--tick", "tick_s", default=0.2, show_default=True, help="Seconds between an agent's items.")
 @click.option("--duration", "duration_s", default=10.0, show_default=True, help="Seconds to measure.")
@@ -124,6 +172,7 @@ def main(**arguments) -> None:
 
 if __name__ == "__main__":
     if sys.argv[1:2] == ["agent"]:
-        TickingSearch.tick_s, search_pool.SearchEngine = float(sys.argv.pop()), TickingSearch
+        TickingSearch.tick_s, TickingSearch.is_reliable = json.loads(sys.argv.pop())
+        search_pool.SearchEngine = TickingSearch
         run_chanmesh(prog_name="chanmesh")
     main()
