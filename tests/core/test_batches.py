@@ -26,7 +26,9 @@ def list_attempt_kinds(cooperative):
 
 def wait_for_phase(cooperative, phase):
     def has_phase():
-        return any(each.batch and each.batch.phase is phase for each in cooperative.list_messages(Update)[-3:])
+        return any(
+            each.batch and each.batch.phase is phase for each in cooperative.list_messages(Update)[-3:]
+        )
 
     assert cooperative.run_until(has_phase, 20)
 
@@ -127,7 +129,11 @@ def test_each_hard_town_commits_when_the_one_search_has_solved_it(stalled):
     assert wait_until_solved(cooperative, cooperative.agents, 2)
     cooperative.run_for(1)
     counters = cooperative.sum_counters()
-    assert (counters["batch_retry_count"], counters["search_restart_count"], counters["commit_count"]) == (0, 0, 3)
+    assert (counters["batch_retry_count"], counters["search_restart_count"], counters["commit_count"]) == (
+        0,
+        0,
+        3,
+    )
     assert list_attempt_kinds(cooperative) == []
     cooperative.check_promises()
 
@@ -195,7 +201,9 @@ def break_joiner(cooperative, fault, operator):
     if fault == "pause":
         driver.pause()
         return driver.resume
-    patterns = [(operator, None, Vote)] if fault == "votes" else [(operator, None, Frame), (None, operator, Frame)]
+    patterns = (
+        [(operator, None, Vote)] if fault == "votes" else [(operator, None, Frame), (None, operator, Frame)]
+    )
     holds = [cooperative.hold_messages(*pattern) for pattern in patterns]
     return lambda: [hold.release() for hold in holds]
 
@@ -247,7 +255,9 @@ def test_later_save_of_a_member_commits(stalled, phase):
     cooperative = start_first_night(create_country("1"))
     wait_for_phase(cooperative, phase)
     cooperative.patch_document("a1", {"cells": {"x": {"channels": [3]}}})
-    cooperative.patch_document("r0", {"constraints": {"hub": None, "other": create_separation("x", "hub/r", 2)}})
+    cooperative.patch_document(
+        "r0", {"constraints": {"hub": None, "other": create_separation("x", "hub/r", 2)}}
+    )
     assert wait_until_solved(cooperative, ["a1", "b1", *RURAL], 15)
     assert get_result(cooperative, "a1").assignment == get_result(cooperative, "r0").assignment == {"x": 3}
     cooperative.check_promises()

@@ -17,11 +17,10 @@ from chanmesh.core.agent.link.state import build_end
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import AttemptContext, Priority
 from chanmesh.search.priority import compute_weight
-from chanmesh.wire.control import Revision
+from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, Revision
 from chanmesh.wire.peer import Frame
 
-MIN_WAIT_S = 1.0
-"""An agent that joins late gives its peers this long, whatever the leader has said."""
+REPORT_INTERVAL_S = 0.5
 
 
 class Checkpoint(BatchState):
@@ -39,7 +38,9 @@ class Checkpoint(BatchState):
         self._peer_priorities: dict[str, Priority] = {}
         self._solver: SearchEngine | None = None
         """It has only the own rules, and runs if neither `current` nor the candidate satisfies them."""
-        self._waits_until = inf
+        self._report_at = inf
+        """Finite once the leader has asked whom this agent waits for."""
+        self._reported: tuple[str, ...] | None = None
 
     def _get_priority(self) -> Priority:
         return self._priority
@@ -47,6 +48,9 @@ class Checkpoint(BatchState):
     def _is_needed(self, peer: str) -> bool:
         """Only the leader can tell a silent peer from a busy one, so no timeout applies here."""
         return False
+
+    def report_progress(self, now: float) -> None:
+        """The leader asks for reports when it needs them."""
 
     def _get_vote_delay(self) -> float:
         return 0.0
@@ -63,8 +67,8 @@ class Checkpoint(BatchState):
             self._overlay.reset_links(frozenset((peer,)))
 
     def drop_peers(self, peers: frozenset[str], incarnation: int, now: float) -> None:
-        self._waits_until, self.wake_at = self.started_at + MIN_WAIT_S, now
-        self._omit_links(peers)
+        self._report_at, self._reported, self.wake_at = min(self._report_at, now), None, now
+        self._overlay.reset_links(peers)
 
     def close(self) -> None:
         super().close()
@@ -78,13 +82,22 @@ class Checkpoint(BatchState):
         assert overlay.values is not None
         violated = self._list_violated_peers(overlay.values)
         self._defer_peers(filter(self._must_defer, violated))
-        if now >= self._waits_until and not self._is_behind:
-            waiting = (peer for peer in violated if peer not in self.revision.deferred)
-            self._omit_links(frozenset((*overlay.awaited, *waiting)))
         self._propagate_changes()
-        if overlay.awaited or not self._builder.check_candidate(overlay.values):
-            return self._waits_until if now < self._waits_until else now + MIN_WAIT_S * self._is_behind or inf
-        return self._try_vote(now)
+        if not overlay.awaited and self._builder.check_candidate(overlay.values):
+            return self._try_vote(now)
+        if self._report_at == inf:
+            return inf
+        waiting = (*(peer for peer in violated if peer not in self.revision.deferred), *overlay.awaited)
+        return self._report_peers(waiting[:MAX_WAITING_FOR_COUNT], now)
+
+    def _report_peers(self, peers: tuple[str, ...], now: float) -> float:
+        if peers == self._reported:
+            return inf
+        if now < self._report_at:
+            return self._report_at
+        self._reported, self._report_at = peers, now + REPORT_INTERVAL_S
+        self._send_progress(False, peers)
+        return inf
 
     def _select_values(self, now: float) -> float | None:
         """Return when to continue, or None once the overlay has values."""
@@ -127,19 +140,11 @@ class Checkpoint(BatchState):
         return not other or (self._priority, self._context.operator) < (other, peer)
 
     def _on_vote_blocked(self, blockers: tuple[str, ...]) -> None:
+        """The links to those members in force cannot be created now."""
         if self.is_member and self.index.declarations.keys() >= set(blockers):
-            self._omit_links(frozenset(blockers))
+            self._defer_peers(blockers)
             self._propagate_changes()
             self._try_vote(self.wake_at)
-
-    def _omit_links(self, peers: frozenset[str]) -> None:
-        """Create no link to `peers`, and ignore their frames from now on."""
-        if not peers:
-            return
-        directory = self._context.peers
-        directory.detached[self.id.number] = directory.get_detached(self.id) | peers
-        self._overlay.reset_links(peers)
-        self._defer_peers(sorted(peers))
 
     def _defer_peers(self, peers: Iterable[str]) -> None:
         overlay = self._overlay

@@ -4,7 +4,6 @@ Its votes list their links, and commit by the ordinary rule. The links are compa
 the leader always knows which ends are unmatched, and checks the whole set only when none is.
 """
 
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from chanmesh.core.leader.commit import is_link_balanced
@@ -24,7 +23,9 @@ class BatchAttempt(OpenAttempt):
     unmatched: dict[str, set[str]] = field(default_factory=dict)
     """For each voter, the peers of the links that the other end's vote does not balance."""
     dropped: dict[str, set[str]] = field(default_factory=dict)
-    """In a checkpoint: the agents that must stop waiting, each with the peers whose links it must omit."""
+    """In a checkpoint: the agents that are asked whom they wait for, each with the detached ones of those."""
+    awaited: dict[str, set[str]] = field(default_factory=dict)
+    """Their answers: the peers whose ends each agent without a vote lacks."""
 
     @property
     def has_owner(self) -> bool:
@@ -39,6 +40,7 @@ class BatchAttempt(OpenAttempt):
 
     def on_vote_added(self, operator: str, vote: Vote) -> None:
         votes = self.votes
+        self.awaited.pop(operator, None)
         for peer, link in vote.links.items():
             other = votes[peer].links.get(operator) if peer in votes else None
             is_balanced = is_link_balanced(link, other)
@@ -84,6 +86,3 @@ class BatchAttempt(OpenAttempt):
     def _is_needed(self, operator: str, votes: dict[str, Vote]) -> bool:
         links = (votes[peer].links.get(operator) for peer in self.votes[operator].links if peer in votes)
         return any(link is not None and link.needs_peer for link in links)
-
-    def drop_links(self, operator: str, peers: Iterable[str]) -> None:
-        self.dropped.setdefault(operator, set()).update(peers)

@@ -9,6 +9,7 @@ from math import inf
 
 from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.batch.attempt import BatchAttempt
+from chanmesh.core.leader.batch.stragglers import StragglerTable, collect_waiters
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome
 from chanmesh.wire.peer import AttemptId, AttemptKind
@@ -17,17 +18,15 @@ MIN_IDLE_S = 0.1
 """A batch that every connected joiner is in still waits this long, for those that are connecting."""
 STALL_S_PER_MEMBER = 0.000_075
 """Among more members, the slowest one is later."""
-STALL_S_PER_LINK = 0.001
-"""A late hub costs more to leave out than a late member with few links."""
 PROGRESS_FRACTION = 0.005
 """Fewer new voters than this fraction of the members do not restart the timeout."""
 MAJORITY_FRACTION = 0.75
 MINORITY_TIMEOUT_FACTOR = 4
 """While under `MAJORITY_FRACTION` of the members have voted, the others are more likely busy than stuck."""
-MAX_STALL_COUNT = 10
-"""A checkpoint that has stalled this often ends the batch."""
+STRAGGLER_INTERVAL_S = 0.5
+"""A checkpoint without progress for this long looks for stragglers, and again at this interval."""
 MAX_FAILURE_COUNT = 3
-"""So do this many searches that have ended without a member leaving."""
+"""This many searches that have ended without a member leaving end the batch."""
 BROADCAST_INTERVAL_S = 1.0
 
 
@@ -46,7 +45,9 @@ class Batch:
         self.resumes_at = -inf
         """After a change of leader: until when the members reconnect."""
         self._created_at = self._progress_at = now
-        self._voter_count = self._stall_count = self._failure_count = 0
+        self._stragglers: StragglerTable | None = None
+        self._stragglers_at = -inf
+        self._voter_count = self._failure_count = 0
         self._failed_search: BatchAttempt | None = None
         self._broadcast_at, self._needs_broadcast = -inf, False
 
@@ -81,6 +82,7 @@ class Batch:
             attempt.listeners[operator] = None
             if operator not in self._sessions.sessions:
                 self._attempts.excuse_voter(attempt, operator)
+                attempt.awaited.pop(operator, None)
             elif attempt.is_voting and attempt.needs_vote(operator) and operator not in attempt.votes:
                 attempt.missing[operator] = None
 
@@ -89,6 +91,7 @@ class Batch:
         for attempt in self.list_attempts():
             self._attempts.withdraw_vote(attempt, operator)
             self._attempts.excuse_voter(attempt, operator)
+            attempt.awaited.pop(operator, None)
         self._sessions.add_recipients((operator,))
         self._on_released(operator, may_return)
 
@@ -203,70 +206,63 @@ class Batch:
             self._needs_broadcast, self._broadcast_at = False, now + BROADCAST_INTERVAL_S
             self._sessions.add_recipients(search.listeners, is_broadcast=True)
 
-    def _has_stalled(self, attempt: BatchAttempt, extra_s: float, now: float) -> bool:
-        member_count = len(self.members)
-        if len(attempt.voters) > self._voter_count + PROGRESS_FRACTION * member_count:
+    def _measure_idle_time(self, attempt: BatchAttempt, now: float) -> float:
+        """Return for how long `attempt` has had hardly any new voter."""
+        if len(attempt.voters) > self._voter_count + PROGRESS_FRACTION * len(self.members):
             self._voter_count, self._progress_at = len(attempt.voters), now
-        timeout_s = self._options.batch_stall_timeout_s + STALL_S_PER_MEMBER * member_count
-        if len(attempt.missing) > (1 - MAJORITY_FRACTION) * member_count:
-            timeout_s *= MINORITY_TIMEOUT_FACTOR
-        return now >= self._progress_at + timeout_s + extra_s
+        return now - self._progress_at
+
+    def _get_stall_timeout(self, attempt: BatchAttempt) -> float:
+        timeout_s = self._options.batch_stall_timeout_s + STALL_S_PER_MEMBER * len(self.members)
+        is_minority = len(attempt.missing) > (1 - MAJORITY_FRACTION) * len(self.members)
+        return timeout_s * (MINORITY_TIMEOUT_FACTOR if is_minority else 1)
 
     def _watch_search(self, now: float) -> None:
         """A young search may still be solved as a whole, which saves the checkpoint's frames and votes."""
         if (search := self.search) is not None:
             is_young = search.outcome is None and now < search.opened_at + self._options.checkpoint_delay_s
-            if not self._has_stalled(search, 0.0, now) or is_young:
+            if self._measure_idle_time(search, now) < self._get_stall_timeout(search) or is_young:
                 return
         self.advance_phase(BatchPhase.CHECKPOINTING, now)
         self._watch_checkpoint(now)
 
     def _watch_checkpoint(self, now: float) -> None:
+        """A detached member stays in the batch until the commit, which its own attempt would delay."""
         if (checkpoint := self.checkpoint) is None:
             self._counters["checkpoint_count"] += 1
             self.checkpoint = self._open_attempt(AttemptKind.CHECKPOINT, now)
             return
-        requests, checkpoint.detach_requests = checkpoint.detach_requests, []
-        for name in requests:
-            self._exclude_voter(checkpoint, name, may_return=False)
-        if not self._has_stalled(checkpoint, 0.0, now):
-            return
-        link_count = len(checkpoint.missing) + sum(map(len, checkpoint.unmatched.values()))
-        if not self._has_stalled(checkpoint, STALL_S_PER_LINK * link_count, now):
-            return
-        self._stall_count, self._progress_at = self._stall_count + 1, now
-        self._counters["checkpoint_stall_count"] += 1
-        if self._stall_count >= MAX_STALL_COUNT:
+        leaving, checkpoint.detach_requests = checkpoint.detach_requests, []
+        idle_s, timeout_s = self._measure_idle_time(checkpoint, now), self._get_stall_timeout(checkpoint)
+        is_due = idle_s >= STRAGGLER_INTERVAL_S and now >= self._stragglers_at
+        if is_due:
+            self._stragglers = self._stragglers or StragglerTable(checkpoint)
+            self._stragglers_at = now + STRAGGLER_INTERVAL_S
+            overdue = self._stragglers.list_overdue(timeout_s, now)
+            leaving += overdue if idle_s >= timeout_s else ()
+        for name in leaving:
+            self._counters["straggler_count"] += 1
+            self._attempts.detach_voter(checkpoint, name)
+            checkpoint.awaited.pop(name, None)
+        if is_due or leaving:
+            self._notify_waiters(checkpoint)
+        if (
+            len(checkpoint.detached) >= len(self.members)
+            and checkpoint.detached.keys() >= self.members.keys()
+        ):
             self.release_all(Outcome.ABORTED)
-        elif self._stall_count == 1:
-            self._end_waiting(checkpoint)
-        else:
-            self._drop_unmatched_links(checkpoint)
 
-    def _end_waiting(self, checkpoint: BatchAttempt) -> None:
-        """Tell the agents without a vote to defer the peers that they wait for."""
-        needed = set().union(*checkpoint.unmatched.values()).difference(checkpoint.votes)
-        for name in (late := [*checkpoint.missing, *sorted(needed)]):
-            checkpoint.drop_links(name, ())
-        self._sessions.add_recipients(late)
-
-    def _drop_unmatched_links(self, checkpoint: BatchAttempt) -> None:
-        """Go on without the agents that have not followed the last request, and the unmatched links."""
-        late = [
-            name
-            for name, peers in checkpoint.unmatched.items()
-            if not peers.isdisjoint(checkpoint.dropped.get(name, ()))
-        ]
-        for name in [*checkpoint.missing, *late]:
-            self._exclude_voter(checkpoint, name, may_return=True)
-        for name, peers in checkpoint.unmatched.items():
-            checkpoint.drop_links(name, peers)
-        self._sessions.add_recipients(checkpoint.unmatched)
-
-    def _exclude_voter(self, checkpoint: BatchAttempt, operator: str, may_return: bool) -> None:
-        self._attempts.detach_voter(checkpoint, operator)
-        if operator in self.members:
-            self.release_member(operator, may_return)
+    def _notify_waiters(self, checkpoint: BatchAttempt) -> None:
+        """Ask the agents without a vote whom they wait for, and tell all waiters whom to go on without."""
+        waiters, dropped = collect_waiters(checkpoint), checkpoint.dropped
+        for name in (*checkpoint.missing, *sorted(waiters)):
+            if name not in dropped and name not in checkpoint.votes:
+                dropped[name] = set()
+                self._sessions.add_recipients((name,))
+        for peer in sorted(waiters.keys() & checkpoint.detached.keys()):
+            for name in sorted(waiters[peer]):
+                dropped.setdefault(name, set()).add(peer)
+                self._sessions.add_recipients((name,))
 
     def _repeat_search(self, now: float) -> None:
         """Search on without the members that the last search failed for. They continue alone."""
