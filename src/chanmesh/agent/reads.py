@@ -111,7 +111,9 @@ async def _find_result(
         result = core.history.find_result(core.applied_epoch)
         return result is not None and result.revision >= revision
 
-    if after is None:
+    # The leader pushes a revision's verdict anyway. Only the wait for an unrelated epoch has to follow them.
+    is_verdict_enough = revision is not None and minimum_revision > 0
+    if after is None or (is_verdict_enough and after < max(runner.get_core().applied_epoch, 1)):
         return await _poll_result(runner, find_result, is_covered, timeout_s or POLL_TIMEOUT_S)
     runner.change_follower_count(1)
     try:
