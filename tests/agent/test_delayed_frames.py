@@ -27,10 +27,12 @@ def test_delayed_frame_is_sent_only_after_a_successful_commit(tmp_path, error, f
     )
     runner = AgentRunner("a", store, runtime)
     runner._restart_core()
-    runner._apply_output(AgentOutput(peer_messages=[("b", "frame")], **fields), 0.0)
+    output = AgentOutput(peer_messages=[("b", "frame")], datagrams=[(("b",), "datagram")], **fields)
+    runner._apply_output(output, 0.0)
     assert store.get("row") == b"1"
-    assert not runtime.transport.send_peer.called
+    assert not (runtime.transport.send_peer.called or runtime.transport.send_datagram.called)
     _, finish_commit = runtime.commit_pool.submit.call_args.args
     finish_commit(error)
     assert runtime.transport.send_peer.call_count == (error is None)
+    assert runtime.transport.send_datagram.call_count == (error is None)
     store.close()

@@ -45,6 +45,35 @@ async def test_cohosted_agents_need_no_connection(network):
 
 
 @run_async
+async def test_datagram_reaches_cohosted_and_connected_agents_and_waits_for_no_other(network):
+    with network:
+        left, right = await network.add_node("a", "b"), await network.add_node("c")
+        left.mesh.watch("a", ["b", "c"])
+        left.mesh.send_datagram("a", ["b", "c", "unknown"], b"early")
+        await wait_until(lambda: left.get_metric("peer_connections"))
+        left.mesh.send_datagram("a", ["b", "c", "unknown"], b"x")
+        await wait_until(lambda: right.messages)
+        assert (left.messages, right.messages) == ([("a", "b", b"x")], [("a", "c", b"x")])
+        assert left.get_metric("held_message_bytes") == 0
+
+
+@run_async
+async def test_datagrams_to_a_peer_that_reads_nothing_are_dropped_and_leave_room_for_frames(network):
+    with network:
+        left, right = await network.add_node("a"), await network.add_node("c")
+        left.mesh.send("a", "c", b"first")
+        await wait_until(lambda: right.messages)
+        sender, receiver = left.mesh._routes["c"].connection, right.mesh._routes["a"].connection
+        receiver._transport.pause_reading()
+        for _ in range(5_000):
+            left.mesh.send_datagram("a", ["c"], bytes(10_000))
+        assert sender.buffered_bytes < 1 << 20 and left.get_metric("dropped_datagram_count") > 1_000
+        left.mesh.send("a", "c", b"last")
+        receiver._transport.resume_reading()
+        await wait_until(lambda: right.messages[-1] == ("a", "c", b"last"))
+
+
+@run_async
 async def test_neighbours_connect_before_any_message(network):
     with network:
         left, right = await network.add_node("a"), await network.add_node("b")

@@ -45,6 +45,9 @@ MAX_STEP_BYTES = 24 << 10
 """Peer messages per step. They bound how long a hub's step holds up clients and co-hosted agents."""
 URGENT_MESSAGE_COUNT = 64
 """An inbox of this length is received before any co-hosted agent searches, which would add to the inboxes."""
+MAX_HELD_DATAGRAM_COUNT = 64
+MAX_HELD_DATAGRAM_BYTES = 32 << 10
+"""Datagrams up to this size wait for the next tick, so that the core's objects are fetched once for all."""
 DRAIN_FACTOR = 4
 """While its inbox is not empty, an agent only receives, for up to this multiple of its last search step."""
 LAZY_COMMIT_DELAY_S = 4.0
@@ -97,6 +100,7 @@ class AgentRunner:
         self.inbox: deque[tuple[str, bytes, float]] = deque()
         """(sender, payload, time of arrival)."""
         self._inbox_bytes = 0
+        self._datagrams: list[tuple[str, bytes]] = []
         self._batched_attempts: list[int] = []
         self._store = store
         self._runtime = runtime
@@ -108,7 +112,7 @@ class AgentRunner:
         self._unfollow_job = Job(self._update_following, is_background=True)
         self._commit_timeout_job = Job(self._report_stuck_commit)
         self._last_sync: Sync | None = None
-        self._is_committing = self._is_vote_granted = False
+        self._is_committing = self._is_vote_granted = self._has_tick = False
         self._has_missed_step = self._is_closed = self._is_control_connected = False
         self._sync_waiters: list[asyncio.Future[None]] = []
         self._committing_waiters: list[asyncio.Future[None]] = []
@@ -156,7 +160,12 @@ class AgentRunner:
     def receive_peer(self, sender: str, payload: bytes) -> None:
         """`sender` is authenticated. The core retransmits whatever a full inbox drops."""
         if payload.startswith(DATAGRAM_PREFIX):
-            self._receive_datagram(sender, payload)
+            self._datagrams.append((sender, payload))
+            is_full = (
+                len(self._datagrams) >= MAX_HELD_DATAGRAM_COUNT or len(payload) > MAX_HELD_DATAGRAM_BYTES
+            )
+            if is_full or not self._has_tick:
+                self._deliver_datagrams()
             return
         if len(self.inbox) >= MAX_INBOX_MESSAGE_COUNT or self._inbox_bytes >= MAX_INBOX_BYTES:
             self._runtime.metrics["inbox_dropped_message_count"] += 1
@@ -169,18 +178,21 @@ class AgentRunner:
         elif not (self._batched_attempts and is_batched(payload, self._batched_attempts)):
             self._runtime.scheduler.enqueue(self._step_job)
 
-    def _receive_datagram(self, sender: str, payload: bytes) -> None:
-        self._runtime.metrics["received_message_count"] += 1
-        try:
-            datagram = _decode_datagram(payload)
-        except _DECODING_ERRORS:
-            self._runtime.metrics["malformed_message_count"] += 1
+    def _deliver_datagrams(self) -> None:
+        datagrams, self._datagrams, core = self._datagrams, [], self.core
+        self._runtime.metrics["received_message_count"] += len(datagrams)
+        if core is None:
             return
-        if self.core is not None:
-            try:
-                self.core.receive_datagram(sender, datagram)
-            except Exception as error:
-                self._handle_failure(error)
+        try:
+            for sender, payload in datagrams:
+                try:
+                    datagram = _decode_datagram(payload)
+                except _DECODING_ERRORS:
+                    self._runtime.metrics["malformed_message_count"] += 1
+                else:
+                    core.receive_datagram(sender, datagram)
+        except Exception as error:
+            self._handle_failure(error)
 
     def receive_control(self, message: LeaderMessage) -> None:
         self._notify_core(lambda core: core.receive_control(message), is_urgent=True)
@@ -317,6 +329,7 @@ class AgentRunner:
 
     def _run_ticks(self) -> None:
         """Held frames need a step, and during a commit a datagram could overtake its disclosure record."""
+        self._deliver_datagrams()
         if self.core is None or self.inbox or self._is_committing:
             self._step()
             return
@@ -331,7 +344,11 @@ class AgentRunner:
         if output.needs_step:
             self._step()
         else:
-            self._schedule_job(self._tick_job, output.tick_at, now)
+            self._schedule_tick(output.tick_at, now)
+
+    def _schedule_tick(self, tick_at: float | None, now: float) -> None:
+        self._has_tick = tick_at is not None
+        self._schedule_job(self._tick_job, tick_at, now)
 
     def _schedule_job(self, job: Job, due_at: float | None, now: float) -> None:
         if due_at is not None and due_at <= now:
@@ -345,6 +362,8 @@ class AgentRunner:
         if self._is_committing:
             self._has_missed_step = True
             return
+        if self._datagrams:
+            self._deliver_datagrams()
         now = time.monotonic()
         runtime = self._runtime
         try:
@@ -371,7 +390,7 @@ class AgentRunner:
         if self.inbox:
             runtime.scheduler.enqueue(self._receive_job, is_urgent=True)
         self._schedule_job(self._step_job, output.wake_at, now)
-        self._schedule_job(self._tick_job, output.tick_at, now)
+        self._schedule_tick(output.tick_at, now)
         if not self._is_committing:
             self._publish_progress(core)
 

@@ -8,6 +8,7 @@ A direct connection replaces a relayed one.
 import asyncio
 import logging
 import time
+from functools import partial
 from typing import Protocol
 
 from chanmesh.net.connection import Connection
@@ -131,7 +132,8 @@ class PeerHost:
         established_at = asyncio.get_running_loop().time()
         connection.on_drain, connection.on_transfer = self._report_recovery, self._report_transfer
         connection.start(
-            self._handle_frame, lambda: self._remove_connection(connection, path, established_at)
+            partial(self._listener.handle_frame, self),
+            lambda: self._remove_connection(connection, path, established_at),
         )
         for frame in self._take_queue():
             self.send(frame)
@@ -198,9 +200,6 @@ class PeerHost:
         if is_higher and may_peer_dial and not self._queue and not self._has_lost_frames:
             return options.dial_delay_s * environment.generator.uniform(1, 1.5)
         return 0.0
-
-    def _handle_frame(self, frame: bytes) -> None:
-        self._listener.handle_frame(self, frame)
 
     def _remove_connection(self, connection: Connection, path: ConnectionPath, established_at: float) -> None:
         if self._connections.get(path) is connection:

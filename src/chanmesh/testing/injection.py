@@ -10,7 +10,6 @@ import logging
 import random
 from collections.abc import Callable, Hashable
 from dataclasses import replace
-from functools import partial
 
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.control_protocol.wire import DirectoryEntry
@@ -23,6 +22,8 @@ _DIRECT_HANDSHAKE_TRIP_COUNT = 6
 """One-way trips before the first frame: a round trip each for TCP, TLS and the preface."""
 _RELAYED_HANDSHAKE_TRIP_COUNT = 10
 """A round trip to the relay, then a round trip through it each for TLS and the preface."""
+_MIN_FLOW_COUNT = 4_096
+"""The due times of idle flows are discarded when the flows exceed this, and four times the active ones."""
 _BUSY_ITEM_COUNT = 32
 _BUSY_INTERVAL_MS = 4
 """A busy queue rounds due times up to multiples of this, because a wake-up costs more than a delivery."""
@@ -39,9 +40,10 @@ class DelayQueue:
         self._item_count = 0
         self._max_items = max_items
         self._loop = asyncio.get_running_loop()
-        self._buckets: dict[int, list[tuple[Hashable, Callable[[], object]]]] = {}
+        self._buckets: dict[int, list[tuple[Callable[..., object], tuple[object, ...]]]] = {}
         self._due_times_ms: list[int] = []
         self._flow_due_ms: dict[Hashable, int] = {}
+        self._max_flow_count = _MIN_FLOW_COUNT
         self._timer: asyncio.TimerHandle | None = None
 
     def draw_delay_ms(self, trip_count: int) -> float:
@@ -50,23 +52,29 @@ class DelayQueue:
             delay_ms += self._conditions.draw_delay_ms(self._generator)
         return delay_ms
 
-    def push(self, flow: Hashable, callback: Callable[[], object], trip_count: int = 1) -> bool:
-        """Queue `callback` behind the earlier ones of `flow`. Return False if the queue is full."""
+    def push(
+        self, flow: Hashable, callback: Callable[..., object], *arguments: object, is_relayed: bool = False
+    ) -> bool:
+        """Queue `callback(*arguments)` behind the earlier calls of `flow`. Return False if it is full."""
         if self._item_count >= self._max_items:
             return False
         self._item_count += 1
-        due_ms = round(self._loop.time() * 1000 + self.draw_delay_ms(trip_count))
+        delay_ms = self.draw_delay_ms(2) if is_relayed else self._conditions.draw_delay_ms(self._generator)
+        due_ms = round(self._loop.time() * 1000 + delay_ms)
         if self._item_count > _BUSY_ITEM_COUNT:
             due_ms += -due_ms % _BUSY_INTERVAL_MS
-        due_ms = self._flow_due_ms[flow] = max(due_ms, self._flow_due_ms.get(flow, 0))
+        if (previous_ms := self._flow_due_ms.get(flow, 0)) > due_ms:
+            due_ms = previous_ms
+        else:
+            self._flow_due_ms[flow] = due_ms
         bucket = self._buckets.get(due_ms)
         if bucket is None:
-            self._buckets[due_ms] = [(flow, callback)]
+            self._buckets[due_ms] = [(callback, arguments)]
             heapq.heappush(self._due_times_ms, due_ms)
             if self._due_times_ms[0] == due_ms:
                 self._set_timer()
         else:
-            bucket.append((flow, callback))
+            bucket.append((callback, arguments))
         return True
 
     def close(self) -> None:
@@ -89,13 +97,14 @@ class DelayQueue:
             due_ms = heapq.heappop(self._due_times_ms)
             bucket = self._buckets.pop(due_ms)
             self._item_count -= len(bucket)
-            for flow, callback in bucket:
-                if self._flow_due_ms.get(flow) == due_ms:
-                    del self._flow_due_ms[flow]
+            for callback, arguments in bucket:
                 try:
-                    callback()
+                    callback(*arguments)
                 except Exception:
                     logger.exception("delivery of a delayed message failed")
+        if len(self._flow_due_ms) > self._max_flow_count:
+            self._flow_due_ms = {flow: each for flow, each in self._flow_due_ms.items() if each > now_ms}
+            self._max_flow_count = max(_MIN_FLOW_COUNT, 4 * len(self._flow_due_ms))
         self._set_timer()
 
 
@@ -110,34 +119,34 @@ class InjectingHost(Host):
         self._deliver_peer_message = super().on_peer_message
 
     def on_peer_message(self, sender: str, receiver: str, payload: bytes) -> None:
-        deliver = partial(self._deliver_peer_message, sender, receiver, payload)
-        self._queue.push((sender, receiver), deliver, 2 if self._mesh.is_relayed(sender) else 1)
+        flow, is_relayed = hash((sender, receiver)), self._mesh.is_relayed(sender)
+        self._queue.push(flow, self._deliver_peer_message, sender, receiver, payload, is_relayed=is_relayed)
 
     def send_control(self, operator: str, message: AgentMessage) -> None:
-        self._queue.push((operator, None), partial(super().send_control, operator, message))
+        self._queue.push((operator, None), super().send_control, operator, message)
 
     def on_session_opened(self, operator: str) -> None:
-        self._queue.push((None, operator), partial(super().on_session_opened, operator))
+        self._queue.push((None, operator), super().on_session_opened, operator)
 
     def on_session_lost(self, operator: str) -> None:
-        self._queue.push((None, operator), partial(super().on_session_lost, operator))
+        self._queue.push((None, operator), super().on_session_lost, operator)
 
     def on_leader_message(self, operator: str, message: LeaderMessage) -> None:
-        self._queue.push((None, operator), partial(super().on_leader_message, operator, message))
+        self._queue.push((None, operator), super().on_leader_message, operator, message)
 
     def watch_directory(self, names: list[str]) -> None:
         for name in names:
-            self._queue.push((name,), partial(super().watch_directory, [name]))
+            self._queue.push((name,), super().watch_directory, [name])
 
     def request_connection(self, peer: str) -> None:
-        self._queue.push((peer,), partial(super().request_connection, peer))
+        self._queue.push((peer,), super().request_connection, peer)
 
     def on_directory_changed(self, changes: dict[str, DirectoryEntry]) -> None:
         for name, entry in changes.items():
-            self._queue.push(name, partial(super().on_directory_changed, {name: entry}))
+            self._queue.push(name, super().on_directory_changed, {name: entry})
 
     def on_connection_requested(self, peer: str) -> None:
-        self._queue.push(peer, partial(super().on_connection_requested, peer))
+        self._queue.push(peer, super().on_connection_requested, peer)
 
     async def _start(self) -> None:
         self._queue = DelayQueue(self._conditions)
