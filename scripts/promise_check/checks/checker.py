@@ -7,7 +7,7 @@ from math import inf
 
 from scripts.promise_check.model.answers import get_state
 from scripts.promise_check.model.consent import list_withdrawn_cells
-from scripts.promise_check.model.documents import list_peers
+from scripts.promise_check.model.documents import list_peers, list_shared_cells
 from scripts.promise_check.model.oracle import find_contradiction
 
 TERM_LISTS = ("certain_terms", "possible_terms")
@@ -222,6 +222,13 @@ class HistoryChecker:
             for name in (operator, peer)
         }
 
+    def list_pinning_peers(self, operator, epoch):
+        """Return the neighbours whose links a cold start has left unverified."""
+        start = self.term_starts[self.get_term(epoch) - 1]
+        is_cold = self.history["epochs"].get(str(start), {}).get("kind", "recovery") == "recovery"
+        answer = self.table[epoch].get(operator) or {}
+        return answer.get("unverified", ()) if is_cold and self.get_term(epoch) > 1 else ()
+
     def solve_epoch(self, epoch, replacements, is_restricted=True, fixed=(), omitted=(), has_pins=False):
         """Solve the documents in force with `replacements`, under every lock and plan that may hold."""
         documents = {
@@ -249,6 +256,10 @@ class HistoryChecker:
             if not is_restricted:
                 return cell["channels"]
             held = None if operator in replacements else get_state(self.table[epoch][operator])[1].get(name)
+            peers = self.list_pinning_peers(operator, epoch) if has_pins else ()
+            if any(name in list_shared_cells(documents[operator], peer) for peer in peers):
+                pinned = get_state(self.table[epoch][operator])[1].get(name)
+                return [channel for channel in cell["channels"] if pinned in (None, channel)]
             if held and (operator in fixed or (has_pins and is_pinned(operator, name))):
                 return [held]
             if held and any(

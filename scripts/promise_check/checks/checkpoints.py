@@ -1,9 +1,29 @@
 """P6, P8, P10 and P11: the state after the faults have ended."""
 
 from scripts.promise_check.model.answers import get_state, is_refuted
-from scripts.promise_check.model.consent import find_bound_terms
+from scripts.promise_check.model.consent import find_bound_terms, list_grants
 from scripts.promise_check.model.documents import get_peer, list_peers, list_shared_cells, normalize_entry
 from scripts.promise_check.model.oracle import has_solution_in_plan
+
+
+def list_entries(document, peer):
+    entries = (*document["constraints"].items(), *document["accepted"].items())
+    grants = [grant for grant in list_grants(document) if grant[0] == peer]
+    return [*grants, *(each for each in entries if get_peer(each[1]) == peer)]
+
+
+def changes_pinned_link(checker, saved, epoch):
+    """Return whether `saved` moves a cell of a pinned link, or does more to that link than remove entries."""
+    operator = saved["operator"]
+    in_force, values = checker.get_document(operator, epoch), get_state(checker.table[epoch][operator])[1]
+    return any(
+        any(each not in list_entries(in_force, peer) for each in list_entries(saved, peer))
+        or any(
+            values.get(name) not in saved["cells"][name]["channels"]
+            for name in list_shared_cells(saved, peer)
+        )
+        for peer in checker.list_pinning_peers(operator, epoch)
+    )
 
 
 def check_outages(checker):
@@ -20,6 +40,8 @@ def check_outages(checker):
             context = f"epoch {epoch}, offline {offline}: {operator} revision {status['saved_revision']}"
             context += f" is {status['state']} by {status['waiting_for']}"
             checker.counts["blocked_changes"] += 1
+            if changes_pinned_link(checker, replacements[operator], epoch):
+                continue
             if not checker.solve_epoch(epoch, replacements, fixed=offline, has_pins=True):
                 checker.report("P8 change that fits is blocked", context)
             elif set(status["waiting_for"]) <= set(offline) and checker.solve_epoch(

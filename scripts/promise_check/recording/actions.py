@@ -262,12 +262,12 @@ async def run_action(recorder, operator, action):
     async with recorder.write_locks[operator]:
         if operator in recorder.revoked | recorder.offline:
             return
-        if recorder.revisions[operator]:
+        if not recorder.revisions[operator]:
+            await recorder.send_write(operator, "PUT", "/document", recorder.initial[operator])
+        elif action:
             await recorder.send_patch(
                 operator, await action(recorder, operator, recorder.documents[operator])
             )
-        else:
-            await recorder.send_write(operator, "PUT", "/document", recorder.initial[operator])
 
 
 ACTION_WEIGHTS = {
