@@ -31,6 +31,7 @@ RECORD_OPTIONS = {
     "rate": (20.0, "actions a second"),
     "read-rate": (40.0, "reads a second"),
     "fault-interval-s": (2.0, "mean time between two faults"),
+    "control-fault-fraction": (0.32, "of faults that strike the leader, a replica or etcd"),
     "max-fault-s": (10.0, "longest fault"),
     "administration-interval-s": (5.0, "mean time between two actions of the cooperative"),
     "administration": ("plan,nightly,cold,cancel,revoke,backup", "those actions; also: rotate"),

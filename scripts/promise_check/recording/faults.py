@@ -24,16 +24,13 @@ async def inject_fault(recorder, kind):
     duration_s = rng.choice(
         (rng.uniform(0.05, 1), rng.uniform(1, 5), rng.uniform(4, recorder.arguments.max_fault_s))
     )
-    choice = rng.random()
-    targets = [
-        rng.choice(
-            cluster.agents if choice < 0.68 or kind in LOSS_FAULTS.split(",") else cluster.coordinators
-        )
-    ]
-    if targets[0] in cluster.coordinators and choice < 0.88:
-        targets = [await cluster.find_leader() or targets[0]]
-    elif choice > 0.94 and cluster.etcd_members and kind in ("kill", "pause", "partition"):
-        targets = [rng.choice(cluster.etcd_members)]
+    targets = [rng.choice(cluster.agents)]
+    if kind not in LOSS_FAULTS.split(",") and rng.random() < recorder.arguments.control_fault_fraction:
+        choice, targets = rng.random(), [rng.choice(cluster.coordinators)]
+        if choice < 0.625:
+            targets = [await cluster.find_leader() or targets[0]]
+        elif choice > 0.8125 and cluster.etcd_members and kind in ("kill", "pause", "partition"):
+            targets = [rng.choice(cluster.etcd_members)]
     if kind == "kill-all":
         targets, duration_s = (
             [each for each in cluster.processes.values() if each is not recorder.outage_process],
