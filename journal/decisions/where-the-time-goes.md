@@ -1,0 +1,69 @@
+# Where the time of a first night goes
+
+Status: measured before the work on batches, lanes and frames.
+
+## Method
+
+`python -m benchmarks.timeline SCENARIO` runs 20,000 agents in 31 processes on an otherwise idle machine with 32 cores (AMD EPYC), under the
+reference WAN. A process stands for a machine with about 650 agents. Each figure is one run, and `chanmesh verify` accepted each solution.
+
+A probe in each process records when each agent saved, sent its first frame, voted and applied its epoch. It samples the event loop's stack every
+10 ms of CPU time, and reads from the kernel how long the loop waited for a core. Idle time counts as waiting for the disk if a commit is in flight,
+else for neighbours if an agent has not voted, else for the decision. The probe's own code takes under 1% of the CPU time.
+
+## Before: commit 095dd1f8
+
+The leader is the one for tests, and the clock starts at the request for a solve. Saving the documents took about 10 s before that.
+
+| Input | Time | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| `medium`, seed 1 | 12.2 s | 5.6 s | The necessary messages with their loss tail take 3.3 s (`benchmarks.roofline`), the leader's core 1.2 s, and the largest hub's steps 1.1 s. |
+| `firstnight-sectors`, seed 105 | 47.2 s | About 18 s | That, and 240 rounds of 50 ms, which is what its slowest town needed in another run. |
+| `firstnight-disk`, seed 104 | **No verdict in 300 s**; 253 s in another run | About 85 s | That, and 1,580 rounds, counted in the same way. |
+
+The last two limits hold for this search. A search that needs fewer rounds has a lower one.
+
+Seconds until a share of the operators had ended a phase. The last column is the same for processes, each of which waits for all its agents.
+
+| Input | Phase | 50% | 90% | 99% | Last | Processes: 50%; 90% |
+| --- | --- | --- | --- | --- | --- | --- |
+| `medium` | First frame sent | 1.9 | 2.5 | 3.0 | 3.6 | 2.6; 3.2 |
+| | Last vote sent | 5.1 | 5.8 | 6.1 | 6.2 | 6.0; 6.2 |
+| | Epoch applied | 10.6 | 11.2 | 11.6 | 11.9 | 11.2; 11.6 |
+| | Verdict read | 10.7 | 11.4 | 11.8 | 12.2 | 11.5; 11.8 |
+| `firstnight-sectors` | First frame sent | 1.2 | 2.1 | 2.5 | 2.7 | 2.3; 2.6 |
+| | Last vote sent | 3.9 | 7.1 | 29.6 | 42.1 | 41.9; 42.1 |
+| | Epoch applied | 45.6 | 46.4 | 46.7 | 46.8 | 46.4; 46.7 |
+| | Verdict read | 45.7 | 46.7 | 47.0 | 47.2 | 46.7; 47.1 |
+| `firstnight-disk` | First frame sent | 3.9 | 4.8 | 5.3 | 5.5 | 5.0; 5.5 |
+| | Last vote sent | 6.4 | 10.5 | 228 | >298 | >297 |
+
+What the event loops did until 90% of the operators had a verdict, or until the timeout:
+
+| Input | Search | Protocol | Sending | Disk | Waiting for a core | For neighbours | For the decision | No work |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `medium` | 7% | 25% | 12% | 9% | 18% | 4% | 23% | 2% |
+| `firstnight-sectors` | 23% | 19% | 14% | 3% | 6% | 34% | 0% | 1% |
+| `firstnight-disk` | 23% | 12% | 14% | 1% | 4% | 45% | 0% | 1% |
+
+| CPU seconds | Lanes | Spaces | Regions | Backtracking | Protocol and runner | Network, kernel and injection | Commit threads | Coordinator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `medium` | 0 | 0 | 0 | 23 | 89 | 38 | 60 | 7 |
+| `firstnight-sectors` | 160 | 17 | 16 | 123 | 270 | 198 | 67 | 13 |
+| `firstnight-disk` | 1,243 | 511 | 82 | 272 | 1,034 | 1,190 | 97 | 69 |
+
+Why the last ones were last:
+
+- **`medium`: everybody waits for the leader.** The last vote left at 6.2 s, and the median agent had its epoch at 10.6 s. The leader decides, stores and announces
+  all 20,000 members on one core. The votes have almost no tail.
+- **The crowded networks: more work in two or three towns, and everybody waits for them.** 90% of the operators had voted within 7 and 11 s, but one
+  attempt covers all. Of the last 200 to vote, 135 had cells in two full towns of `firstnight-sectors`, and 141 in two of `firstnight-disk`. No process
+  was slower than the others, and no fault was injected.
+
+## What follows from it
+
+1. The others wait for the hard towns, so change how they coordinate: commit what is settled, and let each town follow.
+2. The towns' tail is a number of rounds, so the lanes need fewer rounds, and shorter ones.
+3. A town's round costs far more outside the search than in it. Sending lane values as datagrams (commit fb99eb7c) was not enough by itself: the three inputs took
+   10.3 s, 53.5 s and over 300 s. The agents sent 1.6 to 1.8 times as many messages, and the spaces used the freed CPU, with 1,111 s instead of 511.
+4. The leader's one large step and the commit threads are the next costs of an easy night.
