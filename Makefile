@@ -8,7 +8,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 
 .PHONY: demo test test-quick lint install test-tools lock journal-index
 
-demo: install
+demo: .venv/.runtime-installed
 	bash examples/demo.sh
 
 test: install test-tools
@@ -24,11 +24,14 @@ lint: install
 
 install: .venv/.installed
 
-.venv/.installed: requirements.lock pyproject.toml
+.venv/.runtime-installed: requirements.lock pyproject.toml
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --requirement requirements.lock
-	$(BIN)/pip install --quiet --no-deps --editable .
+	$(BIN)/pip install --quiet --constraint requirements.lock --editable .
 	$(BIN)/python -m compileall -q src
+	touch $@
+
+.venv/.installed: .venv/.runtime-installed
+	$(BIN)/pip install --quiet --requirement requirements.lock
 	touch $@
 
 test-tools:

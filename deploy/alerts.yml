@@ -20,6 +20,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The leader keeps changing. Check the registry's disks and the replicas' logs.
+      - alert: ChanmeshReplicaRestarts
+        expr: changes(process_start_time_seconds{job="chanmesh-coordinator"}[15m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Check its log."
       - alert: ChanmeshPartialEpoch
         expr: max(chanmesh_coordinator_is_unsatisfiable) == 1
         for: 5m

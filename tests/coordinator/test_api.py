@@ -102,7 +102,7 @@ async def test_metrics_name_no_operator_and_cover_the_alert_rules(tmp_path):
     assert samples["chanmesh_coordinator_online_members"] == 2
     assert "alder" not in text
     rules = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
-    names = set(re.findall(r"chanmesh_coordinator_\w+", rules))
+    names = set(re.findall(r"(?:chanmesh_coordinator|process)_\w+", rules))
     assert names and names <= samples.keys()
 
 

@@ -253,6 +253,8 @@ async def test_overloaded_member_is_retried_and_a_full_quota_is_not(tmp_path):
     errors = ["etcdserver: too many requests"] * 2 + [None, "etcdserver: mvcc: database space exceeded"]
 
     async def send_next_reply(request):
+        if not errors:
+            return web.Response(text="CommonName of client sending a request will be ignored", status=400)
         if error := errors.pop(0):
             return web.json_response({"error": error, "message": error, "code": 8}, status=429)
         return web.json_response({"succeeded": True})
@@ -271,6 +273,8 @@ async def test_overloaded_member_is_retried_and_a_full_quota_is_not(tmp_path):
         assert await gateway.call_until(deadline, "kv/txn", {}, 30) == {"succeeded": True}
         with pytest.raises(EtcdRefusalError, match="space exceeded"):
             await gateway.call_until(deadline, "kv/txn", {}, 30)
+        with pytest.raises(RegistryError, match="HTTP 400: CommonName of client"):
+            await gateway.call("kv/txn", {}, 30)
     finally:
         await gateway.close()
         await server.close()

@@ -88,7 +88,7 @@ def lock_directory(path: Path) -> int:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         os.close(descriptor)
-        raise ConflictError(f"{path} is in use by a running agent; stop that agent first") from None
+        raise ConflictError(f"{path} is in use by a running agent or relay; stop it first") from None
     return descriptor
 
 

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import logging
+import os
 from pathlib import Path
 
 import click
 import uvloop
 
 from chanmesh.agent.process import catch_stop_signals
+from chanmesh.agent.store import lock_directory
 from chanmesh.cli.settings import (
     ADDRESS,
     add_config_option,
@@ -19,6 +21,7 @@ from chanmesh.cli.settings import (
 from chanmesh.collector import GarbageCollector
 from chanmesh.coordinator.relay_service import RelayService
 from chanmesh.net.descriptors import raise_open_file_limit
+from chanmesh.net.pki import Credentials
 
 logger = logging.getLogger(__name__)
 
@@ -49,4 +52,10 @@ def relay_command(data_directory: Path, listen: str, advertise: str | None) -> N
                     logger.info("relay statistics", extra=gauges | service.counters)
 
     raise_open_file_limit()
-    uvloop.run(serve_until_signal())
+    Credentials.load(data_directory)  # Its error explains a missing enrolment.
+    # An agent on the same directory has the same key, so each would end the other's session.
+    descriptor = lock_directory(data_directory)
+    try:
+        uvloop.run(serve_until_signal())
+    finally:
+        os.close(descriptor)

@@ -32,6 +32,7 @@ MIN_HEDGE_DELAY_S = 0.1
 _HEDGE_LATENCY_FACTOR = 3
 _LATENCY_WEIGHT = 0.2
 _RETRY_INTERVAL_S = 0.05
+_MAX_ERROR_BYTES = 300
 
 
 class EtcdRefusalError(RegistryError):
@@ -79,6 +80,9 @@ class EtcdGateway:
                 # A missing lease also has the status 404.
                 if response.status == 404 and b"etcdserver:" not in content:
                     raise aiohttp.ClientError("HTTP 404; set `enable-grpc-gateway: true` in etcd's file")
+                if response.status != 200 and not content.startswith(b"{"):
+                    text = content[:_MAX_ERROR_BYTES].decode(errors="replace").strip()
+                    raise aiohttp.ClientError(f"HTTP {response.status}: {text}")
                 reply: dict[str, Any] = msgspec.json.decode(content, type=dict)
             if response.status == 200 and "error" not in reply:
                 self._index, latency_s = index, self._latencies_s.get(method, 0.0)
