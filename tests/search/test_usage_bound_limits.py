@@ -15,7 +15,6 @@ MAX_SLICE_COUNT = 60
 """A proxy for the ten minutes: a usage bound refutes documents of this size within 20 slices."""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a usage bound counts only one clique")
 def test_max_distinct_between_the_clique_size_and_the_chromatic_number_is_refuted():
     """Three fully joined cycles of five cells need 9 channels, and their largest clique has 6 cells."""
     names = tuple(f"c{index}" for index in range(15))
@@ -29,10 +28,7 @@ def test_max_distinct_between_the_clique_size_and_the_chromatic_number_is_refute
     assert run_search(document, SearchOptions(), MAX_SLICE_COUNT) is not None
 
 
-NO_BOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a usage bound covers 128 channels")
-
-
-@pytest.mark.parametrize("channel_count", [128, pytest.param(129, marks=NO_BOUND)])
+@pytest.mark.parametrize("channel_count", [128, 129])
 def test_intermodulation_over_many_channels_is_refuted(channel_count):
     """The seven gaps between eight cells must differ, so they span at least 16 + ... + 22 = 133 channels."""
     document = build_site(8, Intermodulation, 1, 3, separation=16, channel_count=channel_count)

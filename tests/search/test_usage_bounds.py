@@ -106,3 +106,37 @@ def test_audit_accepts_no_false_refutation_with_arbitrary_bounds():
             core = structs.replace(document, rules={name: document.rules[name] for name in used})
             assert solve_centrally([core]) == "unsatisfiable", seed
     assert min(outcomes[True], outcomes[False]) > 50
+
+
+def test_audit_accepts_no_false_refutation_with_pairs_that_may_share_a_channel():
+    outcomes = Counter()
+    for seed in range(300):
+        random, names = Random(seed), tuple("pqrstuv")
+        all_pairs = list(combinations(range(len(names)), 2))
+        pairs = random.sample(all_pairs, random.randint(2, 8))
+        rules = {f"{a}-{b}": Separation((names[a], names[b]), 1) for a, b in all_pairs if (a, b) not in pairs}
+        rules["usage"] = MaxDistinct(names, random.randint(3, 5))
+        document = Document("a", dict.fromkeys(names, Cell(tuple(range(7)))), rules)
+        cells = tuple(CountedCell(name, Footprint(1), ()) for name in names)
+        certificate = Certificate(cells, tuple(pairs[seed % 2 :]), rules["usage"])
+        is_accepted = run_audit(document, Derivation(Nogood(bytes(16), "a", ()), (), (), (certificate,)))
+        outcomes[bool(is_accepted)] += 1
+        assert not is_accepted or solve_centrally([document]) == "unsatisfiable", seed
+    assert min(outcomes.values()) > 50
+
+
+def test_bound_of_joined_odd_cycles_passes_the_audit():
+    names = tuple(f"c{index}" for index in range(20))
+    rules = {
+        f"s{first}-{second}": Separation((names[first], names[second]), 1)
+        for first, second in combinations(range(20), 2)
+        if first // 5 != second // 5 or second - first in (1, 4)
+    }
+    rules["usage"] = MaxDistinct(names, 11)
+    document = Document("a", dict.fromkeys(names, Cell(tuple(range(30)))), rules)
+    assert run_audit(document, run_search(document, SearchOptions(), 20)) == rules.keys()
+
+
+def test_bound_of_three_transmitters_over_a_long_list_passes_the_audit():
+    document = build_site(8, Intermodulation, 1, 3, separation=20, channel_count=150)
+    assert run_audit(document, run_search(document, SearchOptions())) == {"site", "usage"}

@@ -6,7 +6,7 @@ This module restates footprints on purpose, and searches for nothing: it shares 
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
 from itertools import accumulate, combinations
 from typing import NamedTuple
 
@@ -102,6 +102,28 @@ def _expand_equalities(cell: str, copies: Sequence[str], channels: Iterable[int]
     ]
 
 
+def _count_needed_channels(cell_count: int, exempt: Collection[tuple[int, int]]) -> int:
+    """Return a lower bound of the channels of cells that differ unless (lower, higher index) is `exempt`.
+
+    Cells with one channel are in one component of `exempt`. Without a triangle, they are at most two.
+    """
+    partners: list[set[int]] = [set() for _ in range(cell_count)]
+    for first, second in exempt:
+        if 0 <= first < second < cell_count:
+            partners[first].add(second)
+            partners[second].add(first)
+    if any(row & partners[other] for row in partners for other in row):
+        return 0
+    channel_count, unvisited = 0, set(range(cell_count))
+    while unvisited:
+        component = [unvisited.pop()]
+        for index in component:
+            component += partners[index] & unvisited
+            unvisited -= partners[index]
+        channel_count += (len(component) + 1) // 2
+    return channel_count
+
+
 class CountingReduction:
     """What its `add_` methods accept or return holds if `goals` follow."""
 
@@ -170,8 +192,10 @@ class CountingReduction:
             for by_cell in occupying.values()
         ]
 
-    def add_usage_bound(self, rule: Entry, occupants: Sequence[Occupant]) -> list[list[Membership]]:
-        """Require that `occupants`, which are cells of `rule`, all have different channels.
+    def add_usage_bound(
+        self, rule: Entry, occupants: Sequence[Occupant], exempt_pairs: Collection[tuple[int, int]] = ()
+    ) -> list[list[Membership]]:
+        """Require that `occupants`, which are cells of `rule`, differ, except at the indices `exempt_pairs`.
 
         Return the empty clause if `rule` allows fewer channels. An intermodulation goes to `usage_bounds`.
         """
@@ -179,14 +203,19 @@ class CountingReduction:
         separation = min([each.width for each in occupants], default=0)
         if separation < 1 or not set(cells) <= set(rule.cells):
             return []
+        exempt = set(exempt_pairs if definition["type"] == "max_distinct" else ())
         self.used_keys[rule.key] = None
         self.named_cells.update(cells)
         for index, occupant in enumerate(occupants):
-            self._add_exclusions(occupant, (), occupants[index + 1 :], self._domains[occupant.cell])
+            later = range(index + 1, len(occupants))
+            excluded = [occupants[other] for other in later if (index, other) not in exempt]
+            self._add_exclusions(occupant, (), excluded, self._domains[occupant.cell])
         if definition["type"] == "intermodulation":
             fields = definition.get("distance", 1), definition.get("transmitters", 2)
             self.usage_bounds.append(UsageBound(cells, separation, *fields))
-        return [[]] if definition["type"] == "max_distinct" and len(cells) > definition["count"] else []
+        if definition["type"] != "max_distinct":
+            return []
+        return [[]] if _count_needed_channels(len(cells), exempt) > definition["count"] else []
 
     def _list_outside(self, cell: str, channels: Sequence[int]) -> list[Membership]:
         """Return the atom "`cell` has none of `channels`", unless its domain makes it false."""

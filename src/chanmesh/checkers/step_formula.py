@@ -6,9 +6,10 @@ thresholds are created on demand. A neighbour's domain is secret, so its cell ra
 
 from array import array
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from functools import cache
-from itertools import combinations
+from itertools import combinations, combinations_with_replacement
 from typing import NamedTuple
 
 from pysat.solvers import Solver
@@ -104,8 +105,30 @@ class StepFormula(Encoder):
         yield [
             [-used[low], -used[high]] for low, high in combinations(used, 2) if high - low < bound.separation
         ]
+        if bound.transmitters == 3 and bound.separation >= bound.distance:
+            yield from self._iterate_distinct_sums(used, bound.distance)
+            return
         for channels in iterate_interfering_channels(list(used), bound.distance, bound.transmitters):
             yield [[-used[channel] for channel in channels]]
+
+    def _iterate_distinct_sums(self, used: Literals, distance: int) -> Iterator[list[Clause]]:
+        """Allow one pair of `used` channels, which may be equal, in each window of `distance` sums.
+
+        The used channels must be `distance` apart, so that two such pairs are disjoint and give a product.
+        """
+        pairs: defaultdict[int, list[int]] = defaultdict(list)
+        for low, high in combinations_with_replacement(used, 2):
+            pairs[low + high].append(variable := self._add_variable())
+            yield [[-used[low], -used[high], variable]]
+        totals = sorted(pairs)
+        has_total = [self._add_variable() for _ in totals]
+        for index, total in enumerate(totals):
+            yield self._encode_at_most(pairs[total], 1)
+            yield [[-variable, has_total[index]] for variable in pairs[total]]
+            yield [
+                [-has_total[index], -each]
+                for each in has_total[index + 1 : bisect_left(totals, total + distance)]
+            ]
 
     def add_nogoods(self, key: Hashable, nogoods: Iterable[Terms]) -> None:
         self._add_entry(

@@ -61,8 +61,9 @@ class Certificate(Struct, frozen=True, array_like=True, gc=False):
     weights: tuple[tuple[int, int], ...]
     """(unit, weight) pairs."""
     rule: MaxDistinct | Intermodulation | None = None
-    """Makes this a *usage bound*, without channels or weights: `cells` are among those of `rule` and no two
-    overlap, so `rule` must admit as many different channels."""
+    """Makes this a *usage bound*, without channels: `cells` are among those of `rule` and no two overlap, so
+    `rule` must admit as many different channels. For a `max_distinct`, `weights` lists the pairs of indices
+    of `cells` that may share a channel nevertheless."""
 
 
 class Derivation(Struct, frozen=True, array_like=True, gc=False):

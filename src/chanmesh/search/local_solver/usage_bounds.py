@@ -16,9 +16,12 @@ from chanmesh.search.problem import Cell, LocalProblem
 
 _MAX_CANDIDATE_COUNT = 128
 _MAX_CHANNEL_COUNT = 128
-"""In the bound of an `intermodulation`, for which the audit's clauses are cubic in the channels."""
+"""If three transmitters may be closer than their rule's distance. The audit's clauses are then cubic."""
 
 _UsageRule = MaxDistinct | Intermodulation
+_Distances = dict[str, dict[str, int]]
+"""For each cell, the least distance to each cell that must differ from it."""
+_Pairs = tuple[tuple[int, int], ...]
 
 
 class UsageBounds:
@@ -48,24 +51,34 @@ class UsageBounds:
             return None
         rule, index = self._roots.popleft()
         self._roots.append((rule, (index + 1) % len(rule.cells)))
-        names, distance = self._find_clique(rule.cells[index:] + rule.cells[:index])
+        distances = self._compute_distances(rule.cells[index:] + rule.cells[:index])
+        clique = _find_clique(distances)
         min_size = len(self._largest[rule].cells) + 1 if rule in self._largest else self._min_clique_size
-        domains = [self._problem.cells[name].channels for name in names]
-        if len(names) >= min_size and _is_useful(rule, domains):
-            cells = tuple([CountedCell(name, Footprint(distance), ()) for name in names])
-            self._largest[rule] = Certificate(cells, (), rule)
+        if isinstance(rule, Intermodulation):
+            distance = min([distances[first][second] for first, second in combinations(clique, 2)], default=0)
+            domains = [self._problem.cells[name].channels for name in clique]
+            if len(clique) >= min_size and _is_encodable(rule, domains, distance):
+                self._largest[rule] = _build_certificate(rule, clique, distance, ())
+        elif rule not in self._largest:
+            names, pairs = _extend_clique(clique, distances, rule.count + 1)
+            if len(names) >= min_size:
+                self._largest[rule] = _build_certificate(rule, names, 1, pairs)
         return self._largest.get(rule)
 
-    def _find_clique(self, names: Sequence[str]) -> tuple[list[str], int]:
-        """Return, greedily, some of `names` that all differ, with the first, and their least distance."""
+    def _compute_distances(self, names: Sequence[str]) -> _Distances:
+        """Return the distances among the first of `names` and those within two separations of it."""
         root = self._vertices[names[0]]
         if not root.is_countable():
-            return [], 0
+            return {}
         neighbours = (name for name in names if _compute_distance(root, self._vertices[name]))
-        candidates = [names[0], *islice(neighbours, _MAX_CANDIDATE_COUNT)]
-        distances: dict[str, dict[str, int]] = {}
+        candidates = dict.fromkeys([names[0], *islice(neighbours, _MAX_CANDIDATE_COUNT)])
+        near = {
+            other for name in candidates for *_, other in self._vertices[name].rules[:_MAX_CANDIDATE_COUNT]
+        }
+        candidates |= {name: None for name in names if self._vertices[name] in near}
+        distances: _Distances = {}
         work = 0
-        for name in candidates:
+        for name in islice(candidates, _MAX_CANDIDATE_COUNT + 1):
             vertex = self._vertices[name]
             work += len(vertex.channels) * len(distances) + sum([len(each.rules) for each in vertex.linked])
             if work > MAX_COUNTING_WORK:
@@ -75,11 +88,46 @@ class UsageBounds:
                 distances[name] = {other: distance for other, distance in row.items() if distance}
                 for other, distance in distances[name].items():
                     distances[other][name] = distance
-        clique, remaining = [], dict.fromkeys(distances)
-        while remaining:
-            clique.append(max(remaining, key=lambda name: len(distances[name].keys() & remaining.keys())))
-            remaining = {name: None for name in remaining if name in distances[clique[-1]]}
-        return clique, min([distances[first][second] for first, second in combinations(clique, 2)], default=0)
+        return distances
+
+
+def _build_certificate(rule: _UsageRule, names: Sequence[str], distance: int, pairs: _Pairs) -> Certificate:
+    return Certificate(tuple([CountedCell(name, Footprint(distance), ()) for name in names]), pairs, rule)
+
+
+def _find_clique(distances: _Distances) -> list[str]:
+    """Return, greedily, cells that all differ, with the first cell of `distances`."""
+    clique = list(islice(distances, 1))
+    remaining = {name: None for first in clique for name in distances[first]}
+    while remaining:
+        clique.append(max(remaining, key=lambda name: len(distances[name].keys() & remaining.keys())))
+        remaining = {name: None for name in remaining if name in distances[clique[-1]]}
+    return clique
+
+
+def _extend_clique(
+    clique: Sequence[str], distances: _Distances, channel_count: int
+) -> tuple[list[str], _Pairs]:
+    """Return cells that need `channel_count` channels, and the pairs of them that may share one, or none.
+
+    No three of the cells may share a channel. So a group that those pairs connect needs half as many channels
+    as it has cells, rounded up, and shares none with another group. An odd cycle then exceeds its clique.
+    """
+    others = sorted(distances.keys() - set(clique), key=lambda name: (-len(distances[name]), name))
+    names: list[str] = []
+    pairs: list[tuple[int, int]] = []
+    groups: list[set[int]] = []
+    for name in (*clique, *others):
+        partners = [index for index, other in enumerate(names) if other not in distances[name]]
+        if any(names[second] not in distances[names[first]] for first, second in combinations(partners, 2)):
+            continue
+        joined = {len(names)}.union(*(group for group in groups if not group.isdisjoint(partners)))
+        groups = [*(group for group in groups if group.isdisjoint(partners)), joined]
+        pairs += [(partner, len(names)) for partner in partners]
+        names.append(name)
+        if len(names) >= len(clique) and sum([(len(group) + 1) // 2 for group in groups]) >= channel_count:
+            return names, tuple(pairs)
+    return [], ()
 
 
 def _compute_distance(first: Vertex, second: Vertex) -> int:
@@ -91,12 +139,13 @@ def _compute_distance(first: Vertex, second: Vertex) -> int:
     return int(first is not second and common_channels <= (edge.exclusive_channels if edge else set()))
 
 
-def _is_useful(rule: _UsageRule, domains: Sequence[Sequence[int]]) -> bool:
-    """Return whether a clique with `domains` contradicts `rule`, or has a bound that one step can encode."""
-    if isinstance(rule, MaxDistinct):
-        return len(domains) > rule.count
+def _is_encodable(rule: Intermodulation, domains: Sequence[Sequence[int]], separation: int) -> bool:
+    """Return whether one step can encode the bound of a clique with `domains`, and the audit too."""
+    channel_count = len(set().union(*domains))
+    is_cubic = rule.transmitters == 3 and separation < rule.distance
     return (
-        len(domains) <= len(set().union(*domains)) <= _MAX_CHANNEL_COUNT
+        len(domains) <= channel_count
+        and not (is_cubic and channel_count > _MAX_CHANNEL_COUNT)
         and rule.estimate_encoding_cost(domains) <= 2 * MAX_COUNTING_WORK
     )
 

@@ -15,6 +15,7 @@ from chanmesh.checkers.counting_step import (
     Occupant,
     are_claims_contradictory,
 )
+from chanmesh.checkers.dead_end_step import DeadEndChecker
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker, Terms
 from chanmesh.core.agent.audit.unsat_core import UnsatCore, list_usable_constraints
 from chanmesh.core.agent.link.state import derive_literal_key
@@ -71,6 +72,12 @@ class ProofStepVerifier:
         """What the checked steps needed, with each link whose key opened a literal."""
         self._operator = self._index.document.operator
         self._checker = StepChecker(to_builtins(self._index.document))
+        self._rules = [
+            Entry(("rule", name), rule.cells, to_builtins(rule))
+            for name, rule in self._index.document.rules.items()
+        ]
+        self._dead_end_checker = DeadEndChecker(self._checker.domains)
+        self._dead_end_checker.add_entries(self._rules)
         self._sealers = {
             derive_pseudonym(self._derive_key(peer), self._tag, self._operator): peer
             for peer in self.declarations
@@ -80,6 +87,8 @@ class ProofStepVerifier:
         self._usable: dict[Hashable, UsedConstraint] = {}
         self._needed: set[Hashable] = set()
         self._is_well_formed = False
+        self.needs_solver = True
+        """Whether the check of the started step does."""
         self._direct_keys: list[Hashable] = []
         """The entries that the started step uses without the solver."""
 
@@ -134,6 +143,7 @@ class ProofStepVerifier:
                 cells = [first, second] if each.is_own else [f"{peer}/{first}", split_reference(second)[1]]
                 self._usable[key := ("constraint", peer, each.name, each.is_own)] = each
                 entries.append(Entry(key, cells, to_builtins(each.bound)))
+            self._dead_end_checker.add_entries(entries)
         return self._constraints[peer]
 
     def start_step(self, derivation: Derivation, premises: Sequence[Nogood]) -> None:
@@ -142,8 +152,11 @@ class ProofStepVerifier:
         peers = [peer for peer in (*derivation.peers, *self._free_peers) if peer in self.declarations]
         goal: Terms
         opened: Mapping[Hashable, Terms]
+        self.needs_solver = True
         if derivation.codebooks:
             goal, reduced = self._reduce_codes(derivation, premises)
+            if self._try_check_dead_end(derivation, peers, goal, reduced):
+                return
             opened = {terms: terms for terms in reduced}
         else:
             goal = self._open_terms(derivation.nogood)
@@ -186,12 +199,28 @@ class ProofStepVerifier:
         coded = [list(map(_open_coded_term, each.terms)) for each in premises if each.claim is None]
         return reduce_coded_step(list(map(_open_coded_term, derivation.nogood.terms)), coded, codebooks)
 
+    def _try_check_dead_end(
+        self,
+        derivation: Derivation,
+        peers: Iterable[str],
+        goal: ReadableNogood,
+        premises: Iterable[ReadableNogood],
+    ) -> bool:
+        """Return whether the step is a valid dead end of the cell of its first codebook."""
+        codebook = derivation.codebooks[0]
+        is_own = codebook.owner == self._operator and codebook.cell in self._checker.domains
+        if not is_own or derivation.nogood.claim is not None:
+            return False
+        for peer in peers:
+            self._list_constraints(peer)
+        keys = self._dead_end_checker.find_core(codebook.cell, goal, premises, self._needed)
+        if keys is not None:
+            self._is_well_formed, self._direct_keys, self.needs_solver = True, keys, False
+        return keys is not None
+
     def _reduce_count(self, derivation: Derivation, peers: Sequence[str]) -> tuple[CountingReduction, bool]:
         """Return what remains of the claim or certificates in `derivation`, and whether the rest is valid."""
-        rules = [
-            Entry(("rule", name), rule.cells, to_builtins(rule))
-            for name, rule in self._index.document.rules.items()
-        ]
+        rules = self._rules
         entries = chain(rules, *map(self._list_constraints, peers))
         reduction = CountingReduction(self._checker.domains, entries)
         if (claim := derivation.nogood.claim) is not None:
@@ -209,7 +238,9 @@ class ProofStepVerifier:
                 clauses += reduction.add_certificate(members, certificate.weights)
             elif certificate.rule in (definitions := list(self._index.document.rules.values())):
                 rule = rules[definitions.index(certificate.rule)]
-                clauses += reduction.add_usage_bound(rule, [occupant for occupant, _ in members])
+                clauses += reduction.add_usage_bound(
+                    rule, [occupant for occupant, _ in members], certificate.weights
+                )
         if all(clauses):  # An empty clause implies every nogood.
             reduction.goals.append([*self._open_terms(derivation.nogood), *clauses])
         else:
@@ -218,11 +249,12 @@ class ProofStepVerifier:
 
     def continue_step(self) -> bool | None:
         """Return whether the started step is valid, or None if that needs another call."""
-        if not (is_valid := self._is_well_formed and self._checker.continue_step()):
-            return is_valid
-        used, index = self.used, self._index
-        used.add_cells(self._checker.named_cells, index)
-        keys = self._direct_keys + self._checker.find_core(self._needed)
+        used, index, keys = self.used, self._index, self._direct_keys
+        if self.needs_solver:
+            if not (is_valid := self._is_well_formed and self._checker.continue_step()):
+                return is_valid
+            used.add_cells(self._checker.named_cells, index)
+            keys = keys + self._checker.find_core(self._needed)
         for key in filterfalse(self._needed.__contains__, keys):
             self._needed.add(key)
             match key:

@@ -33,6 +33,8 @@ from chanmesh.wire.peer import (
 
 RETRY_INTERVAL_S = 1.5
 CHECKS_PER_STEP = 8
+DEAD_END_CHECK_COST = 1 / 32
+"""Of a check that needs no solver, as a fraction of one that does."""
 MAX_BATCH_SIZE = 200
 
 
@@ -173,9 +175,8 @@ class Trace:
         self._context.output.peer_messages.append((peer, request))
 
     def _check_steps(self) -> None:
-        for _ in range(CHECKS_PER_STEP):
-            if not self.has_work:
-                return
+        check_count = 0.0
+        while self.has_work and check_count < CHECKS_PER_STEP:
             premises, verifier = self._ready[0].premises, self._verifier
             if not self._is_checking:
                 verifier.start_step(self._ready[0], [self._nogoods[premise.id] for premise in premises])
@@ -183,6 +184,7 @@ class Trace:
             self._is_checking = is_valid is None
             if is_valid is None:
                 return
+            check_count += 1 if verifier.needs_solver else DEAD_END_CHECK_COST
             self._is_failed = not is_valid
             self._ready.popleft()
 
