@@ -1,7 +1,6 @@
 """When the scheduler starts and stops each search, and its two rules in the completeness argument."""
 
 from dataclasses import replace
-from itertools import groupby
 from math import inf
 from random import Random
 from types import SimpleNamespace
@@ -154,20 +153,6 @@ def test_an_old_global_attempt_stalls_after_less_work():
         network.run(1.5)
         stall_counts.append(network.get_total("stall_count"))
     assert stall_counts[0] > stall_counts[1]
-
-
-@pytest.mark.parametrize(
-    ("cell_count", "cost_growth", "expected"),
-    [(100, 100, [4, 10, 30, 90]), (100, 0, [4, 10, 10, 10]), (400, 100, [4, 4, 4, 4])],
-    ids=["rising costs", "steady costs", "city"],
-)
-def test_periods_of_the_spaces_grow_while_the_costs_of_the_lanes_do(cell_count, cost_growth, expected):
-    (engine,) = SearchNetwork(build_clique(["a"], 1)).start().engines.values()
-    planner = Planner(engine._attempt.scope, Random(1), 0)
-    has_spaces = [
-        planner._advance_round(cell_count, 9 + cost_growth * now, True, now) > 0 for now in range(300)
-    ]
-    assert [len(list(seconds)) for is_on, seconds in groupby(has_spaces) if is_on][:4] == expected
 
 
 @pytest.mark.parametrize(("best_cost", "expected"), [(84, Phase.SEARCH), (20, Phase.ADOPT)])

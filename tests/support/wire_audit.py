@@ -54,7 +54,7 @@ CONTENTS = {
     name: content
     for content, names in {
         Content.CONSTRAINT: "Allowed Forbidden Offset Separation",
-        Content.OWN_VALUES: "CellAnswer Frame LaneValues SealedEnd SpaceValues",
+        Content.OWN_VALUES: "CellAnswer Frame LaneValues SealedEnd SpaceUpdate SpaceValues",
         Content.RECEIVER_VALUES: "Codebook",
         Content.LINK_ENDS: "CopyReply CopyRequest",
         Content.OWN_CLAIMS: "ClaimReport",

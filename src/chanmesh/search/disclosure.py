@@ -53,6 +53,11 @@ class DisclosureBudget:
     def has_sent_values(self, peer: Peer, cell: Cell, channels: Iterable[int]) -> bool:
         return self._sent_values.get((peer.name, cell), set()).issuperset(channels)
 
+    def find_shown_mask(self, cell: Cell, peers: Iterable[Peer]) -> int:
+        """Return the channels of `cell` that each of `peers` was sent, or 0 without peers."""
+        sets = [self._sent_values.get((peer.name, cell), set()) for peer in peers]
+        return sum(map(cell.find_value, set.intersection(*sets))) if sets else 0
+
     def record_channels(self, peer: Peer, cell: Cell, channels: Sequence[int]) -> None:
         """Charge and report the held values `channels` of `cell`, which an item shows to `peer`."""
         sent = self._sent_values.setdefault((peer.name, cell), set())

@@ -27,6 +27,7 @@ from chanmesh.search.stall import StallDetector
 from chanmesh.search.ticker import Ticker
 from chanmesh.wire.search import DatagramItem, RegionItem
 from chanmesh.wire.search.regions import Phase, Plan, Probe
+from chanmesh.wire.search.spaces import SpaceUpdate
 
 if TYPE_CHECKING:
     from chanmesh.search.hard_regions.regions.region import Region
@@ -113,7 +114,10 @@ class HardRegions:
 
     def receive_datagram(self, sender: str, item: DatagramItem) -> None:
         if self._table is not None and (region := self._table.regions.get(item.region)) is not None:
-            region.datagrams[sender, item.cell] = item
+            if isinstance(item, SpaceUpdate):
+                region.spaces.receive_datagram(sender, item)
+            else:
+                region.datagrams[sender, item.cell] = item
 
     # Starting
 

@@ -5,10 +5,10 @@ from chanmesh.wire.search.abt import Backtrack, BacktrackingItem, Divergence
 from chanmesh.wire.search.counting import CountingItem
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Probe
-from chanmesh.wire.search.spaces import SpaceItem
+from chanmesh.wire.search.spaces import SpaceItem, SpaceUpdate
 
 __all__ = ["Backtrack", "DatagramItem", "Nogood", "NogoodId", "RegionItem", "SealedLiteral", "SearchItem"]
 
-DatagramItem = LaneValues
+DatagramItem = LaneValues | SpaceUpdate
 RegionItem = SpaceItem | Probe | Echo
 SearchItem = BacktrackingItem | Divergence | CountingItem | RegionItem

@@ -32,6 +32,10 @@ class SpaceValues(Struct, frozen=True, array_like=True, tag=60, gc=False):
     score: Annotated[float, Meta(ge=0, le=MAX_ACTIVITY)] = 0.0
 
 
+class SpaceUpdate(SpaceValues, frozen=True, array_like=True, tag=63, gc=False):
+    """Newer values in a datagram. The receiver ignores its rank and its score."""
+
+
 class SpaceNogoods(Struct, frozen=True, array_like=True, tag=61, gc=False):
     """Nogoods over coded literals whose lowest cell is the receiver's."""
 

@@ -179,6 +179,12 @@ class Population:
             retunings += member.count_retunings()
         return encode_integers(np.ceil(costs).astype(np.intp)), encode_integers(retunings)
 
+    def compute_cell_weight(self, cell: Cell) -> float:
+        member = self.cells[cell]
+        return float(
+            sum(w - 1 for i, w in enumerate(member.lanes._edge_weights) if i not in member.frozen_edges)
+        )
+
     def get_lane(self, sources: bytes) -> dict[Cell, int]:
         """Return the members' masks in the lane at the first of `sources`."""
         index = int(decode_integers(sources)[0]) % self._lane_count

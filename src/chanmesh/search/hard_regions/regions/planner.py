@@ -1,12 +1,11 @@
 """The decisions of a region's root: growth, the searches' shares of the CPU, and the handover."""
 
 from random import Random
-from statistics import median
 
 from msgspec.structs import replace
 
 from chanmesh.search.hard_regions.local_search.selection import find_best_lane, select_lanes
-from chanmesh.search.problem import iterate_bits
+from chanmesh.search.hard_regions.spaces.schedule import SpaceSchedule
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import round_interval
 from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan, Reach
@@ -29,18 +28,10 @@ class Planner:
         self._random = random
         self._size_limit: float = options.regions.size_limit
         """It grows with each failure."""
-        self._started_at = self._contested_at = self._had_room_at = self._import_at = now
-        self._round_number = 0
+        self._contested_at = self._had_room_at = now
+        self._spaces = SpaceSchedule(scope, random, now)
         self._restart_wave = 0
         """The wave of the last restart, or of a later solution."""
-        self._round_at = now
-        self._period_index = 0
-        """If they have periods, the spaces run in the odd periods."""
-        self._period_ends_at = now + 5 * options.regions.space_delay_s
-        self._space_period_s = options.regions.space_period_s / 3
-        self._best_costs: list[int] = []
-        """Those of the waves in this period."""
-        self._previous_cost = 0.0
         self._growth_wave = self._grown_cell_count = 1
         """The last wave in which the region counted as growing, and its cell count then."""
         self._needs_merge = False
@@ -86,7 +77,7 @@ class Planner:
             plan.is_cluster or (is_dense and total.edge_count >= options.dense_degree * cell_count)
         )
         tick_s = self._adapt_tick(plan.tick_s, total)
-        round_number = self._advance_round(cell_count, best_cost, is_dense, now)
+        round_number = self._spaces.advance_round(plan, is_dense, best_cost == 0, now)
         # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
         is_overloaded = tick_s > 2 * options.max_tick_s
         is_restart = is_growing and is_dense and self._take_restart(plan.wave + 1, total)
@@ -108,7 +99,7 @@ class Planner:
             is_dense,
             max(0.0, self._size_limit / cell_count - 1) * is_growing,
             0 if is_overloaded else round_number,
-            self._select_space(total, now) if is_growing else None,
+            self._spaces.select_space(total.solved_spaces, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
             restart_count,
@@ -134,7 +125,6 @@ class Planner:
         if wave < self._restart_wave + wave_count or 2 * total.cell_count >= options.regions.size_limit:
             return False
         self._restart_wave = wave
-        self._previous_cost = 0.0  # The costs start again from their minimum.
         return True
 
     def _adapt_tick(self, tick_s: float, total: Echo) -> float:
@@ -170,37 +160,3 @@ class Planner:
         if total.cell_count * options.size_limit_factor**0.5 < self._size_limit:
             self._had_room_at = now
         return Phase.COUNT if now >= self._had_room_at + options.failure_timeout_s else Phase.SEARCH
-
-    def _advance_round(self, cell_count: int, best_cost: int, has_periods: bool, now: float) -> int:
-        """Return the round of the spaces, or 0 while the lanes run alone.
-
-        The spaces double the CPU time, and the lanes solve most towns without them. So in a dense
-        region they get periods. A refutation takes minutes, so a period triples if the lanes' costs keep
-        rising, as they do without a solution. Not in a city, which only the lanes decide.
-        """
-        options, spaces = self._options.regions, self._options.spaces
-        if not spaces.count or now < self._started_at + options.space_delay_s:
-            return 0
-        self._best_costs.append(best_cost)
-        if has_periods and now >= self._period_ends_at:
-            self._period_index += 1
-            cost, self._best_costs = median(self._best_costs), []
-            if self._period_index % 2 and self._period_index > 1:
-                if cost > 1.5 * self._previous_cost and 2 * cell_count < options.size_limit:
-                    self._space_period_s *= 3
-                self._previous_cost = cost
-            overrun_s = now - self._period_ends_at  # A period lasts whole waves, which a busy CPU lengthens.
-            pause_s = 3 * (options.space_period_s + overrun_s)
-            self._period_ends_at = now + (self._space_period_s if self._period_index % 2 else pause_s)
-        if has_periods and self._period_index % 2 == 0:
-            return 0
-        if now >= self._round_at:
-            self._round_number += 1
-            self._round_at = now + spaces.round_s * min(1 + self._round_number / 10, 16)
-        return self._round_number
-
-    def _select_space(self, total: Echo, now: float) -> int | None:
-        if now < self._import_at or not (spaces := int.from_bytes(total.solved_spaces)):
-            return None
-        self._import_at = now + self._options.regions.space_delay_s
-        return self._random.choice(list(iterate_bits(spaces)))

@@ -45,7 +45,7 @@ class Region:
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
         self.lanes.enter_wave(plan.wave, bytes(4 * plan.lane_count), {})
         self.boundary = Boundary(scope, self.lanes)
-        self.spaces = SpaceSearch(scope, plan.region, random)
+        self.spaces = SpaceSearch(scope, plan.region, random, self.lanes.compute_cell_weight)
         self.cells = self.lanes.cells.keys()
         self.is_contested = self.is_root
         """Whether backtracking has worked on a member since the last echo."""

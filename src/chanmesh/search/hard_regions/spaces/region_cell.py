@@ -49,6 +49,8 @@ class RegionCell:
         """The index in the domain of each code."""
         self._frozen_mask = 0
         """The channels that conflict with frozen cells. It takes one only where no other is free."""
+        self.shown_mask = 0
+        """The channels that all its neighbours in the region were sent. They need no budget."""
         self.round_count = 0
         self.is_outdated = True
         self.stable = 0
@@ -153,7 +155,7 @@ class RegionCell:
 
         Only a space without another choice takes a new channel once the cell has `code_limit` codes.
         """
-        variable = self.variable
+        variable, code_limit = self.variable, max(code_limit, self.shown_mask.bit_count())
         ready, below_dead_end = self._all_spaces, 0
         active = self._active = []
         for other, relation in self.relations.items():
@@ -216,7 +218,7 @@ class RegionCell:
 
     def _choose_values(self, values: list[int], pending: int, free: list[int], code_limit: int) -> None:
         """Give each `pending` space a random free channel, if possible one that no frozen cell blocks."""
-        random, known = self._random, self.convert_codes(-1)
+        random, known = self._random, self.convert_codes(-1) | self.shown_mask
         indices = [index for index, spaces in enumerate(free) if spaces & pending]
         random.shuffle(indices)
         unblocked = [index for index in indices if not self._frozen_mask >> index & 1]

@@ -4,7 +4,7 @@ The spaces ignore the frozen cells except when they choose among free channels. 
 whose refutation is one of the whole problem. The lanes fit a solved space to the frozen cells.
 """
 
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from random import Random
 
 from chanmesh.search.hard_regions.spaces.nogoods import NogoodRouter
@@ -18,10 +18,15 @@ from chanmesh.wire.search.spaces import SpaceItem, SpaceNogoods, SpaceValues
 
 
 class SpaceSearch:
-    def __init__(self, scope: AttemptScope, region: int, random: Random) -> None:
+    def __init__(
+        self, scope: AttemptScope, region: int, random: Random, get_lane_weight: Callable[[Cell], float]
+    ) -> None:
+        """`get_lane_weight` says how much the lanes' conflicts have raised the weights around a member."""
         self.has_work = False
         self._scope = scope
         self._random = random
+        self._get_lane_weight = get_lane_weight
+        self._is_paused = True
         self._cells: Mapping[Cell, Iterable[Peer]] = {}
         self._neighbours: Container[tuple[str, str]] = ()
         self._members: dict[Cell, RegionCell] = {}
@@ -44,6 +49,7 @@ class SpaceSearch:
     def remove_cell(self, cell: Cell) -> None:
         if cell in self._members:
             self._table.remove_member(self._members.pop(cell))
+            self._router.index_nogoods(self._members.values())
 
     def announce_members(self, peer: Peer) -> None:
         self._table.announce_members(peer)
@@ -59,6 +65,10 @@ class SpaceSearch:
         else:
             self._table.receive_subscription(sender, item)
 
+    def receive_datagram(self, sender: str, item: SpaceValues) -> None:
+        self.has_work = self._has_input = True
+        self._table.receive_datagram(sender, item)
+
     def get_solution(self, space: int) -> Mapping[Cell, int]:
         """Return the members' values in the space at index `space`, with those of the other own cells."""
         values = {cell: member.get_value(1 << space) for cell, member in self._members.items()}
@@ -66,6 +76,7 @@ class SpaceSearch:
         return self._rules.complete_values({cell: value for cell, value in values.items() if value})
 
     def is_due(self, round_number: int) -> bool:
+        self._is_paused |= not round_number
         is_due = round_number > 0 and (self.has_work or round_number > self._round_number)
         return is_due and not self._scope.log_budget.compute_pause_s(is_space=True)
 
@@ -74,6 +85,7 @@ class SpaceSearch:
         if table.has_new_neighbours:
             self._link_members()
         if round_number > self._round_number:
+            self._router.route_nogoods(members, self._round_number)  # A round drops the unheld literals.
             self._begin_round(round_number)
             members = self._members.values()
         table.apply_values()
@@ -84,7 +96,7 @@ class SpaceSearch:
         self._has_input = self._router.route_nogoods(members, self._round_number)
         self._has_input |= self._rules.check_spaces(self._round_number)
         table.send_items(changed_members)
-        self.has_work = bool(self._has_input or self._rules.unchecked) or any(
+        self.has_work = bool(self._has_input or self._rules.unchecked or table.has_unsent_values) or any(
             member.is_outdated for member in members
         )
 
@@ -101,9 +113,14 @@ class SpaceSearch:
         self._round_number, self._has_input = round_number, True
         exponent = min(max(0, round_number - options.narrow_round_count) / 2, 32)
         self._space_count = max(options.count, min(int(options.count * 2**exponent), options.max_count))
-        for member in self._members.values():
+        for cell, member in self._members.items():
             member.set_space_count(self._space_count)
+            member.shown_mask = self._scope.disclosure.find_shown_mask(cell, self._cells.get(cell, ()))
+            if self._is_paused:
+                member.variable.activity += options.lane_weight_activity * self._get_lane_weight(cell)
             member.begin_round(round_number)
+        self._is_paused = False
+        self._router.index_nogoods(self._members.values())
         self._members = dict(sorted(self._members.items(), key=lambda entry: -entry[1].variable.rank))
         self._table.announce_ranks()
         self._table.renew_subscriptions()

@@ -14,11 +14,13 @@ from chanmesh.wire.fields import Codebook, SealedTerm, encode_coded_token
 class Literal:
     """`variable` has one of the codes in the mask `codes`."""
 
-    __slots__ = ("codes", "indices", "spaces", "term", "variable")
+    __slots__ = ("codes", "follower_rank", "indices", "spaces", "term", "variable")
 
     def __init__(self, variable: "Variable", codes: int) -> None:
         self.variable = variable
         self.codes = codes
+        self.follower_rank = 2**64
+        """The rank of an own member for which this agent follows it."""
         self.indices = tuple(iterate_bits(codes))
         self.term: SealedTerm = ((variable.owner, encode_coded_token(variable.handle, codes)),)
         self.spaces = sum([variable.values[index] for index in self.indices if index < len(variable.values)])

@@ -4,7 +4,8 @@ A subscription is soft state. It is sent whole at every round, and an owner answ
 not know, so the two ends agree again soon after either has lost its state.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from typing import TypeVar
 
 from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
@@ -17,9 +18,24 @@ from chanmesh.wire.search.spaces import (
     MAX_ACTIVITY,
     FollowedCell,
     SpaceSubscription,
+    SpaceUpdate,
     SpaceValues,
     encode_spaces,
 )
+
+ValuesT = TypeVar("ValuesT", bound=SpaceValues)
+
+
+def _try_extend_codebook(variable: Variable, item: SpaceValues) -> bool:
+    """Add the new channels of `item`. Return False if it lacks known ones, as an old item does."""
+    known = variable.codebook
+    if known is None or not item.cell:
+        return not item.cell
+    if known.cell != item.cell or known.channels != item.channels[: len(known.channels)]:
+        return False
+    if len(item.channels) > len(known.channels):
+        variable.codebook = Codebook(known.owner, known.handle, known.cell, item.channels)
+    return True
 
 
 class VariableTable:
@@ -41,7 +57,8 @@ class VariableTable:
         self._members: dict[bytes, RegionCell] = {}
         self._followers: dict[RegionCell, dict[Peer, FollowedCell]] = {}
         self._outdated: dict[RegionCell, dict[Peer, None]] = {}
-        """The agents that must be sent a member's values."""
+        """The agents that must be sent a member's values reliably, since they may lack its rank."""
+        self._last_changed: dict[RegionCell, None] = {}
         self._sent_code_counts: dict[tuple[RegionCell, Peer], int] = {}
 
     def get_or_create_variable(self, owner: str, handle: bytes) -> Variable:
@@ -54,14 +71,15 @@ class VariableTable:
                 self.removed.add(variable)  # Until `add_member`: it may be from before a restart.
         return variable
 
-    def get_or_create_literal(self, term: SealedTerm) -> Literal:
-        literal = self._literals.get(term)
-        if literal is None:
-            if len(term) != 1 or (decoded := decode_coded_token(term[0][1])) is None:
-                raise PeerProtocolError("a term of SpaceNogoods is not one coded literal")
-            literal = self._literals[term] = self.get_or_create_variable(
-                term[0][0], decoded[0]
-            ).get_or_create_literal(decoded[1])
+    def resolve_terms(self, terms: Iterable[SealedTerm]) -> list[Literal]:
+        get_literal = self._literals.get
+        return [get_literal(term) or self._create_literal(term) for term in terms]
+
+    def _create_literal(self, term: SealedTerm) -> Literal:
+        if len(term) != 1 or (decoded := decode_coded_token(term[0][1])) is None:
+            raise PeerProtocolError("a term of SpaceNogoods is not one coded literal")
+        variable = self.get_or_create_variable(term[0][0], decoded[0])
+        literal = self._literals[term] = variable.get_or_create_literal(decoded[1])
         return literal
 
     def add_member(self, member: RegionCell, neighbours: Iterable[Peer]) -> None:
@@ -88,24 +106,25 @@ class VariableTable:
             self.neighbours = {key: each for key, each in self.neighbours.items() if each is not variable}
             self.has_new_ranks = self.has_new_neighbours = True
             return
-        if item.cell:
-            known = variable.codebook
-            if known is not None and (known.cell, known.channels) != (
-                item.cell,
-                item.channels[: len(known.channels)],
-            ):
-                return  # Items arrive at least once, so this is an old one again.
+        if item.cell and variable.codebook is None:
             variable.codebook = Codebook(sender.name, item.handle, item.cell, item.channels)
-            if known is None:
-                self.neighbours[sender.name, item.cell], self.has_new_neighbours = variable, True
-                self.announce_members(sender)  # It may have dropped the first announcement.
+            self.neighbours[sender.name, item.cell], self.has_new_neighbours = variable, True
+            self.announce_members(sender)  # It may have dropped the first announcement.
         if item.rank != variable.rank:
             # The first rank of a variable matters only if a nogood is at the wrong member.
             self.has_new_ranks |= variable.rank > 0 or any(
                 item.rank < member.variable.rank for member in self._followers
             )
             variable.rank = item.rank
-        self._received[variable], variable.score = item, item.score
+        variable.score = item.score
+        if _try_extend_codebook(variable, item):
+            self._received[variable] = item
+
+    def receive_datagram(self, sender: str, item: SpaceValues) -> None:
+        """Take the values of a followed variable. Only a reliable item changes its rank or links it."""
+        variable = self._variables.get((sender, item.handle))
+        if variable is not None and variable.rank and _try_extend_codebook(variable, item):
+            self._received[variable] = item
 
     def apply_values(self) -> None:
         """Evaluate the literals of the variables whose values have arrived since the last call."""
@@ -139,6 +158,10 @@ class VariableTable:
                 variable.followed_codes |= codes
                 self._unsent_owners[variable.owner] = None
 
+    def follow_literal(self, literal: Literal, rank: int) -> None:
+        literal.follower_rank = rank
+        self.follow_variable(literal.variable, rank, literal.codes)
+
     def renew_subscriptions(self) -> None:
         """Follow exactly the variables, and keep exactly the literals, that the members' reasons name."""
         self._unsent_owners, self._followed, self._literals = dict.fromkeys(self._followed), {}, {}
@@ -148,7 +171,7 @@ class VariableTable:
             literals = dict.fromkeys([literal for reason in member.reasons for literal in reason.literals])
             for literal in literals:
                 literal.variable.literals[literal.codes] = literal
-                self.follow_variable(literal.variable, member.variable.rank, literal.codes)
+                self.follow_literal(literal, member.variable.rank)
             for variable in member.relations:
                 self.follow_variable(variable, member.variable.rank)
         for variable in self._variables.values():
@@ -185,21 +208,38 @@ class VariableTable:
                     peer, ("subscription", self.region), SpaceSubscription(self.region, entries)
                 )
         self._unsent_owners = {}
-        for member in changed_members:
+        changed = dict.fromkeys(changed_members)
+        # A member's last values are sent twice, so that the loss of one datagram stops no space.
+        due, self._last_changed = changed | self._last_changed, changed
+        datagrams: dict[str, list[SpaceUpdate]] = {}
+        for member in (member for member in due if member in self._followers):
             rank, outdated = member.variable.rank, self._outdated[member]
-            for peer, entry in self._followers[member].items():
-                if entry.rank < rank:
-                    outdated[peer] = None
+            followers = self._followers[member].items()
+            lower = [peer for peer, entry in followers if entry.rank < rank and peer not in outdated]
+            for peer, update in self._iterate_values(member, lower, SpaceUpdate) if lower else ():
+                datagrams.setdefault(peer.name, []).append(update)
         for member, outdated in self._outdated.items():
-            if outdated:
-                self._send_values(member, outdated)
-                outdated.clear()
+            for peer, item in self._iterate_values(member, outdated, SpaceValues) if outdated else ():
+                scope.outbox.send_item(peer, item.handle, item)
+            outdated.clear()
+        groups: dict[tuple[int, ...], list[str]] = {}
+        for name, items in datagrams.items():
+            groups.setdefault(tuple(map(id, items)), []).append(name)
+        for names in groups.values():
+            scope.outbox.send_datagram(names, *datagrams[names[0]])
 
-    def _send_values(self, member: RegionCell, receivers: Iterable[Peer]) -> None:
+    @property
+    def has_unsent_values(self) -> bool:
+        return bool(self._last_changed)
+
+    def _iterate_values(
+        self, member: RegionCell, receivers: Iterable[Peer], item_type: type[ValuesT]
+    ) -> Iterator[tuple[Peer, ValuesT]]:
+        """Yield what each of `receivers` may be sent. Those that get equal items get the same object."""
         scope, variable, codebook = self._scope, member.variable, member.variable.codebook
         assert codebook is not None
         values, dead_ends = list(map(encode_spaces, variable.values)), encode_spaces(variable.dead_ends)
-        readable = SpaceValues(
+        readable = item_type(
             self.region,
             variable.handle,
             variable.rank,
@@ -209,20 +249,22 @@ class VariableTable:
             codebook.channels,
             variable.score,
         )
+        neighbours, coded = {arc.peer for arc in member.cell.arcs}, dict[bytes, ValuesT]()
         for peer in receivers:
             if peer in scope.offline_peers:
                 continue
-            if member.cell in [arc.cell for arc in peer.arcs]:
-                scope.outbox.send_item(peer, variable.handle, readable)
+            if peer in neighbours:
                 if self._sent_code_counts.get((member, peer)) != len(codebook.channels):
                     self._sent_code_counts[member, peer] = len(codebook.channels)
                     scope.disclosure.record_channels(peer, member.cell, codebook.channels)
+                yield peer, readable
             elif (entry := self._followers[member].get(peer)) is not None:
-                codes = decode_bitmap(entry.codes) if entry.rank < variable.rank else 0
-                named = [
-                    spaces if codes >> code & 1 else b""
-                    for code, spaces in enumerate(values[: codes.bit_length()])
-                ]
-                scope.outbox.send_item(
-                    peer, variable.handle, SpaceValues(self.region, variable.handle, variable.rank, named)
-                )
+                bitmap = entry.codes if entry.rank < variable.rank else b""
+                if bitmap not in coded:
+                    codes = decode_bitmap(bitmap)
+                    named = [
+                        spaces if codes >> code & 1 else b""
+                        for code, spaces in enumerate(values[: codes.bit_length()])
+                    ]
+                    coded[bitmap] = item_type(self.region, variable.handle, variable.rank, named)
+                yield peer, coded[bitmap]

@@ -1,0 +1,77 @@
+"""The root's decisions about the spaces: when they run, when they reorder, and which one the lanes take."""
+
+from math import inf
+from random import Random
+
+from chanmesh.search.problem import iterate_bits
+from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.search.regions import Plan
+
+_DENSE_DELAY_FACTOR = 5
+"""Of `space_delay_s`. The lanes solve most changes in a town by then, and their weights mark its core."""
+_COLD_DELAY_FACTOR = 3
+"""A further factor in a global attempt, in which the lanes start far from a solution."""
+_TOWN_CELL_COUNT = 160
+"""The delay of a larger region grows with its size, as do the lanes' time and the spaces' cost."""
+_PERIOD_FACTOR = 3
+_MAX_ROUND_FACTOR = 16
+
+
+class SpaceSchedule:
+    """The spaces take about as much CPU as the lanes, and only they can refute.
+
+    Nothing tells an overfull town from a hard one in advance (journal/decisions/refuting-full-towns.md). So
+    the spaces of a dense region start late and then stay on. On a busy CPU they pause before each period.
+    """
+
+    def __init__(self, scope: AttemptScope, random: Random, now: float) -> None:
+        self._scope = scope
+        self._random = random
+        self._advanced_at = self._import_at = now
+        self._age_s = 0.0
+        """The region's ticks so far, each at the length that it has on a spare CPU."""
+        self._solved_age_s = self._round_age_s = 0.0
+        """The ages at the lanes' last solution, and at the next round."""
+        self._round_number = 0
+        self._period_s = scope.options.regions.space_period_s
+        self._period_age_s = self._pause_age_s = -inf
+        """The ages at which the present period and its pause end."""
+
+    def advance_round(self, plan: Plan, is_dense: bool, is_solved: bool, now: float) -> int:
+        """Return the round of the spaces in the wave after `plan`, or 0 if the lanes run alone."""
+        options = self._scope.options
+        tick_factor = max(1.0, plan.tick_s / options.scheduler.tick_s) if is_dense else 1.0
+        self._age_s += (now - self._advanced_at) / tick_factor
+        self._advanced_at = now
+        if is_solved and is_dense:
+            self._solved_age_s, self._period_age_s = self._age_s, -inf
+        if not options.spaces.count or self._age_s < options.regions.space_delay_s:
+            return 0
+        if is_dense and not self._advance_period(plan.cell_count):
+            return 0
+        if self._age_s >= self._round_age_s:
+            self._round_number += 1
+            round_factor = min(1 + self._round_number / 10, _MAX_ROUND_FACTOR)
+            self._round_age_s = self._age_s + options.spaces.round_s * round_factor
+        return self._round_number
+
+    def _advance_period(self, cell_count: int) -> bool:
+        """Return whether the spaces of a dense region run."""
+        context, options, age_s = self._scope.context, self._scope.options.regions, self._age_s
+        if self._period_age_s == -inf:
+            factor = max(1.0, cell_count / _TOWN_CELL_COUNT) * (_COLD_DELAY_FACTOR if context.is_cold else 1)
+            if age_s < self._solved_age_s + _DENSE_DELAY_FACTOR * factor * options.space_delay_s:
+                return False
+        if age_s >= self._period_age_s:
+            is_busy = context.load is not None and context.load.is_cpu_busy
+            self._pause_age_s = age_s + is_busy * options.space_period_s
+            self._period_age_s = self._pause_age_s + self._period_s
+            self._period_s *= _PERIOD_FACTOR
+        return age_s >= self._pause_age_s
+
+    def select_space(self, solved_spaces: bytes, now: float) -> int | None:
+        """Return the index of one of `solved_spaces` for the lanes, unless they were just given one."""
+        if now < self._import_at or not (spaces := int.from_bytes(solved_spaces)):
+            return None
+        self._import_at = now + self._scope.options.regions.space_delay_s
+        return self._random.choice(list(iterate_bits(spaces)))

@@ -1,0 +1,41 @@
+"""When the root of a region runs the spaces."""
+
+from itertools import groupby
+from random import Random
+
+import pytest
+
+from chanmesh.core.agent.attempt.pacing import LoadMeter
+from chanmesh.search.hard_regions.spaces.schedule import SpaceSchedule
+from chanmesh.wire.search.regions import Plan
+from tests.support.random_instances import build_clique
+from tests.support.search_network import SearchNetwork
+
+
+def measure_periods(cell_count=100, tick_s=0.1, is_dense=True, solved_at=None, **context_fields):
+    """Return the lengths in seconds of the pauses and the periods, in turn, within 300 s."""
+    network = SearchNetwork(build_clique(["a"], 1))
+    network.context_fields["a"] = {"is_cold": False} | context_fields
+    schedule = SpaceSchedule(network.start().engines["a"]._attempt.scope, Random(1), 0)
+    plan = Plan(1, 1, bytes(4), cell_count=cell_count, tick_s=tick_s)
+    has_spaces = [schedule.advance_round(plan, is_dense, now == solved_at, now) > 0 for now in range(300)]
+    return [len(list(seconds)) for _, seconds in groupby(has_spaces)]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "delay_s"),
+    [
+        ({"is_dense": False}, 2),
+        ({}, 10),
+        ({"is_cold": True}, 30),
+        ({"cell_count": 480}, 30),
+        ({"tick_s": 0.4}, 40),
+        ({"solved_at": 5}, 15),
+    ],
+)
+def test_spaces_start_after_a_delay_and_stay_on(arguments, delay_s):
+    assert measure_periods(**arguments) == [delay_s, 300 - delay_s]
+
+
+def test_spaces_of_a_dense_region_pause_between_growing_periods_on_a_busy_cpu():
+    assert measure_periods(load=LoadMeter(1_000, is_cpu_busy=True))[:6] == [20, 10, 10, 30, 10, 90]
