@@ -185,8 +185,8 @@ class ClusterDriver:
         """
         documents, self.unsaved_documents = self.unsaved_documents, ()
         night, tokens = FirstNight(documents), self.access.operator_tokens
-        # A large document takes the longest, and the names interleave the processes.
-        ordered = sorted(documents, key=lambda each: (-len(each.cells).bit_length(), each.operator))
+        # Sorting by name interleaves the processes, which then work in parallel.
+        ordered = sorted(documents, key=lambda each: each.operator)
         polls = [
             Poll(self.urls[name := each.operator], name, tokens[name], None, to_builtins(each))
             for each in ordered

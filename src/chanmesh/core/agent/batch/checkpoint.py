@@ -52,6 +52,10 @@ class Checkpoint(BatchState):
     def report_progress(self, now: float) -> None:
         """The leader asks for reports when it needs them."""
 
+    @property
+    def _may_postpone_vote(self) -> bool:
+        return False
+
     def _get_vote_delay(self) -> float:
         return 0.0
 

@@ -7,9 +7,14 @@ revisions, and the completions commit its candidates area by area.
 from collections.abc import Mapping, Set
 from math import inf
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
 from chanmesh.core.agent.link.state import map_values
-from chanmesh.wire.control import Revision
+from chanmesh.wire.control import Progress, Revision
+
+LASTING_S = 2.0
+"""Most conflicts and small regions end sooner."""
 
 
 class BatchSearch(BatchState):
@@ -21,6 +26,8 @@ class BatchSearch(BatchState):
         self._is_joiner = not committed.is_in_force
         self._is_voting = not (self.id.retry_count or (overlay.is_initiator and committed.is_in_force))
         self._committed_values = committed.header.values
+        self._region_at, self._is_in_region = inf, False
+        self._progress_at = min(self._progress_at, now + LASTING_S)
 
     @property
     def candidate(self) -> Mapping[str, int]:
@@ -35,8 +42,18 @@ class BatchSearch(BatchState):
         return frozenset() if self._run is None else self._run.search.list_unsettled_cells()
 
     def report_progress(self, now: float) -> None:
+        """A lasting conflict and a lasting region are each reported at once, for the checkpoint's timing."""
         self.active_at = now
+        self._region_at = min(self._region_at, now) if self.tick_at < inf else inf
+        is_in_region = now >= self._region_at + LASTING_S
+        if self._is_voting and is_in_region > self._is_in_region:
+            self._is_in_region, self._progress_at = True, now
         super().report_progress(now)
+
+    def _build_progress(self, is_auditing: bool, waiting_for: tuple[str, ...]) -> Progress:
+        has_current = all(cell.current is not None for cell in self.index.document.cells.values())
+        progress = super()._build_progress(is_auditing, waiting_for)
+        return replace(progress, is_in_region=self._is_in_region, has_current=has_current)
 
     def _try_vote(self, now: float) -> float:
         return super()._try_vote(now) if self._is_voting else inf

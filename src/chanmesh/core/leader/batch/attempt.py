@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from chanmesh.core.leader.commit import is_link_balanced
 from chanmesh.core.leader.open_attempt import OpenAttempt
-from chanmesh.wire.control import Outcome, Vote
+from chanmesh.wire.control import Outcome, Progress, Vote
 
 
 @dataclass(eq=False, slots=True)
@@ -18,6 +18,10 @@ class BatchAttempt(OpenAttempt):
     is_voting: bool = True
     outcome: Outcome | None = None
     """Set once the search cannot be solved. The batch then closes it with this outcome."""
+    is_lasting: bool = False
+    """An agent has reported a region."""
+    unassigned: set[str] = field(default_factory=set)
+    """The agents that are still searching, and that have cells without a `current` channel."""
     blockers: set[str] = field(default_factory=set)
     """The fixed members whose channels an empty nogood assumes."""
     unmatched: dict[str, set[str]] = field(default_factory=dict)
@@ -38,9 +42,17 @@ class BatchAttempt(OpenAttempt):
     def needs_vote(self, operator: str) -> bool:
         return operator in self.members and operator not in self.detached
 
+    def on_progress(self, operator: str, progress: Progress) -> None:
+        self.is_lasting |= progress.is_in_region
+        if (progress.has_conflict or progress.is_in_region) and not progress.has_current:
+            self.unassigned.add(operator)
+        else:
+            self.unassigned.discard(operator)
+
     def on_vote_added(self, operator: str, vote: Vote) -> None:
         votes = self.votes
         self.awaited.pop(operator, None)
+        self.unassigned.discard(operator)
         for peer, link in vote.links.items():
             other = votes[peer].links.get(operator) if peer in votes else None
             is_balanced = is_link_balanced(link, other)

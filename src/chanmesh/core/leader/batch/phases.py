@@ -23,6 +23,10 @@ PROGRESS_FRACTION = 0.005
 MAJORITY_FRACTION = 0.75
 MINORITY_TIMEOUT_FACTOR = 4
 """While under `MAJORITY_FRACTION` of the members have voted, the others are more likely busy than stuck."""
+CROWDED_FRACTION = 0.15
+MIN_CROWDED_COUNT = 8
+CROWDED_DELAY_S = 120.0
+"""Replaces `checkpoint_delay_s` while more members than both of those search for first channels."""
 STRAGGLER_INTERVAL_S = 0.5
 """A checkpoint without progress for this long looks for stragglers, and again at this interval."""
 MAX_FAILURE_COUNT = 3
@@ -218,13 +222,21 @@ class Batch:
         return timeout_s * (MINORITY_TIMEOUT_FACTOR if is_minority else 1)
 
     def _watch_search(self, now: float) -> None:
-        """A young search may still be solved as a whole, which saves the checkpoint's frames and votes."""
-        if (search := self.search) is not None:
-            is_young = search.outcome is None and now < search.opened_at + self._options.checkpoint_delay_s
-            if self._measure_idle_time(search, now) < self._get_stall_timeout(search) or is_young:
-                return
-        self.advance_phase(BatchPhase.CHECKPOINTING, now)
-        self._watch_checkpoint(now)
+        if self.search is None or self._is_checkpoint_due(self.search, now):
+            self.advance_phase(BatchPhase.CHECKPOINTING, now)
+            self._watch_checkpoint(now)
+
+    def _is_checkpoint_due(self, search: BatchAttempt, now: float) -> bool:
+        """A search that is solved as a whole needs no second exchange of frames and votes.
+
+        Where much of the batch has no channels yet, a checkpoint would commit many that are soon replaced.
+        """
+        has_stalled = self._measure_idle_time(search, now) >= self._get_stall_timeout(search)
+        if search.outcome is not None:
+            return has_stalled or search.is_lasting
+        is_crowded = len(search.unassigned) > max(MIN_CROWDED_COUNT, CROWDED_FRACTION * len(self.members))
+        delay_s = CROWDED_DELAY_S if is_crowded else self._options.checkpoint_delay_s
+        return (has_stalled or search.is_lasting) and now >= search.opened_at + delay_s
 
     def _watch_checkpoint(self, now: float) -> None:
         """A detached member stays in the batch until the commit, which its own attempt would delay."""
