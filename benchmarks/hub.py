@@ -1,7 +1,7 @@
 """A hub on one core, with a real TLS connection to each neighbour: `python -m benchmarks.hub`.
 
-The hub is an unmodified `chanmesh agent`. The benchmark solves the network, kills and restarts the hub, and
-then offers it value and nogood messages at each rate in turn. It prints one JSON object. Linux only.
+The hub is an unmodified `chanmesh agent`. The benchmark solves the network, and then offers the hub value
+and nogood messages at each rate in turn. It prints one JSON object. Linux only.
 No network delay is injected, so staleness and API latency are the hub's own.
 """
 
@@ -86,12 +86,14 @@ async def measure_restart(cluster: HubCluster) -> Report:
     ready_s = time.monotonic() - started_at
     epoch = (await cluster.driver.get_cooperative_client().request_solve("cold")).after_epoch
     while not (metrics := await cluster.read_hub_metrics()).get("vote_total"):
+        if (await cluster.driver.get_leader_status()).epoch > epoch:
+            break  # The solve has gone on without the hub.
         await asyncio.sleep(0.5)
     vote_s = time.monotonic() - started_at
     await cluster.driver.get_agent_client(HUB).wait_for_assignment(after=epoch)
     return {
         "ready_s": round(ready_s, 2),
-        "vote_s": round(vote_s, 2),
+        "vote_s": round(vote_s, 2) if metrics.get("vote_total") else None,
         "epoch_s": round(time.monotonic() - started_at, 2),
         "cpu_until_vote_s": metrics["process_cpu_seconds_total"],
         "handshake_count": metrics["peer_handshake_total"],
@@ -180,13 +182,17 @@ async def measure_flood(
 
 
 async def run_benchmark(
-    neighbour_count: int, process_count: int, loads: list[tuple[int, float]], nogood_fraction: float
+    neighbour_count: int,
+    process_count: int,
+    loads: list[tuple[int, float]],
+    nogood_fraction: float,
+    has_restart: bool,
 ) -> Report:
     with tempfile.TemporaryDirectory(prefix="chanmesh-hub-") as directory:
         async with HubCluster(create_documents(neighbour_count), Path(directory), process_count) as cluster:
             await cluster.supervise(cluster.solve_and_verify())
-            restart = await cluster.supervise(measure_restart(cluster))
-            await cluster.supervise(cluster.solve_and_verify())
+            if restart := await cluster.supervise(measure_restart(cluster)) if has_restart else None:
+                await cluster.supervise(cluster.solve_and_verify())
             stages = await cluster.supervise(measure_flood(cluster, loads, nogood_fraction))
     return {
         "neighbour_count": neighbour_count,
@@ -212,10 +218,16 @@ async def run_benchmark(
     help="A stage of RATE offered messages per second.",
 )
 @click.option("--nogood-fraction", default=0.1, show_default=True, help="The rest are values.")
+@click.option("--restart", is_flag=True, help="Also time the hub's restart during a cold solve.")
 def main(
-    neighbours: int, processes: int, loads: tuple[tuple[int, float], ...], nogood_fraction: float
+    neighbours: int,
+    processes: int,
+    loads: tuple[tuple[int, float], ...],
+    nogood_fraction: float,
+    restart: bool,
 ) -> None:
-    click.echo(json.dumps(uvloop.run(run_benchmark(neighbours, processes, list(loads), nogood_fraction))))
+    report = uvloop.run(run_benchmark(neighbours, processes, list(loads), nogood_fraction, restart))
+    click.echo(json.dumps(report))
 
 
 if __name__ == "__main__":

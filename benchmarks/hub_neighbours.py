@@ -27,8 +27,9 @@ from chanmesh.logs import configure_logging
 from chanmesh.net.connection import parse_address
 from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.search.sealing import LiteralCipher
+from chanmesh.wire.clearance import ClearanceMessage
 from chanmesh.wire.control import Progress, Sync
-from chanmesh.wire.peer import Frame, LinkHandshake
+from chanmesh.wire.peer import Frame, LinkHandshake, PeerMessage
 from chanmesh.wire.search import Backtrack, Nogood
 
 HUB = "hub"
@@ -44,7 +45,7 @@ PROBE_FRACTION = 0.01
 TICK_S = 0.005
 DRAIN_TIMEOUT_S = 20.0
 
-_decode_frame = msgspec.msgpack.Decoder(Frame).decode
+_decode_message = msgspec.msgpack.Decoder(PeerMessage | ClearanceMessage).decode
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -104,8 +105,8 @@ class Neighbour(Host):
         if not self.is_flooding:
             self._record_declaration(sender, payload)
             super().on_peer_message(sender, receiver, payload)
-        elif self.attempt is not None:
-            frame, now = _decode_frame(payload), time.monotonic()
+        elif self.attempt is not None and isinstance(frame := _decode_message(payload), Frame):
+            now = time.monotonic()
             self.stream.observe_incarnation(frame.incarnation)
             self.stream.accept(frame, self._incarnation, now)
             while self.sent_probes and self.sent_probes[0][0] <= frame.ack:
@@ -174,7 +175,7 @@ class Neighbour(Host):
         self.send_frame()
 
     def _record_declaration(self, sender, payload):
-        handshake = _decode_frame(payload).handshake
+        handshake = getattr(_decode_message(payload), "handshake", None)
         if handshake is not None and handshake.declaration is not None:
             self._declarations[sender] = handshake.declaration
 
