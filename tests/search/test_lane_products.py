@@ -5,7 +5,7 @@ import ctypes
 import numpy as np
 import pytest
 
-from chanmesh.search.hard_regions.local_search.lanes import multiply_matrices
+from chanmesh.search.hard_regions.local_search.arrays import multiply_matrices
 
 SIGNALLING_NAN = 0x7F800001
 

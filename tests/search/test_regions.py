@@ -18,6 +18,7 @@ from chanmesh.search.hard_regions.local_search.population import Population
 from chanmesh.search.options import LaneOptions, RegionOptions
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Phase, Probe
+from tests.support.lanes import list_lane_channels
 from tests.support.random_instances import (
     DIFFERENT,
     assert_central_verdict,
@@ -72,8 +73,8 @@ def test_both_cells_of_a_duplex_pair_move_in_each_lane():
     _, records = solve_by_region(build_documents(owners * 2, domains + uplink_domains, edges))
     frames = defaultdict(dict)
     for now, sender, receiver, item in records:
-        if (sender, receiver) == ("op0", "op1") and isinstance(item, LaneValues) and item.indices:
-            frames[now, item.wave][item.cell] = [item.channels[index] % 100 for index in item.indices]
+        if (sender, receiver) == ("op0", "op1") and isinstance(item, LaneValues) and len(item.codes) > 1:
+            frames[now, item.wave][item.cell] = [each and each % 100 for each in list_lane_channels(item)]
     pairs = [
         (each["c0"], each[f"c{SQUARE_COUNT}"])
         for each in frames.values()
@@ -104,13 +105,13 @@ def test_lane_values_reach_only_neighbours_and_are_reported():
             assert all(sender in cells[receiver][name].shared_with for name in item.invited_cells)
         if isinstance(item, LaneValues):
             assert receiver in cells[sender][item.cell].shared_with
-            assert set(item.indices or [0]) == set(range(len(item.channels)))
-            received[sender, receiver, item.cell].update(item.channels)
+            held = received[sender, receiver, item.cell]
+            held.update(set(list_lane_channels(item)) - {None})
+            assert set(item.channels) - {None} <= held
     assert max(map(len, received.values())) > 2
     assert all(channels <= network.shown[key] for key, channels in received.items())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one item can show several new channels")
 def test_lane_values_grow_one_channel_at_a_time(monkeypatch):
     received, new_counts = defaultdict(set), []
     set_view, receive = SearchEngine.set_view, SearchEngine.receive_datagram
@@ -121,7 +122,7 @@ def test_lane_values_grow_one_channel_at_a_time(monkeypatch):
         set_view(engine, sender, view)
 
     def record_lane_values(engine, sender, item):
-        new_counts.append(len(set(item.channels) - received[engine, sender, item.cell]))
+        new_counts.append(len(set(item.channels) - {None} - received[engine, sender, item.cell]))
         received[engine, sender, item.cell].update(item.channels)
         receive(engine, sender, item)
 
@@ -146,7 +147,7 @@ def test_every_member_restarts_its_lanes_periodically_on_channels_that_it_has_he
         restart_lanes(population)
         for cell, member in population.cells.items():
             restart_counts[cell.name] += 1
-            assert set(member.lanes.values.tolist()) == set(member.shown.list_indices().tolist())
+            assert set(member.lanes.values.tolist()) == set(member.shown.indices)
 
     monkeypatch.setattr(Population, "restart_lanes", record_restart)
     regions = RegionOptions(dense_cell_count=10)

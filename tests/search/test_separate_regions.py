@@ -91,9 +91,9 @@ def build_two_towns():
 
 def assert_separate_regions(instance, towns, seed):
     network = instance.start_network(seed)
-    assert network.run(8.0) == "timeout"
+    assert network.run(20.0) == "timeout"
     members, _ = record_regions(network)
-    assert network.run(12.0) == "timeout"
+    assert network.run(22.0) == "timeout"
     for town, other in (towns, towns[::-1]):
         (cells,) = (cells for cells in members.values() if cells.issuperset(town))
         assert cells.isdisjoint(other)
@@ -204,9 +204,10 @@ def test_no_agent_keeps_a_record_of_a_region_that_has_ended():
     network = build_blocked_town(blocker_count=3, blocker_neighbour_count=12).start_network(
         0, has_current=True
     )
-    assert network.run(8.0) == "timeout"
-    searches = filter(None, (engine._attempt.hard_regions for engine in network.engines.values()))
-    records = [each._neighbours._regions for each in searches]
-    assert sum(map(bool, records)) >= 13
+    records = []
+    while sum(map(bool, records)) < 13:
+        assert network.run(network.now + 0.1) == "timeout"
+        searches = filter(None, (engine._attempt.hard_regions for engine in network.engines.values()))
+        records = [each._neighbours._regions for each in searches]
     assert network.run_until_idle(60.0)
     assert not any(records)

@@ -21,6 +21,7 @@ from chanmesh.wire.control import AgentMessage, LeaderMessage
 from chanmesh.wire.fields import decode_coded_token
 from chanmesh.wire.peer import PeerMessage
 from tests.support.cooperative import LEADER, ScriptedNetwork
+from tests.support.lanes import list_lane_channels
 
 FIRST_CHANNEL, SPACING = 1_000_123_457, 1_000_000
 CANARY_SLACK = 222_223
@@ -216,8 +217,8 @@ class WireAudit:
         document = engine._problem.document
         audiences, values = self._get_audiences(document), list((engine.values or {}).items())
         for item in (item for _, items in (output.datagrams if output else ()) for item in items):
-            if type(item).__name__ == "LaneValues" and item.channels:
-                values += [(item.cell, item.channels[index]) for index in set(item.indices or b"\0")]
+            if type(item).__name__ == "LaneValues":
+                values += [(item.cell, channel) for channel in set(list_lane_channels(item)) - {None}]
         values += [(cell, each) for owner, cell, each in self._space_values if owner == document.operator]
         self._space_values = []
         for cell, channel in values:
@@ -287,7 +288,7 @@ class WireAudit:
     def _list_values(self, sender, struct, attempt):
         """Return the (cell, channel) pairs of `struct`. A `SealedEnd` names its cells only if they change."""
         if hasattr(struct, "channels"):
-            return [(struct.cell, channel) for channel in struct.channels]
+            return [(struct.cell, channel) for channel in struct.channels if channel is not None]
         if hasattr(struct, "cell"):
             cells = {
                 derive_cell_alias(key, attempt.tag, sender, cell): cell

@@ -71,7 +71,8 @@ class DisclosureDecoder(Observer):
             for nogood in message.nogoods:
                 self._decode_nogood(receiver, message.attempt.tag, nogood)
         for values in message.items if isinstance(message, Datagram) else ():
-            self._add_channels((sender, values.cell, receiver), values.channels, type(values).__name__)
+            channels = [channel for channel in values.channels if channel is not None]
+            self._add_channels((sender, values.cell, receiver), channels, type(values).__name__)
         if not isinstance(message, Frame):
             return
         if message.handshake is not None and message.handshake.declaration is not None:

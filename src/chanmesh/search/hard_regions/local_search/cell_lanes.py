@@ -1,45 +1,54 @@
 """One cell's lanes, connected to the lane values of the members and the candidate of the frozen cells."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable
+from random import Random
 
 import numpy as np
 
+from chanmesh.model.rules import BaseRule
+from chanmesh.search.hard_regions.local_search.arrays import Costs, Flags, Indices, multiply_matrices
+from chanmesh.search.hard_regions.local_search.code_table import CodeTable, Slot
 from chanmesh.search.hard_regions.local_search.edges import CellId, list_edges
-from chanmesh.search.hard_regions.local_search.lanes import (
-    FREE_ROW,
-    Costs,
-    Indices,
-    Lanes,
-    MoveRules,
-    Partner,
-)
+from chanmesh.search.hard_regions.local_search.fixed_edges import FixedEdges
+from chanmesh.search.hard_regions.local_search.joint_rules import JointEdge, JointRule
+from chanmesh.search.hard_regions.local_search.lanes import Choice, Lanes, MoveRules, Partner
+from chanmesh.search.hard_regions.local_search.member_edges import MemberEdges
 from chanmesh.search.hard_regions.local_search.pairs import find_pair
-from chanmesh.search.hard_regions.local_search.row_cache import RowCache
+from chanmesh.search.hard_regions.local_search.penalties import estimate_penalty_work
 from chanmesh.search.hard_regions.local_search.shown_channels import ShownChannels
-from chanmesh.search.options import MAX_TABLE_SIZE
+from chanmesh.search.hard_regions.local_search.weights import EdgeGroup, Moves
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
-from chanmesh.wire.search.local_search import LaneValues
 
 _EDGE_WORK = 8
-_JOINT_RULE_WORK = 512
-"""In array elements for each lane: the overhead of an edge, and that of a rule over three or more cells."""
-_CONFLICT_WORK = 32
-"""The array elements that take as long as one unit of `BaseRule.conflict_cost`."""
+"""The overhead of an edge, in array elements for each lane."""
+_MAX_BLOCKER_COUNT = 2
+"""A channel that more cells block is no reason to invite them. A hub's cell would invite hundreds."""
 
 
-def estimate_lane_work(cell: Cell) -> int:
-    """Return the array elements that a step handles for each lane of `cell`, at most."""
-    joint_costs = [rule.conflict_cost for rule, _, cells in cell.rules if len(cells) > 2]
-    edge_work = (len(cell.arcs) + len(cell.rules)) * (len(cell.channels) + _EDGE_WORK)
-    return edge_work + sum([max(_JOINT_RULE_WORK, _CONFLICT_WORK * cost) for cost in joint_costs])
+def estimate_lane_work(cell: Cell, member_edge_count: int = 0) -> int:
+    """Return the array elements that a step handles for each lane of `cell`, if all have a conflict."""
+    channel_count = len(cell.channels)
+    joint_works = [
+        estimate_penalty_work(rule, channel_count) for rule, _, cells in cell.rules if len(cells) > 2
+    ]
+    return (member_edge_count + 2) * (channel_count + _EDGE_WORK) + 2 * sum(joint_works)
 
 
 class CellLanes:
-    def __init__(self, scope: AttemptScope, cell: Cell, value: int, random: np.random.Generator) -> None:
-        """Start with one lane, in which `cell` has the mask `value`. It has had that as its candidate."""
+    def __init__(
+        self,
+        scope: AttemptScope,
+        cell: Cell,
+        value: int,
+        table: CodeTable,
+        get_joint_rule: Callable[[BaseRule], JointRule],
+        random: Random,
+    ) -> None:
+        """Start with the mask `value` in all lanes of `table`. `cell` has had that as its candidate."""
         self.cell = cell
         self._scope = scope
+        self._table = table
         self._channels = cell.channels
         self.edges = list_edges(scope.operator, cell)
         self.edge_indices: dict[CellId, list[int]] = {}
@@ -48,19 +57,38 @@ class CellLanes:
                 self.edge_indices.setdefault(neighbour, []).append(index)
         self.operators = {operator for operator, _ in self.edge_indices}
         self.lane_work = estimate_lane_work(cell)
-        first_index = value.bit_length() - 1
-        self.lanes = Lanes(len(cell.channels), len(self.edges), first_index, scope.options.lanes, random)
+        first_index, options = value.bit_length() - 1, scope.options.lanes
         self.shown = ShownChannels(scope, cell, first_index)
-        self._rows = RowCache(cell, self.edges, self.lanes, MAX_TABLE_SIZE)
+        self.slot = table.add_slot((scope.operator, cell.name))
+        self.slot.channels = self.shown.channels
+        self.lanes = Lanes(first_index, self.build_rules(), options, random)
+        self._resample_values(np.zeros(table.codes.shape[1], np.intp))
+        self._member_slots: dict[int, Slot] = {}
+        self._foreign_edges: list[int] = []
+        """The indices of the edges with a member of another region. They are frozen, but read its lanes."""
+        self._member_edges = MemberEdges(cell, self.edges, table, options)
+        self._fixed_edges = FixedEdges(len(self.edges), len(cell.channels), options)
+        self._fixed_edges.lane_count = len(self.lanes.values)
+        self.joint_edges = {
+            index: JointEdge(edge, get_joint_rule(edge.rule), cell.channels, options)
+            for index, edge in enumerate(self.edges)
+            if len(edge.neighbours) > 1
+        }
+        for joint_edge in self.joint_edges.values():
+            joint_edge.set_values(self.lanes.values)
         self.outdated_edges = set(range(len(self.edges)))
+        """The indices of the edges whose cells have joined, left, or taken a new channel."""
         self.frozen_edges: set[int] = set()
         """The indices of the edges that have a cell outside the region."""
         self.ignored_edges: set[int] = set()
         """The indices of the edges that the lanes ignore while they are frozen."""
+        self.has_blocker_limit = True
+        """Whether only the lanes that violate at most `_MAX_BLOCKER_COUNT` edges cause invitations."""
+        self._violation_rates = np.zeros(len(self.edges), np.float32)
+        """By frozen edge: over all steps, the fraction of the lanes with no free channel that violated it."""
         self.pair = find_pair(cell)
         self.idle_tick_count = 2
         """A new member does not move for one round trip, in which the other members answer."""
-        self.rules = self.build_rules()
 
     def is_outdated(self) -> bool:
         """Return whether the cell's domain, rules or constraints changed."""
@@ -81,75 +109,170 @@ class CellLanes:
             costs[initial] = -retuning_cost * (2 - 1 / max(cell.retune_cost, 1))
         return MoveRules(costs, initial, self.shown.allow_values)
 
-    def refresh_edges(self, values: Mapping[CellId, LaneValues], wave: int, sources: Indices) -> None:
-        """Read the neighbours of `outdated_edges`. Those without `values` are frozen at their candidate.
+    # Values
 
-        Values from the wave before `wave` are resampled by `sources`, as their sender is about to do.
-        """
+    def _resample_values(self, sources: Indices) -> None:
+        self.lanes.resample(sources)
+        self.shown.lane_count = len(sources)
+
+    def resample(self, sources: Indices) -> None:
+        """The table and the joint rules are resampled by their owner."""
+        self._resample_values(sources)
+        self._member_edges.resample(sources)
+        self._fixed_edges.lane_count = len(sources)
+        self.lanes.has_work |= bool(self._foreign_edges)
+
+    def assign_values(self, values: Indices) -> None:
+        """Set the first lanes to `values`, which the cell has already held in a search."""
+        self.shown.show_channels(np.unique(values).tolist())
+        held = self.lanes.values[: len(values)]
+        held[:] = np.where(self.shown.find_shown(values), values, held)
+        self._table.codes[self.slot.row] = self.shown.codes.take(self.lanes.values)
+        self._member_edges.invalidate_values()
+        for joint_edge in self.joint_edges.values():
+            joint_edge.set_values(self.lanes.values)
+        self.lanes.has_work = True
+
+    def scale_weights(self, factor: float) -> None:
+        """Multiply the excess of the shared weights by `factor`. 0 resets those of the lanes too."""
+        for group in self.lanes.groups:
+            group.scale_weights(factor)
+        if not factor:
+            self._member_edges.reset_lane_weights()
+
+    # Edges
+
+    def refresh_edges(self) -> None:
+        """Read the neighbours of `outdated_edges`. Those outside the table are frozen at their candidate."""
         if not self.outdated_edges:
             return
-        indices: Iterable[int] = range(len(self.edges)) if self._rows.evict_rows() else self.outdated_edges
-        for index in indices:
-            neighbours = self.edges[index].neighbours
-            if len(neighbours) == 1 and (item := values.get(neighbours[0])) is not None and item.indices:
-                self.frozen_edges.discard(index)
-                if item.wave == wave:
-                    self.lanes.set_rows(index, self._rows.get_item_rows(index, item))
-                elif item.wave == wave - 1:
-                    self.lanes.set_rows(
-                        index, self._rows.get_item_rows(index, item).take(sources, mode="wrap")
-                    )
-                continue
-            items = [values.get(each) or self._read_candidate(each) for each in neighbours]
-            is_frozen = not all(each in values for each in neighbours)
+        slots = self._table.slots
+        for index in self.outdated_edges:
+            edge = self.edges[index]
+            is_frozen = any(each not in slots or slots[each].is_foreign for each in edge.neighbours)
             (self.frozen_edges.add if is_frozen else self.frozen_edges.discard)(index)
-            if is_frozen and index in self.ignored_edges:
-                self.lanes.set_rows(index, FREE_ROW)
-            elif not (items and all(item.channels for item in items)):  # A rule on one cell has no items.
-                self.lanes.set_rows(index, self._rows.get_row(index, (None,) * len(items)))
-            elif all(item.wave == wave for item in items if item.indices):
-                self.lanes.set_rows(index, self._rows.get_joint_rows(index, items))
+            is_ignored = is_frozen and index in self.ignored_edges
+            if index in self.joint_edges:
+                self._refresh_joint_edge(index, is_ignored)
+            elif edge.neighbours and edge.neighbours[0] in slots:
+                self._member_slots[index] = slots[edge.neighbours[0]]
+                self._fixed_edges.set_mask(index, 0)
+            else:
+                self._member_slots.pop(index, None)
+                self._fixed_edges.set_mask(index, 0 if is_ignored else self._compute_candidate_mask(index))
         self.outdated_edges = set()
+        self._member_edges.set_slots(self._member_slots)
+        self._foreign_edges = [index for index, slot in self._member_slots.items() if slot.is_foreign]
+        groups: list[EdgeGroup] = [self._member_edges] if self._member_slots else []
+        groups += [self._fixed_edges] if self._fixed_edges.masks else []
+        self.lanes.groups = groups + [each for each in self.joint_edges.values() if not each.is_ignored]
+        self.lanes.has_work = True
+        self.lane_work = estimate_lane_work(self.cell, len(self._member_slots))
+
+    def _refresh_joint_edge(self, index: int, is_ignored: bool) -> None:
+        edge, joint_edge = self.edges[index], self.joint_edges[index]
+        for position, neighbour in enumerate(edge.neighbours):
+            if neighbour not in self._table.slots:
+                channel = self._read_candidate(neighbour)
+                is_ignored |= channel is None
+                joint_edge.shared.set_channels(position + (position >= edge.position), channel or 0)
+        joint_edge.is_frozen, joint_edge.is_ignored = index in self.frozen_edges, is_ignored
+        joint_edge.has_partner = self.pair is not None and self.pair.partner.name in edge.rule.cells
+
+    def _read_candidate(self, neighbour: CellId) -> int | None:
+        (operator, name), problem = neighbour, self._scope.problem
+        if operator == self._scope.operator:
+            return self._scope.assignment.channels[problem.cells[name]]
+        return (problem.peers[operator].view or {}).get(name)
+
+    def _compute_candidate_mask(self, edge_index: int) -> int:
+        edge = self.edges[edge_index]
+        return edge.compute_mask(self.cell, list(map(self._read_candidate, edge.neighbours)))
 
     def violates_edges(self, value: int, edge_indices: Iterable[int]) -> bool:
         """Return whether the mask `value` violates one of the edges, with its neighbours' candidates."""
-        for edge in (self.edges[index] for index in edge_indices):
-            channels = [next(iter(self._read_candidate(each).channels), None) for each in edge.neighbours]
-            if edge.compute_mask(self.cell, channels) & value:
-                return True
-        return False
+        return any(self._compute_candidate_mask(index) & value for index in edge_indices)
 
-    def _read_candidate(self, neighbour: CellId) -> LaneValues:
-        """Return the candidate value of `neighbour` as its value in all lanes, or no channel if unknown."""
-        (operator, name), problem = neighbour, self._scope.problem
-        if operator == self._scope.operator:
-            channel = self._scope.assignment.channels[problem.cells[name]]
-        else:
-            channel = (problem.peers[operator].view or {}).get(name)
-        return LaneValues(0, name, () if channel is None else (channel,))
+    def list_heavy_edges(self, min_weight: float) -> list[int]:
+        """Return the indices of the frozen edges that have a tuple of over `min_weight`."""
+        weights = self._fixed_edges.tuple_weights.max(axis=1, initial=0)
+        for index, joint_edge in self.joint_edges.items():
+            weights[index] = 0 if joint_edge.is_ignored else joint_edge.tuple_weights.max()
+        for index in self._foreign_edges:
+            weights[index] = self._member_edges.entries[index].weights.max()
+        return [index for index in (weights > min_weight).nonzero()[0].tolist() if index in self.frozen_edges]
 
-    def build_partner(self, other: "CellLanes") -> Partner:
-        """`other` has the lanes of the partner in `pair`."""
-        assert self.pair is not None
-        indices = [[edge.rule for edge in each.edges].index(self.pair.rule) for each in (self, other)]
-        return Partner(other.lanes, other.rules, np.array(self.pair.supports), *indices)
+    # Moves
 
-    def count_conflicts(self) -> Costs:
-        """Return, by lane, the violated edges. A frozen one counts twice, as its other end counts none."""
-        factors = np.ones(len(self.edges), np.float32)
-        factors[list(self.frozen_edges)] = 2
-        return self.lanes.count_violations(factors)
+    def step(self, is_restoring: bool, other: "CellLanes | None") -> Choice | None:
+        """`other` has the lanes of the partner in `pair`, if that is a member."""
+        partner = None
+        if other is not None and self.pair is not None:
+            partner = Partner(other.lanes, np.array(self.pair.supports))
+            for each in (self, other):
+                each._member_edges.ignored_index = [edge.rule for edge in each.edges].index(self.pair.rule)
+        choice = self.lanes.step(self._find_restorable_lanes() if is_restoring else None, partner)
+        self._member_edges.ignored_index = None
+        if choice is not None:
+            self._store_moves(choice.moves)
+        if other is not None:
+            other._member_edges.ignored_index = None
+            if choice is not None and choice.partner_moves is not None:
+                other._store_moves(choice.partner_moves)
+        return choice
 
-    def count_retunings(self) -> Indices:
-        values, initial = self.lanes.values, self.rules.initial
-        retunings: Indices = (values != (values if initial is None else initial)).astype(np.intp)
-        return retunings
+    def _find_restorable_lanes(self) -> Flags | None:
+        """Return the retuned lanes in which only a rule over many cells can block the initial channel."""
+        if (initial := self.lanes.rules.initial) is None or self._fixed_edges.blocker_counts[initial]:
+            return None
+        is_retuned: Flags = self.lanes.values != initial
+        if not np.count_nonzero(is_retuned):
+            return None
+        return (
+            is_retuned > self._member_edges.find_blocked_lanes(initial) if self._member_slots else is_retuned
+        )
 
-    def take_blocking_cells(self, min_violation_rate: float) -> list[CellId]:
-        """Return the neighbours on frozen edges whose `Lanes.violation_rates` reached the minimum."""
-        rates = self.lanes.violation_rates
+    def _store_moves(self, moves: Moves) -> None:
+        self._table.codes[self.slot.row][moves.lanes] = self.shown.codes.take(moves.chosen)
+        for joint_edge in self.joint_edges.values():
+            if joint_edge.is_ignored:
+                joint_edge.set_values(moves.chosen, moves.lanes)
+
+    def take_blocking_cells(self, choice: Choice, min_violation_rate: float) -> list[CellId]:
+        """Count the frozen edges that `choice` violates. Return the cells of those that reach the minimum."""
+        moves, is_near, rates = choice.moves, choice.is_blocked, self._violation_rates
+        if self.has_blocker_limit:
+            is_near = is_near & (
+                sum(each.count_blockers(moves) for each in self.lanes.groups) <= _MAX_BLOCKER_COUNT
+            )
+        lane_count = len(self.lanes.values)
+        counts = np.bincount(moves.chosen, is_near, len(self._channels)).astype(np.float32)
+        rates += multiply_matrices(np.sign(self._fixed_edges.tuple_weights), counts) / lane_count
+        for index, joint_edge in self.joint_edges.items():
+            if joint_edge.is_frozen and not joint_edge.is_ignored:
+                rates[index] += np.add.reduce(joint_edge.count_blockers(moves), where=is_near) / lane_count
+        for index in self._foreign_edges:
+            rates[index] += (
+                np.count_nonzero(self._member_edges.get_chosen_weights(index) * is_near) / lane_count
+            )
         indices = (rates >= min_violation_rate).nonzero()[0].tolist()
         rates[indices] = 0
         return [
             each for index in indices if index in self.frozen_edges for each in self.edges[index].neighbours
         ]
+
+    # Totals
+
+    def count_conflicts(self) -> Costs | int:
+        """Return, by lane, the violated edges. A frozen one counts twice, as its other end counts none."""
+        if not self.lanes.has_work:
+            return 0
+        return sum(group.count_violations(self.lanes.values) for group in self.lanes.groups)
+
+    def compute_weight(self) -> float:
+        """Return how much the shared weights of the edges with members have grown in all."""
+        return self._member_edges.sum_excess_weights()
+
+    def find_retunings(self) -> Flags | bool:
+        initial = self.lanes.rules.initial
+        return initial is not None and self.lanes.values != initial

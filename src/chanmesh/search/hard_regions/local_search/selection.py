@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from chanmesh.search.hard_regions.local_search.lanes import Indices
+from chanmesh.search.hard_regions.local_search.arrays import Indices
 from chanmesh.search.options import LaneOptions
 
 
@@ -38,16 +38,19 @@ def find_best_lane(costs: bytes, retunings: bytes) -> tuple[bytes, int]:
 def select_lanes(costs: bytes, retunings: bytes, lane_count: int, options: LaneOptions) -> bytes:
     """Return the sources of `lane_count` lanes, among which copies of the best lanes replace the worst.
 
-    The imported lanes descend only from each other, so that they have time to repair their boundary.
+    A lane that is not replaced keeps its index. The imported lanes descend only from each other, so that they
+    have time to repair their boundary.
     """
     scores = decode_integers(costs) + options.retuning_selection_cost * decode_integers(retunings)
 
     def select_sources(candidate_count: int, count: int) -> Indices:
-        order = np.argsort(scores[:candidate_count], kind="stable")
-        return np.resize(order[: len(order) - int(len(order) * options.replaced_fraction)], count)
+        order, sources = np.argsort(scores[:candidate_count], kind="stable"), np.arange(candidate_count)
+        replaced_count = int(candidate_count * options.replaced_fraction)
+        worst, best = order[::-1][:replaced_count], order[:replaced_count]
+        sources[worst] = np.where(scores.take(best) < scores.take(worst), best, worst)
+        return np.resize(sources, count)
 
     imported_count = count_imported_lanes(lane_count)
-    imported = select_sources(count_imported_lanes(len(scores)), imported_count)
-    return encode_integers(
-        np.concatenate((imported, select_sources(len(scores), lane_count - imported_count)))
-    )
+    sources = select_sources(len(scores), lane_count)
+    sources[:imported_count] = select_sources(count_imported_lanes(len(scores)), imported_count)
+    return encode_integers(sources)

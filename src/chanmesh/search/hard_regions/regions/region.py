@@ -148,7 +148,7 @@ class Region:
                 receivers[arc.cell][peer] = None
             if not arcs:
                 self._set_link(peer, None)
-        self.lanes.receivers = receivers
+        self.lanes.set_receivers(receivers)
         links = self._wave.links.items()
         self.spaces.set_members(
             receivers, {(peer.name, name) for peer, probe in links for name in probe.cells}
@@ -202,7 +202,7 @@ class Region:
         return own_cells
 
     def send_probes(self) -> None:
-        """Send the probes that are due, and the values that new neighbours lack."""
+        """Send the probes that are due, and the values that neighbours lack."""
         if self._has_new_links:
             self._update_links()
         wave = self._wave
@@ -210,8 +210,7 @@ class Region:
             if peer in wave.links:
                 self._unsent.setdefault(peer, [])
                 self.spaces.announce_members(peer)
-                for cell, receivers in self.lanes.receivers.items():
-                    self.lanes.send_values(cell, [peer] if peer in receivers else ())
+                self.lanes.resend_values(peer)
         for peer, invited in self._unsent.items():
             if peer not in self._scope.offline_peers:
                 probe = Probe(
@@ -219,6 +218,7 @@ class Region:
                 )
                 self._scope.outbox.send_item(peer, ("probe", wave.plan.region), probe)
         self._unsent, self._new_peers = {}, {}
+        self.lanes.send_values()
 
     def _list_member_names(self, peer: Peer) -> tuple[str, ...]:
         if peer not in self._member_names:

@@ -90,8 +90,11 @@ class RegionTable:
         """Join the regions that have invited this agent, and run the ticks that are due."""
         for number in [number for number in self._inboxes if number not in self.regions]:
             self._apply_items(number, now)
-        for number, region in list(self.regions.items()):
-            if region.take_tick(now):
+        work = 0
+        # The ticks beyond one step's work stay due, and the oldest goes first in the next step.
+        for number, region in sorted(self.regions.items(), key=lambda entry: entry[1].request_tick(now)):
+            if work < MAX_STEP_WORK and region.take_tick(now):
+                work += region.lanes.estimate_tick_work()
                 self._apply_items(number, now)
                 if not region.is_over:
                     region.advance_wave(now)

@@ -1,0 +1,120 @@
+"""An agent's rules over three or more cells, in all lanes.
+
+Such a rule is expensive, so a cell evaluates it only in the lanes in which it moves, and in those in which
+the last move of another cell has violated it.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from chanmesh.model.rules import BaseRule
+from chanmesh.search.hard_regions.local_search.arrays import Costs, Flags, Indices
+from chanmesh.search.hard_regions.local_search.edges import LaneEdge
+from chanmesh.search.hard_regions.local_search.penalties import build_penalty_function
+from chanmesh.search.hard_regions.local_search.weights import (
+    Moves,
+    grow_edge_weights,
+    grow_tuple_weights,
+    scale_excess,
+    update_lane_weights,
+)
+from chanmesh.search.options import LaneOptions
+
+
+class JointRule:
+    """The state that the members of one rule share."""
+
+    def __init__(self, rule: BaseRule, lane_count: int) -> None:
+        self.rule = rule
+        self.channels = np.zeros((len(rule.cells), lane_count), np.int64)
+        """By position in the rule and lane."""
+        self.is_suspect = np.ones((len(rule.cells), lane_count), np.bool_)
+        """By position and lane. If it is false, that cell takes part in no violation there."""
+        self.lane_weights: Costs = np.ones(lane_count, np.float32)
+
+    def set_channels(self, position: int, channels: Indices | int) -> None:
+        self.is_suspect |= self.channels[position] != channels
+        self.channels[position] = channels
+
+    def resample(self, sources: Indices) -> None:
+        self.channels = self.channels.take(sources, axis=1)
+        self.is_suspect = self.is_suspect.take(sources, axis=1)
+        self.lane_weights = self.lane_weights.take(sources)
+
+
+class JointEdge:
+    """A `JointRule`, seen from one member."""
+
+    def __init__(
+        self, edge: LaneEdge, shared: JointRule, channels: Sequence[int], options: LaneOptions
+    ) -> None:
+        self.shared = shared
+        self.is_frozen = False
+        self.is_ignored = False
+        self.has_partner = False
+        """Whether another cell of the rule moves at the same time, which the penalties do not foresee."""
+        self.tuple_weights: Costs = np.ones(len(channels), np.float32)
+        """By channel index."""
+        self._edge_weight: Costs = np.ones(1, np.float32)
+        self._position = edge.position
+        self._others = np.delete(np.arange(len(edge.rule.cells)), edge.position)
+        self._channels = np.array(channels, np.int64)
+        self._compute_penalties = build_penalty_function(edge.rule, edge.position, self._channels)
+        self._options = options
+        self._penalties: Costs | Flags = np.zeros((0, 0), np.bool_)
+        """Of the lanes of the last `compute_costs`."""
+        self._is_violated = np.zeros(0, np.bool_)
+
+    def set_values(self, values: Indices, lanes: Indices | None = None) -> None:
+        """The cell has `values` in `lanes`, or in all, other than by `record_moves`."""
+        if lanes is None:
+            self.shared.set_channels(self._position, self._channels.take(values))
+        else:
+            self.shared.channels[self._position, lanes] = self._channels.take(values)
+            self.shared.is_suspect[:, lanes] = True
+
+    def scale_weights(self, factor: float) -> None:
+        scale_excess(self.tuple_weights, factor)
+        scale_excess(self._edge_weight, factor)
+
+    def _evaluate_lanes(self, lanes: Indices) -> Costs | Flags:
+        return self._compute_penalties(self.shared.channels.take(lanes, axis=1).take(self._others, axis=0))
+
+    def find_conflicts(self, values: Indices) -> Flags:
+        is_suspect: Flags = self.shared.is_suspect[self._position]
+        if len(lanes := is_suspect.nonzero()[0]):
+            is_suspect[lanes] = self._evaluate_lanes(lanes)[np.arange(len(lanes)), values.take(lanes)] > 0
+        return is_suspect.copy()
+
+    def count_violations(self, values: Indices) -> Costs:
+        return self.find_conflicts(values) * np.float32(1 + self.is_frozen)
+
+    def compute_costs(self, lanes: Indices) -> Costs:
+        self._penalties = self._evaluate_lanes(lanes)
+        costs: Costs = self._penalties * (self.tuple_weights * self._edge_weight)
+        costs *= self.shared.lane_weights.take(lanes)[:, None]
+        return costs
+
+    def record_moves(self, moves: Moves) -> Costs:
+        lanes, previous, chosen, moved = moves
+        shared, options, lane_count = self.shared, self._options, len(self.shared.lane_weights)
+        penalties = self._penalties[np.arange(len(lanes)), chosen]
+        is_violated = self._is_violated = penalties > 0
+        costs: Costs = penalties * (self.tuple_weights * self._edge_weight).take(chosen)
+        weights = shared.lane_weights.take(lanes)
+        update_lane_weights(weights, is_violated, options)
+        shared.lane_weights[lanes] = weights
+        shared.channels[self._position, lanes] = self._channels.take(chosen)
+        shared.is_suspect[:, lanes if self.has_partner else lanes[is_violated]] = True
+        left = previous.take(moved)
+        if len(values := np.concatenate((chosen[is_violated], left[self._penalties[moved, left] > 0]))):
+            counts = np.bincount(values, minlength=len(self._channels))
+            self.tuple_weights = grow_tuple_weights(self.tuple_weights, counts, lane_count, options)
+            self._edge_weight = grow_edge_weights(
+                self._edge_weight, counts.sum(keepdims=True), lane_count, options
+            )
+        return costs
+
+    def count_blockers(self, moves: Moves) -> Costs:
+        return self._is_violated.astype(np.float32)
