@@ -150,8 +150,9 @@ def test_solved_epoch_has_no_refutation_and_frees_the_logs():
     run = start_run(documents)
     wait_for_audit(run)
     run.cluster.agents["a"].save_document(apply_patch(documents[0], {"constraints": {"k": None}}))
-    assert run.scheduler.run_until(run.scheduler.now + 60, lambda: run.cluster.agents["a"].agent.in_force)
+    run.scheduler.run_until(run.scheduler.now + 60)
     assert run.read_results() and get_audit(run) is None
+    assert run.cluster.agents["a"].agent.in_force.revision == 2
     with pytest.raises(ConflictError, match="leaves out no refuted revision"):
         run.cluster.leader.leader.request_audit()
     for driver in run.cluster.agents.values():

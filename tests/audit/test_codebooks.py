@@ -29,11 +29,11 @@ def test_a_proof_fails_if_a_neighbour_misreads_codes(is_misread, is_compared, mo
     run = ScenarioRun(build_mycielski_graph(5), options)
     assert run.start_agents()
     leader = run.cluster.leader.leader
-    run.cluster.leader.request_solve(is_cold=True)
+    run.save_documents()
 
     def count_audits():
         return leader.counters["proof_count"], leader.counters["failed_audit_count"]
 
     assert run.scheduler.run_until(run.scheduler.now + 60, lambda: any(count_audits()))
-    expected = ((0, 1), []) if is_misread and is_compared else ((1, 0), ["unsatisfiable"])
-    assert (count_audits(), [each.verdict for each in leader.list_summaries()]) == expected
+    expected = ((0, 1), False) if is_misread and is_compared else ((1, 0), True)
+    assert (count_audits(), leader.has_contradiction) == expected

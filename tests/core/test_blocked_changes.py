@@ -185,7 +185,7 @@ def test_only_a_relaxed_attempt_is_aborted_by_a_vote_that_waits(monkeypatch):
     wrap_method(VoteBuilder, "cast_vote", add_waiting_for)(monkeypatch)
     cooperative.cluster.leader.request_solve(is_cold=True)
     cooperative.run_for(5)
-    assert [each.kind for each in cooperative.get_leader_status().history] == ["cold", "cold"]
+    assert [each.kind for each in cooperative.get_leader_status().history] == ["change", "cold"]
 
 
 def test_clock_jump_during_a_relaxed_attempt_delays_the_next_by_at_most_five_minutes():

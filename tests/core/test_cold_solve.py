@@ -11,18 +11,35 @@ from tests.support.cold_solves import NAMES, crash_agent, create_ring, run_cold_
 from tests.support.cooperative import LEADER, Cooperative, create_document
 
 
-@pytest.mark.parametrize("downtime_s", [0.5, 3, 10])
-@pytest.mark.parametrize("duration_s", [5, 20])
-@pytest.mark.parametrize("is_solved", [True, False], ids=["later", "first"])
-@pytest.mark.slow
-def test_different_member_restarts_every_second(monkeypatch, is_solved, duration_s, downtime_s):
-    cooperative = create_ring(monkeypatch, duration_s, is_solved)
-    faults = [
+def list_restarts(cooperative, downtime_s):
+    return [
         (index + 0.1, partial(crash_agent, cooperative, NAMES[7 * index % len(NAMES)], downtime_s))
         for index in range(len(NAMES))
     ]
-    run_cold_solve(cooperative, 2 * duration_s, faults)
+
+
+@pytest.mark.parametrize("downtime_s", [0.5, 3, 10])
+@pytest.mark.parametrize("duration_s", [5, 20])
+@pytest.mark.slow
+def test_different_member_restarts_every_second(monkeypatch, duration_s, downtime_s):
+    cooperative = create_ring(monkeypatch, duration_s)
+    run_cold_solve(cooperative, 2 * duration_s, list_restarts(cooperative, downtime_s))
     assert cooperative.read_statuses() == {"solved"}
+
+
+@pytest.mark.parametrize("downtime_s", [0.5, 3, 10])
+@pytest.mark.parametrize("duration_s", [5, 20])
+@pytest.mark.slow
+def test_different_joiner_restarts_every_second(monkeypatch, duration_s, downtime_s):
+    cooperative = create_ring(monkeypatch, duration_s, is_solved=False)
+    cooperative.start_batch()
+    for delay_s, apply_fault in list_restarts(cooperative, downtime_s):
+        cooperative.cluster.scheduler.call_later(delay_s, apply_fault)
+    assert cooperative.run_until(lambda: cooperative.history.epochs, 2 * duration_s)
+    cooperative.run_for(len(NAMES) + 30)
+    assert cooperative.read_statuses() == {"solved"}
+    assert not cooperative.sum_counters()["rejoin_count"]
+    cooperative.check_promises()
 
 
 def test_members_that_were_offline_at_the_start_return(monkeypatch):
@@ -108,9 +125,21 @@ def test_lock_withdraws_the_vote_from_before_a_restart():
     assert {each.committed["a"]["x"] for each in cooperative.history.epochs if "a" in each.committed} == {1}
 
 
-@pytest.mark.parametrize("is_solved", [True, False], ids=["later", "first"])
-def test_member_is_revoked_just_before_the_leader_fails(monkeypatch, is_solved):
-    cooperative = create_ring(monkeypatch, 0, is_solved)
+def test_joiner_is_revoked_just_before_the_leader_fails(monkeypatch):
+    cooperative = create_ring(monkeypatch, is_solved=False)
+    cooperative.hold_messages("m05", "m06", Frame)
+    cooperative.start_batch()
+    cooperative.run_for(1)
+    cooperative.cluster.remove_agent("m05")
+    cooperative.run_for(0.01)
+    cooperative.replace_leader()
+    assert cooperative.wait_for_commit("m06", 45)
+    assert cooperative.history.epochs[-1].in_force.keys() == cooperative.agents.keys()
+    cooperative.check_promises()
+
+
+def test_member_is_revoked_just_before_the_leader_fails(monkeypatch):
+    cooperative = create_ring(monkeypatch)
     cooperative.hold_messages("m05", "m06", Frame)
     faults = [(1, partial(cooperative.cluster.remove_agent, "m05")), (1.01, cooperative.replace_leader)]
     run_cold_solve(cooperative, 45, faults)

@@ -25,7 +25,7 @@ def start_lanes():
         for index, name in enumerate(NAMES)
     ]
     cooperative = Cooperative(*documents, agent_options=AgentOptions(search=LANES), is_solved=False)
-    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.start_batch()
     assert cooperative.run_until(lambda: cooperative.agents["op0"].agent.counters["datagram_count"] > 50, 60)
     return cooperative
 

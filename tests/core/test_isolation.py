@@ -106,7 +106,7 @@ def test_cold_solve_does_not_search_a_hard_change(is_retracted):
         cooperative.patch_document("a", RETRACTION)
     cooperative.run_for(5)
     status = cooperative.get_leader_status()
-    assert [summary.kind for summary in status.history].count("cold") == 2
+    assert [summary.kind for summary in status.history].count("cold") == 1
     assert len(status.attempts) == cooperative.agents["a"].agent.is_in_attempt == (not is_retracted)
     cooperative.check_promises()
 

@@ -171,10 +171,10 @@ def test_core_of_a_restarted_participant_does_not_replace_the_audited_one(monkey
     assert cooperative.read_latest("a").assignment == {"x": 2}
 
 
-def test_refuted_first_solve_refutes_only_a_member_that_fails_alone():
+def test_refuted_batch_refutes_only_a_member_that_fails_alone():
     documents = create_document("a", [1], differs_from="b"), create_document("b", [1], "a")
     cooperative = Cooperative(*documents, create_document("c", [1]))
-    assert cooperative.get_leader_status().history[0].verdict == "unsatisfiable"
+    assert cooperative.get_leader_status().has_contradiction
     assert {"".join(epoch.refuted) for epoch in cooperative.history.epochs} in ({"", "a"}, {"", "b"})
     assert cooperative.read_latest("c").status == "solved"
     cooperative.check_promises()

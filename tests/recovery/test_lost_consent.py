@@ -243,7 +243,7 @@ def test_store_from_before_the_first_epoch_undoes_no_decision(store_fault, regis
     document = FLEXIBLE_DOCUMENT | {"accepted": {} if is_granted else ACCEPTED}
     cooperative = Cooperative(document, create_document("b", [1], differs_from="a"), is_solved=False)
     backup = cooperative.take_backup("a")
-    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.start_batch()
     cooperative.run_for(10)
     commit_patch(cooperative, "a", (GRANTS if is_granted else WITHDRAWALS)["accepted"])
     damage_store(cooperative, "a", store_fault, backup)

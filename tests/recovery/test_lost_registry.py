@@ -411,7 +411,7 @@ def create_unsolved_pair():
 
 
 def run_first_solve(cooperative):
-    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.start_batch()
     cooperative.run_for(10)
 
 

@@ -240,7 +240,7 @@ def test_save_from_before_the_first_epoch_reveals_a_lost_disk_to_the_next_leader
     cooperative.lose_disk("a")
     cooperative.replace_leader()
     cooperative.start_agent("a")
-    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.start_batch()
     cooperative.run_for(60)
     assert cooperative.is_frozen("a")
     cooperative.confirm_document("a")

@@ -13,7 +13,8 @@ from chanmesh.search.counting import responder
 from chanmesh.search.keyring import Keyring
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions
 from chanmesh.search.outbox import Outbox
-from tests.support.cooperative import Cooperative
+from chanmesh.wire.control import Presence
+from tests.support.cooperative import Cooperative, create_document
 from tests.support.overfull_instances import OVERFULL_BUILDERS, build_raster, build_separation, relax_instance
 from tests.support.protocol_exercise import EAGER_SEARCH, create_documents, exercise_protocol
 from tests.support.radios import RadioCooperative, create_cell_document
@@ -94,6 +95,15 @@ def swap_channels_on_the_air():
     cooperative.run_for(1)
 
 
+def refuse_a_batch():
+    """The presence of b says that it is joining, but it has saved nothing."""
+    cooperative = Cooperative(create_document("a", [scale_channel(1)], "b"), is_solved=False)
+    cooperative.cluster.add_agent("b")
+    cooperative.misreport_presence("a", "b", Presence.JOINING)
+    cooperative.start_batch()
+    assert cooperative.wait_for_commit("a", 3)
+
+
 def list_unrecorded(audit, cooperative):
     """Return the (owner, cell, receiver) whose owner counts fewer channels than the receiver was sent."""
     records = {operator: driver.agent.get_disclosure() for operator, driver in cooperative.agents.items()}
@@ -118,8 +128,9 @@ def test_every_message_names_only_held_values_and_nothing_of_a_rule(audit):
     search = SearchOptions(has_counting=False, scheduler=diverging)
     clique = msgspec.to_builtins(build_clique(list("abcdef"), 5))
     cooperative = Cooperative(*clique, agent_options=AgentOptions(search=search), is_solved=False)
-    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.start_batch()
     cooperative.run_for(10)
+    refuse_a_batch()
     swap_channels_on_the_air()
     assert audit.leaks == []
     expected = {"SealedEnd", "interval literal", "translated blocks"} | {

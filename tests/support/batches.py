@@ -34,7 +34,9 @@ def create_country(towns="", later_names=()):
 
 
 def start_first_night(documents):
-    return Cooperative(*documents, is_solved=False)
+    cooperative = Cooperative(*documents, is_solved=False)
+    cooperative.cluster.scheduler.call_later(0.01, cooperative.start_batch)
+    return cooperative
 
 
 def get_result(cooperative, operator):

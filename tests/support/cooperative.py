@@ -1,6 +1,7 @@
 """A small simulated cooperative for scripted races. A test holds back the messages that it names."""
 
 from collections import Counter
+from math import inf
 from random import Random
 
 from msgspec.structs import replace
@@ -79,14 +80,14 @@ class ScriptedNetwork:
 
 
 class Cooperative:
-    """Starts with `documents` saved, and with `is_solved` also solved together in epoch 1."""
+    """Starts with `documents` saved and waiting in a batch, or with `is_solved` solved in epoch 1."""
 
     def __init__(self, *documents, agent_options=DEFAULT_AGENT_OPTIONS, is_solved=True):
         scheduler = Scheduler()
         self.network = ScriptedNetwork(scheduler)
         self.recorder = Recorder(scheduler)
         self.history = self.recorder.history
-        leader_options = LeaderOptions(min_batch_count=len(documents) or 1)
+        leader_options = LeaderOptions(min_batch_count=1, min_batch_delay_s=inf)
         options = (Timing(), agent_options, leader_options)
         self.cluster = Cluster(scheduler, Random(0), self.network, *options, self.recorder)
         self.agents = self.cluster.agents
@@ -95,12 +96,19 @@ class Cooperative:
         self.documents = {}
         for document in documents:
             self.add_member(document)
+        self._first_options = leader_options
+        self.run_for(1)
         if is_solved:
-            self.run_for(11)
+            self.start_batch()
+            self.run_for(10)
             history = self.get_leader_status().history
             assert [each.epoch for each in history] == [1] or self.cluster.leader.leader.has_contradiction
-            # The running leader has these options, and later members join as they do in production.
-            object.__setattr__(leader_options, "min_batch_count", DEFAULT_LEADER_OPTIONS.min_batch_count)
+
+    def start_batch(self):
+        """Give the running leader the default options, with which later members join as in production."""
+        for name in ("min_batch_count", "min_batch_delay_s"):
+            object.__setattr__(self._first_options, name, getattr(DEFAULT_LEADER_OPTIONS, name))
+        self.cluster.leader.request_step()
 
     def run_for(self, duration_s):
         self.cluster.scheduler.run_until(self.cluster.scheduler.now + duration_s)

@@ -63,7 +63,7 @@ CONTENTS = {
         Content.LITERALS: "Nogood",
         Content.METADATA: """
             AttemptId Datagram Declaration EndOrigin LinkHandshake
-            NonceMessage Ping TraceReply TraceRequest UsedConstraint
+            BatchNotice NonceMessage Ping Refusal TraceReply TraceRequest UsedConstraint
             Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
             ClaimAck ClaimRequest CycleAnswer CycleProbe CycleWave

@@ -62,7 +62,7 @@ class DisclosureDecoder(Observer):
         for key, data in output.writes.items():
             if data and key.startswith("link/"):
                 peer, link = key.removeprefix("link/"), msgpack.decode(data, type=Link)
-                self._declarations[peer][driver.operator] = link.peer.declaration
+                self._add_declaration(peer, driver.operator, link.peer.declaration)
                 self._add_values(peer, driver.operator, map_values(link.peer))
 
     def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
@@ -76,7 +76,7 @@ class DisclosureDecoder(Observer):
         if not isinstance(message, Frame):
             return
         if message.handshake is not None and message.handshake.declaration is not None:
-            self._declarations[sender][receiver] = message.handshake.declaration
+            self._add_declaration(sender, receiver, message.handshake.declaration)
             for tag, nogood in self._unopened.pop(receiver, ()):
                 self._decode_nogood(receiver, tag, nogood)
         self._add_values(sender, receiver, message.values or {})
@@ -87,6 +87,11 @@ class DisclosureDecoder(Observer):
                 self._decode_values(sender, receiver, message.attempt.tag, item)
             elif hasattr(item, "channels") and hasattr(item, "cell"):
                 self._add_channels((sender, item.cell, receiver), item.channels, type(item).__name__)
+
+    def _add_declaration(self, sender: str, receiver: str, declaration: Declaration) -> None:
+        """A deferred link has an end without cells, while the search of a batch still has the earlier one."""
+        if declaration.cells or receiver not in self._declarations[sender]:
+            self._declarations[sender][receiver] = declaration
 
     def _add_values(self, owner: str, receiver: str, values: Mapping[str, int]) -> None:
         for cell, channel in values.items():

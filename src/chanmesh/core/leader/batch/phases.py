@@ -14,8 +14,6 @@ from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
-MIN_IDLE_S = 0.1
-"""A batch that every connected joiner is in still waits this long, for those that are connecting."""
 STALL_S_PER_MEMBER = 0.000_075
 """Among more members, the slowest one is later."""
 PROGRESS_FRACTION = 0.005
@@ -180,9 +178,10 @@ class Batch:
                 self._repeat_search(now)
 
     def _collect_members(self, has_expected_joiners: bool, may_start: bool, now: float) -> None:
-        idle_s = self._options.batch_idle_timeout_s if has_expected_joiners else MIN_IDLE_S
-        due_at = min(self._progress_at + idle_s, self._created_at + self._options.max_batch_delay_s)
-        if may_start and now >= due_at:
+        options = self._options
+        idle_s = options.batch_idle_timeout_s if has_expected_joiners else options.min_batch_delay_s
+        due_at = min(self._progress_at + idle_s, self._created_at + options.max_batch_delay_s)
+        if may_start and now >= max(due_at, self._created_at + options.min_batch_delay_s):
             self._counters["batch_count"] += 1
             self._counters["batch_member_count"] += len(self.members)
             self.advance_phase(BatchPhase.SEARCHING, now)
