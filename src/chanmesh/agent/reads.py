@@ -20,8 +20,11 @@ LATER_REVISION_TIMEOUT_S = 1.0
 """Once the requested revision is covered, a poll waits this long for the verdict of a later one."""
 
 
-async def establish_read(runner: AgentRunner, timeout_s: float | None = None) -> Agent:
-    """Return the core once it has applied every epoch that was decided before this call."""
+async def establish_read(runner: AgentRunner, timeout_s: float | None = None, awaits_verdict: bool = False) -> Agent:
+    """Return the core once it has applied every epoch that was decided before this call.
+
+    With `awaits_verdict`, that may take as long as the verdict on the saved revision.
+    """
     timeout_s = timeout_s or READ_TIMEOUT_S
     core, ticket = None, 0
     try:
@@ -29,7 +32,7 @@ async def establish_read(runner: AgentRunner, timeout_s: float | None = None) ->
             while True:
                 if runner.core is None or runner.core is not core:
                     core = await runner.wait_for_core()
-                    ticket = core.request_read()
+                    ticket = core.session.request_verdict_read() if awaits_verdict else core.request_read()
                     runner.request_step()
                 if core.completed_read >= ticket:
                     return core
@@ -114,7 +117,9 @@ async def _find_result(
     # The leader pushes a revision's verdict anyway. Only the wait for an unrelated epoch has to follow them.
     is_verdict_enough = revision is not None and minimum_revision > 0
     if after is None or (is_verdict_enough and after < max(runner.get_core().applied_epoch, 1)):
-        return await _poll_result(runner, find_result, is_covered, timeout_s or POLL_TIMEOUT_S)
+        timeout_s = timeout_s or POLL_TIMEOUT_S
+        awaits_verdict = is_verdict_enough and timeout_s >= READ_TIMEOUT_S
+        return await _poll_result(runner, find_result, is_covered, timeout_s, awaits_verdict)
     runner.change_follower_count(1)
     try:
         return await _poll_result(runner, find_result, is_covered, timeout_s or POLL_TIMEOUT_S)
@@ -127,10 +132,11 @@ async def _poll_result(
     find_result: Callable[[Agent], Result | None],
     is_covered: Callable[[Agent], bool],
     timeout_s: float,
+    awaits_verdict: bool = False,
 ) -> Result:
     loop = asyncio.get_running_loop()
     deadline = loop.time() + timeout_s
-    core = await establish_read(runner, max(timeout_s, MIN_POLL_READ_TIMEOUT_S))
+    core = await establish_read(runner, max(timeout_s, MIN_POLL_READ_TIMEOUT_S), awaits_verdict)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout_at(deadline) as timeout:
             while True:
