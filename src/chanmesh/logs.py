@@ -7,6 +7,7 @@ no field holds a cell, channel or rule.
 import json
 import logging
 import queue
+import signal
 import sys
 import traceback
 from datetime import UTC, datetime
@@ -55,7 +56,10 @@ class BackgroundHandler(QueueHandler):
     def __init__(self, stream: TextIO) -> None:
         super().__init__(queue.SimpleQueue())
         self._listener: QueueListener | None = QueueListener(self.queue, logging.StreamHandler(stream))
+        # The thread inherits the mask, and must take no signal that another thread waits for.
+        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         self._listener.start()
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
 
     def enqueue(self, record: logging.LogRecord) -> None:
         assert isinstance(self.queue, queue.SimpleQueue)

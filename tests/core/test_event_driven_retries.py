@@ -1,8 +1,16 @@
 """A change continues when the cause of its delay ends, and waits for no timer afterwards."""
 
-from chanmesh.wire.control import Presence
+from chanmesh.wire.control import Presence, Sync
 from chanmesh.wire.peer import Frame, Ping
-from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation, create_star
+from tests.support.cooperative import (
+    DELAY_S,
+    LEADER,
+    Cooperative,
+    create_document,
+    create_pair,
+    create_separation,
+    create_star,
+)
 
 PROMPT_S = 0.5
 """Below every timeout and backoff, and above the few message delays of a retry."""
@@ -118,4 +126,30 @@ def test_member_whose_votes_take_almost_the_disk_timeout_commits_beside_a_busy_n
         cooperative.set_channels("b", [11 + index % 9])
         cooperative.run_for(2)
     assert cooperative.wait_for_commit("a", 0)
+    cooperative.check_promises()
+
+
+def test_saves_behind_a_running_attempt_and_their_waits_share_the_sync_of_the_next_attempt():
+    cooperative = create_pair()
+    driver, hold = cooperative.agents["a"], cooperative.hold_messages(LEADER, "a")
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(0.05)
+    sync_count = len(cooperative.list_messages(Sync))
+    for channel in range(4, 9):
+        cooperative.set_channels("a", [channel])
+        ticket = driver.agent.session.request_verdict_read()
+        cooperative.run_for(0.05)
+    assert len(cooperative.list_messages(Sync)) == sync_count
+    hold.release()
+    assert cooperative.wait_for_commit("a", 5 * DELAY_S)
+    assert driver.agent.completed_read >= ticket
+    cooperative.check_promises()
+
+
+def test_change_that_shares_a_cell_with_a_new_neighbour_takes_four_message_delays():
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [2]))
+    cooperative.network.delays_s = dict.fromkeys(("a", "b", LEADER), 0.1)
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["b"]}}})
+    assert cooperative.wait_for_commit("a", 0.45)
+    assert "b" in cooperative.agents["a"].agent.links
     cooperative.check_promises()

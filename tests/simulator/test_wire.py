@@ -13,7 +13,7 @@ from chanmesh.search.counting import responder
 from chanmesh.search.keyring import Keyring
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions
 from chanmesh.search.outbox import Outbox
-from tests.support.cooperative import Cooperative
+from tests.support.cooperative import Cooperative, create_star
 from tests.support.overfull_instances import OVERFULL_BUILDERS, build_raster, build_separation, relax_instance
 from tests.support.protocol_exercise import EAGER_SEARCH, create_documents, exercise_protocol
 from tests.support.radios import RadioCooperative, create_cell_document
@@ -121,6 +121,10 @@ def test_every_message_names_only_held_values_and_nothing_of_a_rule(audit):
     cooperative.cluster.leader.request_solve(is_cold=True)
     cooperative.run_for(10)
     swap_channels_on_the_air()
+    cooperative = create_star()
+    cooperative.agents["h"].pause()  # Its timeout causes a ping.
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(6)
     assert audit.leaks == []
     expected = {"SealedEnd", "interval literal", "translated blocks"} | {
         name

@@ -20,7 +20,9 @@ LATER_REVISION_TIMEOUT_S = 1.0
 """Once the requested revision is covered, a poll waits this long for the verdict of a later one."""
 
 
-async def establish_read(runner: AgentRunner, timeout_s: float | None = None, awaits_verdict: bool = False) -> Agent:
+async def establish_read(
+    runner: AgentRunner, timeout_s: float | None = None, awaits_verdict: bool = False
+) -> Agent:
     """Return the core once it has applied every epoch that was decided before this call.
 
     With `awaits_verdict`, that may take as long as the verdict on the saved revision.

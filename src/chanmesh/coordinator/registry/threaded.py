@@ -10,8 +10,6 @@ import time
 from collections.abc import Callable, Coroutine, Mapping
 from typing import TypeVar
 
-import uvloop
-
 from chanmesh.coordinator.registry.interface import Lease, Registry, RegistryError
 
 T = TypeVar("T")
@@ -22,7 +20,8 @@ MAX_STALL_S = 20.0
 
 class RegistryThread:
     def __init__(self) -> None:
-        self._loop = uvloop.new_event_loop()
+        # uvloop logs a traceback if a TLS request is cancelled while its reply arrives, as hedges are.
+        self._loop = asyncio.SelectorEventLoop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="registry", daemon=True)
         self._thread.start()
 
