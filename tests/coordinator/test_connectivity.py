@@ -78,7 +78,7 @@ async def test_neighbours_without_inbound_ports_solve_through_different_replicas
             await services[-1].replace_document(create_document(name, neighbour))
         _, channels = await wait_for_solution(services)
         assert channels[0] != channels[1]
-        assert host.get_connectivity("b").relayed["a"] in cooperative.addresses
+        assert host.services["b"].get_status().connectivity.relayed["a"] in cooperative.addresses
 
 
 @run_async

@@ -63,6 +63,24 @@ def test_paced_stream_sends_a_burst_and_then_only_the_newest_value():
     assert stream.take_frame(10.7)[2] == {"value": 7}
 
 
+def test_windows_of_all_peers_hold_about_a_second_of_frames():
+    meter = LoadMeter(max_frame_rate=4000)
+    assert [meter.compute_window(count) for count in (0, 250, 1000, 10_000)] == [16, 16, 4, 2]
+
+
+def test_sender_stops_at_the_granted_window_and_the_receiver_acknowledges_it_at_once():
+    sender, receiver = ReliableStream(), ReliableStream(granted_window=2)
+    attempt = AttemptId(1, 1, AttemptKind.CHANGE)
+    sender.accept(Frame(attempt, 1, 1, 0, 0, 0, (), None, None, [], window=2), 1, 10)
+    assert [offer_value(sender, value, now=10) for value in (1, 2, 3, 4)] == [1, 2, None, None]
+    for sequence in (1, 2):
+        assert not receiver.is_frame_due
+        receiver.accept(Frame(attempt, 1, 1, sequence - 1, sequence, 0, (), None, None, []), 1, 10)
+    assert receiver.is_frame_due
+    sender.accept(Frame(attempt, 1, 1, 0, 0, receiver.received, (), None, None, [], window=2), 1, 10)
+    assert sender.take_frame(10)[2] == {"value": 4}
+
+
 def test_stream_to_an_overdue_peer_only_coalesces_until_it_acknowledges():
     sender, receiver, attempt = ReliableStream(), ReliableStream(), AttemptId(1, 1, AttemptKind.CHANGE)
     assert offer_value(sender, 1, now=10) == 1

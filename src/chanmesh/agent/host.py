@@ -86,7 +86,8 @@ class Host:
         return self._control.policy
 
     def get_connectivity(self, operator: str) -> Connectivity:
-        return Connectivity(*self._control.get_state(operator), *self._mesh.describe_paths(operator))
+        """It lacks the paths to the neighbours, which take time in proportion to their number."""
+        return Connectivity(*self._control.get_state(operator))
 
     def get_metrics(self) -> dict[str, float]:
         """Return totals over the process. Names that end in `_count` or `_seconds` are counters."""
@@ -250,7 +251,12 @@ class Host:
                 with contextlib.suppress(ChanmeshError):  # The coordinator replaces a damaged copy.
                     runner.set_band_plan(read_versioned_plan(entry.directory))
                 self.services[entry.operator] = AgentService(
-                    runner, token, entry.directory, partial(self.get_connectivity, entry.operator), mirror
+                    runner,
+                    token,
+                    entry.directory,
+                    partial(self.get_connectivity, entry.operator),
+                    partial(self._mesh.describe_paths, entry.operator),
+                    mirror,
                 )
         if errors:
             raise errors[0]

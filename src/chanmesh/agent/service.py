@@ -84,6 +84,7 @@ class AgentService:
         token: str,
         directory: Path,
         get_connectivity: Callable[[], Connectivity],
+        describe_paths: Callable[[], tuple[dict[str, str], dict[str, str]]],
         mirror: Mirror | None = None,
     ) -> None:
         self.operator = runner.operator
@@ -92,6 +93,7 @@ class AgentService:
         self._runner = runner
         self._directory = directory
         self._get_connectivity = get_connectivity
+        self._describe_paths = describe_paths
         self._mirror = mirror
         self._writer = DocumentWriter(runner, mirror, get_connectivity)
         self._local_what_if_lock = asyncio.Lock()
@@ -141,7 +143,8 @@ class AgentService:
             protections.describe_pending_locks(core),
             protections.describe_pending_acceptances(core),
         )
-        connectivity = self._get_connectivity()
+        relayed, unreachable = self._describe_paths()
+        connectivity = replace(self._get_connectivity(), relayed=relayed, unreachable=unreachable)
         # After a lost registry, the protocol has to take a mistyped name for that of an offline member.
         neighbours = {
             name: "absent" if connectivity.unreachable.get(name) == UNKNOWN_NAME_REASON else presence

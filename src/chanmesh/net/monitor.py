@@ -17,8 +17,9 @@ from typing import ClassVar, Protocol
 logger = logging.getLogger(__name__)
 
 _TICK_TOLERANCE_S = 0.05
-_FLUSH_SLICE_S = 0.003
-_READ_SLICE_S = 0.003
+_MIN_IO_SLICE_S = 0.003
+_MAX_IO_SLICE_S = 0.02
+"""Writes and reads each get half of the time for which their slice has waited, within these bounds."""
 _HANDSHAKE_SLICE_S = 0.01
 _MAX_IMMEDIATE_READ_COUNT = 64
 """Peer connections whose input is processed at once in one event loop iteration."""
@@ -54,7 +55,7 @@ class ConnectionMonitor:
         self._reads: deque[Monitored] = deque()
         self._immediate_read_count = 0
         self._is_slice_scheduled = False
-        self._ticked_at = loop.time()
+        self._ticked_at = self._scheduled_at = loop.time()
         self._timer = loop.call_later(1, self._check_connections)
 
     @classmethod
@@ -93,15 +94,19 @@ class ConnectionMonitor:
 
     def _schedule_slice(self) -> None:
         if not self._is_slice_scheduled:
-            self._is_slice_scheduled = True
+            self._is_slice_scheduled, self._scheduled_at = True, time.monotonic()
             self._loop.call_soon(self._run_slice)
 
     def _run_slice(self) -> None:
-        self._run_queue(self._flushes, _flush, time.monotonic() + _FLUSH_SLICE_S)
-        self._run_queue(self._reads, _resume_input, time.monotonic() + _READ_SLICE_S)
-        deadline = time.monotonic() + _HANDSHAKE_SLICE_S
-        self._run_queue(self._handshakes, _resume_input, deadline)
-        self._run_queue(self._new_handshakes, _resume_input, deadline)
+        now = time.monotonic()
+        slice_s = min(max((now - self._scheduled_at) / 2, _MIN_IO_SLICE_S), _MAX_IO_SLICE_S)
+        self._run_queue(self._flushes, _flush, now + slice_s)
+        if self._reads:
+            self._run_queue(self._reads, _resume_input, time.monotonic() + slice_s)
+        if self._handshakes or self._new_handshakes:
+            deadline = time.monotonic() + _HANDSHAKE_SLICE_S
+            self._run_queue(self._handshakes, _resume_input, deadline)
+            self._run_queue(self._new_handshakes, _resume_input, deadline)
         self._is_slice_scheduled = False
         self._immediate_read_count = 0
         if self._flushes or self._reads or self._handshakes or self._new_handshakes:

@@ -11,6 +11,7 @@ from chanmesh.wire.fields import Channel, Codebook, Counter, NogoodId, OperatorN
 from chanmesh.wire.search import DatagramItem, Nogood, SearchItem
 
 MAX_YIELD_COUNT = 32
+MAX_WINDOW_FRAMES = 16
 DIGEST_MODULUS = 1 << 128
 """Cancelling digests are summed modulo this number."""
 Digest = Annotated[bytes, Meta(max_length=16)]
@@ -105,6 +106,8 @@ class Frame(Struct, array_like=True, tag=0, gc=False):
     """The least interval between the receiver's frames that the overloaded sender asks for."""
     gap_end: Counter = 0
     """The highest `sequence` that the sender has discarded. Above `ack`, it asks for a retransmission."""
+    window: Annotated[int, Meta(ge=1, le=MAX_WINDOW_FRAMES)] = MAX_WINDOW_FRAMES
+    """How many unacknowledged frames the receiver may have under way to the sender."""
 
 
 class Datagram(Struct, frozen=True, array_like=True, tag=6, gc=False):

@@ -190,6 +190,7 @@ class Exchange:
         frames: list[tuple[str, PeerMessage]] = []
         paced: dict[str, float] = {}
         overlay, pace_ms = self._overlay, self._context.load.pace_ms
+        window = self._context.load.compute_window(max(len(self.sessions), len(self.outgoing)))
         for peer in self.outgoing:
             link, session = overlay.links[peer], self.sessions.get(peer)
             if peer in overlay.fixed or (session is None and not self._needs_session(peer, link)):
@@ -206,8 +207,8 @@ class Exchange:
             items = [item for key, item in payload.items() if key not in _LINK_KEYS]
             numbers = (self._incarnation, session.peer_incarnation, base, sequence, session.received)
             content = (priority, handshake, values, items)
-            frames.append((peer, Frame(self._attempt, *numbers, *content, pace_ms, session.gap_end)))
-            session.is_paced = pace_ms > 0
+            frames.append((peer, Frame(self._attempt, *numbers, *content, pace_ms, session.gap_end, window)))
+            session.is_paced, session.granted_window = pace_ms > 0, window
         self.outgoing = dict.fromkeys(paced)
         self.wake_at = min(paced.values()) if paced else inf
         return frames

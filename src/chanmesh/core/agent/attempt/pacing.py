@@ -1,8 +1,9 @@
 """Backpressure from an agent that many peers keep sending to.
 
-A window per link cannot protect a hub: its backlog would be the window times the degree. So an overloaded
-agent tells its peers the least interval between their frames. Their values coalesce meanwhile, and its view
-is stale by about that interval (journal/decisions/transport.md).
+A hub's backlog can reach the window times the number of its peers, so it grants each a smaller window. That
+alone would keep its CPU saturated. So an overloaded agent also tells its peers the least interval between
+their frames. Their values coalesce meanwhile, and its view is stale by about that interval
+(journal/decisions/hub-overload.md).
 """
 
 from collections.abc import Callable
@@ -10,7 +11,11 @@ from sys import maxsize
 
 from msgspec import Struct
 
+from chanmesh.wire.peer import MAX_WINDOW_FRAMES
+
 MAX_PACE_MS = 10_000
+MIN_WINDOW_FRAMES = 2
+"""A window of 1 would need an acknowledgement for every frame."""
 
 
 class LoadMeter(Struct, gc=False):
@@ -34,6 +39,10 @@ class LoadMeter(Struct, gc=False):
     _started_at: float = 0.0
     _peers: set[str] = set()
     _previous_peers: set[str] = set()
+
+    def compute_window(self, peer_count: int) -> int:
+        """Return the window with which `peer_count` peers have about a second's frames under way."""
+        return max(MIN_WINDOW_FRAMES, min(self.max_frame_rate // max(peer_count, 1), MAX_WINDOW_FRAMES))
 
     def record_frame(self, peer: str, now: float) -> None:
         if now - self._started_at > 1:

@@ -11,11 +11,10 @@ from typing import Any
 
 from msgspec import Struct
 
-from chanmesh.wire.peer import Frame
+from chanmesh.wire.peer import MAX_WINDOW_FRAMES, Frame
 
-WINDOW_FRAMES = 16
-"""Unacknowledged frames after which new entries only coalesce in the queue. A timeout closes the window."""
-ACK_AFTER_FRAMES = 12
+ACK_WINDOW_FRACTION = 0.75
+"""Frames are acknowledged at once when they fill this fraction of `granted_window`."""
 PACE_BURST_FRAMES = 2
 """Frames that a paced link may send at once after a pause, beyond the first."""
 
@@ -38,11 +37,15 @@ class ReliableStream(Struct, eq=False, gc=False):
     retransmit_count: int = 0
     paced_until: float = 0.0
     """Queued entries wait until this time, because the peer is overloaded."""
+    granted_window: int = MAX_WINDOW_FRAMES
+    """The `Frame.window` of the last frame to the peer."""
     queued: Payload = {}
     unacknowledged: list[tuple[int, Payload]] = []
     is_resending: bool = False
     """Set it to have the next frame repeat everything that is unacknowledged."""
     _pace_s: float = 0.0
+    _window: int = MAX_WINDOW_FRAMES
+    """With this many unacknowledged frames, or after a timeout, new entries only coalesce in `queued`."""
     _sequence: int = 0
     _acknowledged: int = 0
     _reported: int = 0
@@ -71,7 +74,7 @@ class ReliableStream(Struct, eq=False, gc=False):
         """Return whether `frame` has the next payload."""
         if frame.incarnation < self.peer_incarnation:
             return False
-        self._pace_s = frame.pace_ms / 1000
+        self._pace_s, self._window = frame.pace_ms / 1000, frame.window
         if not frame.pace_ms:
             self.paced_until = 0.0
         if frame.peer_incarnation == own_incarnation:
@@ -93,7 +96,7 @@ class ReliableStream(Struct, eq=False, gc=False):
             self.received_at = now
         self.received = frame.sequence
         is_retransmission = frame.sequence > frame.base + 1
-        if is_retransmission or self.received - self._reported >= ACK_AFTER_FRAMES:
+        if is_retransmission or self.received - self._reported >= ACK_WINDOW_FRACTION * self.granted_window:
             self.is_frame_due = True
         return True
 
@@ -102,7 +105,7 @@ class ReliableStream(Struct, eq=False, gc=False):
         base, is_due, self.is_frame_due = self._sequence, self.is_frame_due, False
         if not self.unacknowledged:
             self.silent_since = now
-        is_window_open = base - self._acknowledged < WINDOW_FRAMES and not self.retransmit_count
+        is_window_open = base - self._acknowledged < self._window and not self.retransmit_count
         if self.is_resending:
             self.is_resending, self._resent_sequence, base = False, base + 1, self._acknowledged
             unsent, self.queued = self.queued, {}
