@@ -92,7 +92,7 @@ def main():
     if arguments.command == "check":
         return check_history(json.loads(arguments.history.read_text()), arguments.examples, arguments.strict)
     if arguments.command == "corrupt":
-        return check_corruptions(arguments.history.read_text())
+        return check_corruptions(json.loads(arguments.history.read_text()))
     if arguments.channels < 3:  # A band plan withdraws either of the two highest channels.
         parser.error(f"--channels is {arguments.channels}; expected at least 3")
     if unknown := set(arguments.faults.split(",")) - {"", *f"{ORDINARY_FAULTS},{LOSS_FAULTS}".split(",")}:

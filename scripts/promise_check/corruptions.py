@@ -1,7 +1,8 @@
 """Corrupts a clean history in one way at a time, and requires that the checks report each."""
 
 import itertools
-import json
+import multiprocessing
+import sys
 
 from scripts.promise_check.checks.checker import HistoryChecker
 from scripts.promise_check.checks.run import run_checks
@@ -418,16 +419,26 @@ CORRUPTIONS = (
 )
 
 
-def check_corruptions(text):
-    """Return 0 if each corruption of the history `text` is reported, 1 if not, and 2 if it is not clean."""
-    missed_count = 0
-    for corrupt_history in LOSS_CORRUPTIONS if json.loads(text)["losses"] else CORRUPTIONS:
-        if (checker := run_checks(HistoryChecker(json.loads(text)))).violations:
-            print(f"the history has the violations {list(checker.violations)}; expected none")
-            return 2
-        expected = corrupt_history(checker)
-        kinds = {expected} if isinstance(expected, str) else set(expected)
-        missed = kinds - run_checks(HistoryChecker(checker.history)).violations.keys()
-        missed_count += bool(missed)
-        print(f"MISSED {missed} of" if missed else "detected", corrupt_history.__name__, expected, flush=True)
-    return int(bool(missed_count))
+def check_corruption(checker, corrupt_history):
+    expected = corrupt_history(checker)
+    kinds = {expected} if isinstance(expected, str) else set(expected)
+    missed = kinds - run_checks(HistoryChecker(checker.history)).violations.keys()
+    print(f"MISSED {missed} of" if missed else "detected", corrupt_history.__name__, expected, flush=True)
+    sys.exit(bool(missed))
+
+
+def check_corruptions(history):
+    """Return 0 if each corruption of `history` is reported, 1 if not, and 2 if `history` is not clean."""
+    if (checker := run_checks(HistoryChecker(history))).violations:
+        print(f"the history has the violations {list(checker.violations)}; expected none")
+        return 2
+    exit_codes = []
+    for corrupt_history in LOSS_CORRUPTIONS if history["losses"] else CORRUPTIONS:
+        # Each child corrupts its own copy of the checked history.
+        child = multiprocessing.get_context("fork").Process(
+            target=check_corruption, args=(checker, corrupt_history)
+        )
+        child.start()
+        child.join()
+        exit_codes.append(child.exitcode)
+    return int(any(exit_codes))

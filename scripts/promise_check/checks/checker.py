@@ -41,7 +41,7 @@ class HistoryChecker:
             [inf, *itertools.accumulate((each[1] for each in invoked[::-1]), min)][::-1],
         )
         self.scan_times, self.document_cache, self.variants = {}, {}, {}
-        self.known_violations, self.completeness = defaultdict(list), {}
+        self.known_violations, self.completeness, self.epoch_ranges = defaultdict(list), {}, {}
         self.neighbours = defaultdict(set)
         """The operators that any saved document links to each operator, in either direction."""
         for operator, writes in self.writes.items():
@@ -142,12 +142,11 @@ class HistoryChecker:
 
     def list_possible(self, events, epoch):
         """Return the sequential `events` that may have been the latest when `epoch` was decided."""
-        ends = [self.get_max_epoch(each["completed_s"]) for each in events[1:]] + [inf]
-        return [
-            each
-            for each, end in zip(events, ends, strict=False)
-            if self.get_min_epoch(each["invoked_s"]) <= epoch <= end
-        ]
+        if id(events) not in self.epoch_ranges:
+            ends = [self.get_max_epoch(each["completed_s"]) for each in events[1:]] + [inf]
+            starts = (self.get_min_epoch(each["invoked_s"]) for each in events)
+            self.epoch_ranges[id(events)] = list(zip(events, starts, ends, strict=False))
+        return [each for each, start, end in self.epoch_ranges[id(events)] if start <= epoch <= end]
 
     def build_table(self):
         for operator, scans in self.history["scans"].items():

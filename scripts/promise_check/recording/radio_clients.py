@@ -127,7 +127,7 @@ async def retune_by_hand(recorder, operator, source):
                 and (cell["state"] != "on_air" or cell["target"] != radios.get_channels(operator).get(name))
             )
         }
-        if channels:
+        if channels and not (recorder.is_loading and recorder.rng.random() < 0.4):  # A person may act later.
             outcome = await radios.retune_cells(
                 operator, channels, source=source, epoch=status["epoch"], requested_s=requested_s
             )
