@@ -203,6 +203,11 @@ def check_progress(checker, checkpoint):
 
     for operator, name in list_stuck_cells(cells, is_cause_valid):
         checker.report("P13 no progress", f"epoch {epoch}: {operator}/{name} is {cells[operator][name]}")
+    unstated = {
+        (use["operator"], use["cell"])
+        for use in checker.history["uses"]
+        if use.get("end_s", inf) > checkpoint["time_s"] and not is_use_stated(checker, use)
+    }
     for operator, radios in checkpoint["air"]["radios"].items():
         for name, cell in cells.get(operator, {}).items():
             checker.counts[f"final_cells_{cell['state']}"] += 1
@@ -211,7 +216,12 @@ def check_progress(checker, checkpoint):
             is_claimed = radios.get(name) in (None, *cell["claims"])
             if cell["state"] == "on_air" and radios.get(name) != cell["target"]:
                 is_claimed = False
-            if has_radios and not is_claimed and cell["state"] != "unknown":
+            if (
+                has_radios
+                and not is_claimed
+                and cell["state"] != "unknown"
+                and (operator, name) not in unstated
+            ):
                 message = f"epoch {epoch}: {operator}/{name} is {cell}; the radio is on {radios.get(name)}"
                 checker.report("P13 radio differs from its claims", message)
     checker.counts["max_retuning_s"] = max(

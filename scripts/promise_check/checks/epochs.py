@@ -36,9 +36,11 @@ def check_transition(checker, operator, epoch, previous):
     return bool(moves)
 
 
-def check_refuted_count(checker, epoch, answers, refuted):
+def check_refuted_count(checker, epoch, answers, refuted, previous):
+    """A member whose first revision is refuted has no result from a cold start until its report."""
     counts = {answer.get("refuted_count", 0) for answer in answers}
-    is_exact = checker.is_complete(epoch)
+    unanswered = (each for operator, each in previous.items() if not checker.table[epoch].get(operator))
+    is_exact = checker.is_complete(epoch) and not any(map(is_refuted, unanswered))
     if counts and (len(counts) > 1 or len(refuted) > max(counts) or (is_exact and counts != {len(refuted)})):
         checker.report("A9 refuted_count", f"epoch {epoch}: counts {counts}, unsatisfiable at {refuted}")
 
@@ -74,7 +76,7 @@ def check_epochs(checker):
         checker.counts["epochs"] += 1
         checker.counts["complete_epochs"] += is_complete
         answers = read_answers[epoch] if is_sparse else current.values()
-        check_refuted_count(checker, epoch, [*answers, *filter(None, [summary])], refuted)
+        check_refuted_count(checker, epoch, [*answers, *filter(None, [summary])], refuted, previous)
         for operator in touched.union(*(checker.neighbours[each] for each in touched)) & current.keys():
             check_result(checker, operator, epoch)
             check_exclusions(checker, operator, epoch, refuted)

@@ -136,9 +136,10 @@ def check_gaps(checker):
         for gap, following in itertools.zip_longest(runs[1::2], runs[2::2]):
             checker.counts["gaps"] += 1
             answer = checker.table[following[0]][operator] if following else {}
-            summaries = (checker.history["epochs"].get(str(each[0]), {}) for each in (gap, following or gap))
-            is_whole_term = following and {gap[0], following[0]} <= set(checker.term_starts)
-            may_be_cold = all(each.get("kind", "recovery") == "recovery" for each in summaries)
+            starts = [each for each in checker.term_starts if gap[0] <= each <= (following or gap)[0]]
+            kinds = [checker.history["epochs"].get(str(each), {}).get("kind", "recovery") for each in starts]
+            is_whole_term = following and {gap[0], following[0]} <= set(starts)
+            may_be_cold = kinds[:1] == ["recovery"] and "recovery" in kinds[1:]
             if operator in checker.revoked or (is_whole_term and may_be_cold):
                 continue
             message = f"{operator} epochs {gap[0]} to {gap[-1]}, then {answer}; terms: {checker.term_starts}"

@@ -1,5 +1,7 @@
 """The events that `watch --exec` gives its command."""
 
+from collections import Counter
+
 from scripts.promise_check.model.answers import get_state
 
 
@@ -19,6 +21,7 @@ def check_enforcement(checker, event, min_epoch):
 
 def check_events(checker, operator, events):
     last_epoch = status_epoch = 0
+    run_counts = Counter(event.get("sequence") for event in events)
     for event in events:
         checker.counts["watch_events"] += 1
         answer = checker.table[event["epoch"]].get(operator)
@@ -38,7 +41,8 @@ def check_events(checker, operator, events):
             checker.report("P2 watch mixes epochs", f"{event}; expected {answer}")
         if event["is_enforced"]:
             status_epoch = check_enforcement(checker, event, status_epoch if is_whole else 0)
-        if event.get("is_delivered"):  # After a failure, an event keeps the epoch of the last success.
+        # After a failure, an event keeps the epoch of the last run that succeeded as a whole.
+        if event.get("is_delivered") and ("sequence" not in event or run_counts[event["sequence"]] == 1):
             last_epoch = event["epoch"]
 
 

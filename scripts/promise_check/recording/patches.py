@@ -215,7 +215,10 @@ async def set_window(recorder, operator, document):
     """Remove the windows, or give one cell a window that stays closed during the run."""
     cells = {name: {"window": None} for name, cell in document["cells"].items() if "window" in cell}
     hour = (time.gmtime().tm_hour + 12) % 24
-    if not cells and (cell := select_cell(recorder, operator)) in document["cells"]:
+    if (
+        not (cells or recorder.is_old_release(operator))
+        and (cell := select_cell(recorder, operator)) in document["cells"]
+    ):
         cells = {cell: {"window": f"{hour:02}:00-{hour:02}:30 UTC"}}
     return cells and {"cells": cells}
 
