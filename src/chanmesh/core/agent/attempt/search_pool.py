@@ -31,7 +31,7 @@ from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import AttemptId
 
 MAX_IDLE_COUNT = 2
-"""And as many for each busy engine, because a hub takes 0.1 to 0.4 s to build one."""
+"""As many are kept for each busy engine, and one for each queued attempt: a hub takes 0.4 s to build one."""
 EXEMPT_FRACTION = 1 / 6
 """This fraction of `max_search_count` is how many of the lowest numbers are exempt from that limit."""
 EXTRA_ENGINE_DELAY_S = 2.0
@@ -193,7 +193,7 @@ class SearchPool(Struct):
             del self._turns[next(iter(self._turns))]  # Its engine is now within the limit.
         adapter.outdated = dict.fromkeys(changed_peers)
         self.idle.append(adapter)
-        self.discard_idle_engines(MAX_IDLE_COUNT * (1 + len(self._busy)))
+        self.discard_idle_engines(MAX_IDLE_COUNT * (1 + len(self._busy)) + len(self._waiting))
 
     def discard_idle_engines(self, kept_count: int = 0) -> None:
         while len(self.idle) > kept_count:

@@ -70,18 +70,16 @@ class ProofStepVerifier:
     def __post_init__(self) -> None:
         self.used = UnsatCore()
         """What the checked steps needed, with each link whose key opened a literal."""
-        self._operator = self._index.document.operator
-        self._checker = StepChecker(to_builtins(self._index.document))
+        document = self._index.document
+        self._operator = document.operator
+        self._checker = StepChecker(to_builtins({"cells": document.cells, "rules": document.rules}))
         self._rules = [
-            Entry(("rule", name), rule.cells, to_builtins(rule))
-            for name, rule in self._index.document.rules.items()
+            Entry(("rule", name), rule.cells, to_builtins(rule)) for name, rule in document.rules.items()
         ]
         self._dead_end_checker = DeadEndChecker(self._checker.domains)
         self._dead_end_checker.add_entries(self._rules)
-        self._sealers = {
-            derive_pseudonym(self._derive_key(peer), self._tag, self._operator): peer
-            for peer in self.declarations
-        }
+        self._sealers: dict[bytes, str] = {}
+        self._unindexed_peers = iter(self.declarations)
         self._atoms: dict[SealedLiteral, Atom] = {}
         self._constraints: dict[str, list[Entry]] = {}
         self._usable: dict[Hashable, UsedConstraint] = {}
@@ -95,11 +93,17 @@ class ProofStepVerifier:
     def _derive_key(self, peer: str) -> bytes:
         return derive_literal_key(self._index.get_declaration(peer), self.declarations[peer])
 
+    def _find_sealer(self, pseudonym: bytes) -> str | None:
+        """Derive the pseudonyms in the order of `declarations`, and only as far as needed."""
+        while pseudonym not in self._sealers and (peer := next(self._unindexed_peers, None)) is not None:
+            self._sealers[derive_pseudonym(self._derive_key(peer), self._tag, self._operator)] = peer
+        return self._sealers.get(pseudonym)
+
     def _open_literal(self, literal: SealedLiteral) -> Atom:
         """A literal about an own cell is sealed by the neighbour that wrote it."""
         owner, token = literal
         is_own = owner == self._operator
-        peer = self._sealers.get(token[:PSEUDONYM_BYTES]) if is_own else owner
+        peer = self._find_sealer(token[:PSEUDONYM_BYTES]) if is_own else owner
         if peer is None or peer not in self.declarations:
             return token
         self.used.declarations[peer] = self.declarations[peer]

@@ -55,7 +55,8 @@ class Trace:
         self.core = UnsatCore(free_peers=self._known.free_peers)
         self.result: AuditResult | None = None
         """As of the last time that every received request was checked."""
-        ends = self._context.committed.collect_verified_declarations() | self._known.declarations
+        known_ends = self._known.declarations  # They go first, because they have sealed most literals.
+        ends = known_ends | self._context.committed.collect_verified_declarations() | known_ends
         self._verifier = ProofStepVerifier(
             self._index, ends, self._attempt.tag, tuple(self._known.cells), self._known.free_peers
         )
