@@ -5,6 +5,8 @@ from functools import partial
 import pytest
 
 from chanmesh.core.agent.attempt import search_pool
+from chanmesh.core.options import AgentOptions
+from chanmesh.search.options import SearchOptions
 from chanmesh.wire.peer import TraceRequest
 from tests.support.cold_solves import SlowColdSearch, crash_agent, run_cold_solve
 from tests.support.cooperative import Cooperative, create_separation
@@ -30,6 +32,7 @@ def cooperative(monkeypatch):
         {"operator": "e", "cells": build_cells(1), "constraints": constraints},
         {"operator": "a", "cells": build_cells(2), "constraints": constraints},
         {"operator": "slow", "cells": {"hard": {"channels": [20]}}},
+        agent_options=AgentOptions(search=SearchOptions(cold_start_window_s=0.0)),
     )
     monkeypatch.setattr(SlowColdSearch, "is_enabled", True)
     return cooperative
