@@ -18,9 +18,8 @@ from tests.support.counting import (
     list_claims,
 )
 from tests.support.overfull_instances import (
-    COUNTABLE_BUILDERS,
     OVERFULL_BUILDERS,
-    TRANSLATABLE_BUILDERS,
+    UNCOUNTED_BUILDERS,
     build_mixed_widths,
     build_separation,
     build_unequal_lists,
@@ -67,7 +66,7 @@ NOT_COUNTED = pytest.mark.xfail(
 @pytest.mark.parametrize(
     "build_instance",
     [
-        each if each in COUNTABLE_BUILDERS + TRANSLATABLE_BUILDERS else pytest.param(each, marks=NOT_COUNTED)
+        pytest.param(each, marks=NOT_COUNTED) if each in UNCOUNTED_BUILDERS else each
         for each in OVERFULL_BUILDERS
     ],
 )

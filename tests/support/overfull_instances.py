@@ -151,7 +151,8 @@ COUNTABLE_BUILDERS = [
     build_private_copies,
 ]
 TRANSLATABLE_BUILDERS = [build_mixed_widths, build_band_plans, build_mixed_bonding]
-"""Counting between operators refutes these two lists. One operator's own counting also refutes the others."""
+UNCOUNTED_BUILDERS = [build_foreign_copies]
+"""Only one operator's own counting refutes these."""
 OVERFULL_BUILDERS = [
     *COUNTABLE_BUILDERS,
     *TRANSLATABLE_BUILDERS,

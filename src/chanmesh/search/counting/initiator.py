@@ -10,9 +10,12 @@ that it has with the vertex. Slot aliases tell the initiator only whether two me
 """
 
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
+from chanmesh.model.channel_sets import NO_CHANNELS, build_set
+from chanmesh.search.arc_consistency import compute_mask
 from chanmesh.search.cliques.conflict_graph import Edge, Vertex
 from chanmesh.search.cliques.footprints import (
     compute_capacity,
@@ -22,7 +25,14 @@ from chanmesh.search.cliques.footprints import (
 )
 from chanmesh.search.cliques.full_cliques import Candidate, iterate_full_cliques
 from chanmesh.search.counting.aliases import AliasGraph
-from chanmesh.search.counting.blocks import build_conflict_blocks, build_interval_blocks, pad_blocks
+from chanmesh.search.counting.blocks import (
+    build_conflict_blocks,
+    build_guard_slots,
+    build_interval_blocks,
+    build_partial_blocks,
+    build_window_blocks,
+    pad_blocks,
+)
 from chanmesh.search.derivation import Footprint, Premise
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
@@ -48,13 +58,16 @@ class CliqueCount:
         self._owners: dict[bytes, Owner] = {self._alias: None}
         self._edges: dict[bytes, Edge] = {}
         """To the other operators' cells. A rule never shapes a block, because that would describe it."""
-        for alias, (peer, edge, sibling) in graph.get_neighbours(vertex).items():
+        for alias, (peer, edge, sibling, is_indirect) in graph.get_neighbours(vertex).items():
+            if is_indirect:
+                continue
             if sibling is None:
                 self._owners[alias], self._edges[alias] = peer, edge
             elif alias == next(iter(graph.get_aliases(sibling))):
                 self._owners[alias] = None
         self._values: dict[bytes, set[int]] = {alias: set() for alias in self._owners}
         self._anchors: dict[Owner, list[bytes]] = {}
+        self._sends_held_values = self._has_guard_bands = False
 
     def refute_clique(self) -> Generator[None, None, None]:
         """Count with the same blocks for all members."""
@@ -86,18 +99,71 @@ class CliqueCount:
         topology = yield from self._ask_topology(
             [alias for alias, owner in self._owners.items() if owner in self._anchors]
         )
+        if self._alias not in topology:
+            return
         neighbours = self._graph.get_neighbours(vertex)
-        for distance in self._list_distances(topology) if self._alias in topology else ():
-            blocks = build_interval_blocks(vertex.channels, distance)
+        for blocks in self._list_own_blocks(topology):
             own_slots = pad_blocks(blocks)
             footprints = {
                 alias: Footprint(slots=neighbours[alias].edge.translate_slots(own_slots))
                 for alias in topology.keys() - {self._alias}
             } | {self._alias: Footprint(slots=own_slots)}
-            cells = dict(topology)
-            # A crowded town has many cliques that only look overfull, so a denial earns just one more round.
-            if (yield from self._run_translated_round(cells, footprints, blocks)):
-                yield from self._run_translated_round(cells, footprints, blocks)
+            yield from self._run_twice(
+                partial(self._run_translated_round, dict(topology), footprints, blocks)
+            )
+        yield from self._refute_guard_bands(topology)
+        if any(edge.table_channels for edge in edges) and vertex.can_guess_slots(len(edges)):
+            self._anchors, self._sends_held_values = {}, True
+            yield from self._run_twice(partial(self._run_partial_round, topology))
+
+    def _refute_guard_bands(self, topology: Cells) -> Generator[None, None, None]:
+        """Count as if the distance to each member were that member's width."""
+        channels, neighbours = self._vertex.channels, self._graph.get_neighbours(self._vertex)
+        widths = {alias: neighbours[alias].edge.separation for alias in topology.keys() - {self._alias}}
+        widths[self._alias] = self._graph.compute_width(self._vertex)
+        # A rule never shapes the blocks.
+        shared_widths = {width for alias, width in widths.items() if width and alias in self._edges}
+        if len(channels) < 2 or len(shared_widths) < 2:
+            return
+        extra_count = min((max(shared_widths) - 1) // abs(channels[-1] - channels[-2]), len(channels))
+        blocks = (*build_interval_blocks(channels, 1), *[NO_CHANNELS] * extra_count)
+        footprints = {
+            alias: Footprint(slots=build_guard_slots(blocks, each)) for alias, each in widths.items()
+        }
+        self._has_guard_bands = True
+        yield from self._run_twice(partial(self._run_translated_round, dict(topology), footprints, blocks))
+        self._has_guard_bands = False
+
+    def _run_twice(self, run_round: Callable[[], Generator[None, None, bool]]) -> Generator[None, None, None]:
+        """A crowded town has many cliques that only look overfull, so a denial earns just one more round."""
+        if not self._scope.is_refuted and (yield from run_round()):
+            yield from run_round()
+
+    def _list_own_blocks(self, cells: Cells) -> list[Slots]:
+        """Return the guesses at the blocks of the vertex's list: disjoint ones, and windows under tables."""
+        channels = self._vertex.channels
+        guesses = [build_interval_blocks(channels, distance) for distance in self._list_distances(cells)]
+        tables = [edge for alias, edge in self._edges.items() if alias in cells and edge.table_channels]
+        if tables:
+            # Under the narrowest table, a channel conflicts with `width` - 1 others on each side.
+            middle = channels[len(channels) // 2]
+            count = min(compute_mask(channels, edge.get_conflicts(middle)).bit_count() for edge in tables)
+            if (width := (count + 1) // 2) > 1:
+                guesses.append(build_window_blocks(channels, width))
+        return guesses
+
+    def _run_partial_round(self, cells: Cells) -> Generator[None, None, bool]:
+        """Like `_run_round`, with held values as the slots, since a table may have rows only for those."""
+        clique = self._find_clique(
+            cells, dict.fromkeys(cells, Footprint(slots=self._build_partial_blocks(cells)))
+        )
+        if not clique or len(blocks := self._build_partial_blocks(clique)) >= len(clique):
+            return False
+        return (yield from self._ask_clique(cells, clique, blocks))
+
+    def _build_partial_blocks(self, cells: Cells) -> Slots:
+        members = [(edge, self._values[alias]) for alias, edge in self._edges.items() if alias in cells]
+        return build_partial_blocks(set(self._vertex.channels), members)
 
     def _list_distances(self, cells: Cells) -> list[int]:
         distances = {edge.distance for alias, edge in self._edges.items() if alias in cells}
@@ -212,7 +278,12 @@ class CliqueCount:
         replies = yield from self._ask(
             {
                 owner: CountingRequest(
-                    0, BlockClaim(blocks, tuple(each)), size, tuple(self._anchors.get(owner, ()))
+                    0,
+                    BlockClaim(blocks, tuple(each)),
+                    size,
+                    tuple(self._anchors.get(owner, ())),
+                    self._list_held_values(cells, each),
+                    self._has_guard_bands,
                 )
                 for owner, each in grouped.items()
             }
@@ -224,6 +295,15 @@ class CliqueCount:
                     answers[alias] = answer
                     self._values[alias].update(answer.values)
         return {alias: answers[alias] for alias in cells if alias in answers}, replies
+
+    def _list_held_values(self, cells: Cells, asked: Sequence[ClaimedCell]) -> tuple[BlockClaim, ...]:
+        """Return `CountingRequest.held` for the owner of `asked`: its own values and its neighbours'."""
+        named = {alias for cell in asked for alias in (cell.aliases[0], *cell.excluded)}
+        return tuple(
+            BlockClaim((build_set(self._values[first]),), (ClaimedCell(aliases, ()),))
+            for first, cell in (cells.items() if self._sends_held_values else ())
+            if (aliases := tuple(filter(named.__contains__, cell.aliases)))
+        )
 
 
 def _build_adjacency(cells: Sequence[ClaimedCell]) -> list[int]:

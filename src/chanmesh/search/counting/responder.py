@@ -8,6 +8,7 @@ from typing import NamedTuple
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
 from chanmesh.search.cliques.conflict_graph import Vertex
 from chanmesh.search.counting.aliases import AliasGraph
+from chanmesh.search.counting.blocks import build_guard_slots, restrict_blocks
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_slot_alias
@@ -69,7 +70,19 @@ class Responder:
             and all(assignment.values.values())
         ):
             values.add(channel)
+        if len(values) < len(vertex.channels) and self._has_sent_list(vertex):
+            values.update(vertex.channels)
         return values
+
+    def _has_sent_list(self, vertex: Vertex) -> bool:
+        """Return whether the searches have sent each online neighbour of `vertex` all of its channels."""
+        scope = self._scope
+        return not scope.disclosure.exhausted_cells.isdisjoint(vertex.cells) and all(
+            scope.disclosure.has_sent_values(arc.peer, cell, vertex.channels)
+            for cell in vertex.cells
+            for arc in cell.arcs
+            if arc.peer not in scope.offline_peers
+        )
 
     def _list_counted_values(self, vertex: Vertex) -> list[int]:
         """Return the held values of `vertex` that no unary nogood excludes."""
@@ -99,10 +112,10 @@ class Responder:
         else:
             vertices = graph.index_shared_vertices(sender)
         blocks = request.conjecture.blocks
-        translate = cache(partial(graph.translate_blocks, sender, request.anchors, blocks))
+        translate = cache(partial(graph.translate_blocks, sender, request))
         for cell in request.conjecture.cells:
             vertex = vertices.get(first_alias := cell.aliases[0])
-            if vertex is None or not self.may_be_overfull(vertex, bool(request.anchors)):
+            if vertex is None or not self.may_be_overfull(vertex, request.has_slots):
                 continue
             neighbours = graph.get_neighbours(vertex)
             if blocks:
@@ -110,15 +123,15 @@ class Responder:
                 # A cell whose list has room for the whole clique is not needed to overfill it.
                 edges = (neighbours[alias].edge for alias in selected.cell.excluded)
                 capacities = (graph.compute_capacity(vertex, edge) for edge in edges)
-                if request.anchors or all(capacity < request.clique_size for capacity in capacities):
+                if request.has_slots or all(capacity < request.clique_size for capacity in capacities):
                     cells.append(selected)
             else:
                 values = self._get_held_values(vertex)
                 excluded = sorted(
                     alias
-                    for alias, (peer, edge, sibling) in neighbours.items()
+                    for alias, (peer, edge, sibling, _) in neighbours.items()
                     if (sibling is None or sender in (None, peer))
-                    and (request.anchors or not values.isdisjoint(edge.exclusive_channels))
+                    and (request.has_slots or not values.isdisjoint(edge.exclusive_channels))
                 )
                 copies = sorted(graph.get_aliases(vertex).keys() - {first_alias})
                 cells.append(SelectedCell(vertex, ClaimedCell((first_alias, *copies), tuple(excluded))))
@@ -134,7 +147,11 @@ class Responder:
         """Guess the slots of each neighbour that `cell` names, and keep those that `vertex` excludes."""
         graph, anchors, blocks = self._graph, request.anchors, request.conjecture.blocks
         aliases, neighbours = graph.get_aliases(vertex), graph.get_neighbours(vertex)
-        slots = translate(vertex) if anchors else blocks
+        held = {alias: each.blocks for each in request.held for one in each.cells for alias in one.aliases}
+        if held:
+            slots = restrict_blocks(blocks, held.get(cell.aliases[0], ()))
+        else:
+            slots = translate(vertex) if anchors else blocks
         occupied = [
             (channel, index)
             for index, slot in enumerate(slots)
@@ -143,10 +160,16 @@ class Responder:
         ]
         excluded = []
         for alias in filter(neighbours.__contains__, cell.excluded):
-            (_, edge, sibling), guesses = neighbours[alias], [slots]
-            if anchors and sibling is not None:  # The initiator has this link's key, so no rule may shape it.
+            (_, edge, sibling, is_indirect), guesses = neighbours[alias], [slots]
+            if held:
+                guesses = [restrict_blocks(blocks, held.get(alias, ()))]
+            elif (
+                anchors and sibling is not None
+            ):  # The initiator has this link's key, so no rule may shape it.
                 guesses = [translate(sibling)]
-            elif anchors:
+            elif request.has_guard_bands and not is_indirect:
+                guesses.append(build_guard_slots(blocks, edge.separation))
+            elif anchors and not is_indirect:
                 guesses.append(edge.translate_slots(slots))
             for guess in dict.fromkeys(guesses):
                 if edge.forbids_all((channel, guess[index]) for channel, index in occupied):
@@ -158,7 +181,7 @@ class Responder:
     def choose_moves(self, request: CountingRequest, cells: SelectedCells) -> dict[Cell, int]:
         """Return a value outside the blocks for each cell that has one, and has held none."""
         moves: dict[Cell, int] = {}
-        if request.anchors or not request.conjecture.blocks:
+        if request.has_slots or not request.conjecture.blocks:
             return moves
         counted = unite_sets(request.conjecture.blocks)
         for vertex, cell, *_ in cells:
@@ -190,7 +213,9 @@ class Responder:
             premises.update((each.id, each) for each in needed or () if isinstance(each, Nogood))
             offline.update(each for each in needed or () if isinstance(each, str))
             if is_confined or _list_outside(values, counted) or cell not in request.conjecture.cells:
-                claimed = self._derive_slot_aliases(selected, blocks) if request.anchors and blocks else cell
+                claimed = (
+                    self._derive_slot_aliases(selected, blocks) if request.has_slots and blocks else cell
+                )
                 answers.append(CellAnswer(cell, tuple(values), claimed))
                 confined_count += is_confined
                 if self._reported_counts.get(vertex) != len(held := sorted(self._get_held_values(vertex))):
@@ -206,7 +231,7 @@ class Responder:
             peers.update({graph.get_neighbours(vertex)[alias].peer: None for alias in cell.excluded})
         claim = BlockClaim(blocks, tuple([answer.claimed for answer in answers]))
         named = [each.slots for each in cells] + [slots for each in cells for _, slots in each.excluded_slots]
-        claim_slots = tuple(dict.fromkeys(named if request.anchors else ()))
+        claim_slots = tuple(dict.fromkeys(named if request.has_slots else ()))
         nogood = self._scope.log_nogood(
             (), list(premises.values()), peers, offline, claim=claim, claim_slots=claim_slots
         )

@@ -16,6 +16,16 @@ class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):
     clique_size: Counter = 0
     anchors: tuple[Alias, ...] = ()
     """Unless empty: the aliases of the initiator's cell. Each member translates the blocks from that cell."""
+    held: tuple[BlockClaim, ...] = ()
+    """Unless empty: the held values of the members, each as one block. A member's slots are then its held
+    values in the blocks, without a translation."""
+    has_guard_bands: bool = False
+    """With `anchors`: the wider of two cells sets their distance, and each block is one channel or empty."""
+
+    @property
+    def has_slots(self) -> bool:
+        """Whether the members' slots can differ from the blocks. No cell moves in such a count."""
+        return bool(self.anchors or self.held)
 
 
 class CellAnswer(Struct, frozen=True, array_like=True, gc=False):
