@@ -1,5 +1,6 @@
 """P13: what the radios were told, against the constraints that bound in the instruction's epoch."""
 
+import itertools
 from collections import defaultdict
 from math import inf
 
@@ -66,6 +67,22 @@ def find_removal(checker, use, epoch):
     return None
 
 
+def list_verified_pairs(checker, start, peer, epochs):
+    """Return `iterate_bound_pairs` for the last epoch without a listing. Later entries may be deferred."""
+    operator = start["operator"]
+    earlier = ((each, each) for each in reversed(checker.list_epochs(0, min(epochs))))
+    for own_epoch, peer_epoch in itertools.chain([epochs], earlier):
+        own, other = checker.table[own_epoch].get(operator), checker.table[peer_epoch].get(peer)
+        documents = (checker.get_document(operator, own_epoch), checker.get_document(peer, peer_epoch))
+        if (
+            all(documents)
+            and peer not in own.get("unverified", ())
+            and operator not in other.get("unverified", ())
+        ):
+            return list(iterate_bound_pairs(*documents, start["cell"]))
+    return []
+
+
 def iterate_protections(checker, start, other):
     """Yield (name, terms, whether the cell of `start` is first) for what protects the use `other`."""
     operator, peer, epoch = start["operator"], other["operator"], start["epoch"]
@@ -83,11 +100,9 @@ def iterate_protections(checker, start, other):
             if not all(each and start["cell"] in list_shared_cells(each, peer) for each in later):
                 return
     documents = (checker.get_document(operator, epochs[0]), checker.get_document(peer, epochs[1]))
-    answers = (checker.table[epochs[0]].get(operator), checker.table[epochs[1]].get(peer))
+    verified = list_verified_pairs(checker, start, peer, epochs)
     for name, terms, cell, is_own in iterate_bound_pairs(*documents, start["cell"]):
-        declarer = answers[0 if is_own else 1]
-        is_deferred = name in declarer.get("unbound", ()) and any("unverified" in each for each in answers)
-        if cell == other["cell"] and not is_deferred:
+        if cell == other["cell"] and (name, terms, cell, is_own) in verified:
             yield name, terms, is_own
 
 
@@ -213,7 +228,9 @@ def check_progress(checker, checkpoint):
             checker.counts[f"final_cells_{cell['state']}"] += 1
             if cell["state"] != "unknown" and cell["target"] != get_state(answers[operator])[1].get(name):
                 checker.report("P13 outdated target", f"epoch {epoch}: {operator}/{name} is {cell}")
-            is_claimed = radios.get(name) in (None, *cell["claims"])
+            # In the mode `manual`, the target is reserved without being listed.
+            target = cell["target"] if operator in checkpoint["air"].get("manual", ()) else None
+            is_claimed = radios.get(name) in (None, target, *cell["claims"])
             if cell["state"] == "on_air" and radios.get(name) != cell["target"]:
                 is_claimed = False
             if (

@@ -166,6 +166,16 @@ async def record_cells(recorder):
         radios = {name: recorder.radios.get_channels(name) for name in operators}
         is_settled = (cells, radios) == previous and not list_stuck_cells(cells, lambda *_: True)
         if is_settled or recorder.get_time() - start_s > recorder.arguments.recovery_timeout_s:
-            return {"cells": cells, "radios": radios, "retuning_s": recorder.get_time() - start_s}
+            manual = [
+                name
+                for name, each in zip(operators, statuses, strict=True)
+                if each and each["mode"] == "manual"
+            ]
+            return {
+                "cells": cells,
+                "radios": radios,
+                "manual": manual,
+                "retuning_s": recorder.get_time() - start_s,
+            }
         previous = cells, radios
         await asyncio.sleep(1.5)
