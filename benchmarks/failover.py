@@ -19,6 +19,7 @@ from pathlib import Path
 import click
 import uvloop
 
+from benchmarks.load import MAX_RATE_PER_PROCESS, apply_stream
 from benchmarks.session import LocalSession, open_local_session
 from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway
 from chanmesh.errors import ChanmeshError
@@ -96,12 +97,18 @@ def summarize_latencies(outcomes: Sequence[ChangeOutcome]) -> Report:
     }
 
 
+async def apply_changes(local: LocalSession, changes: list[Change]) -> list[ChangeOutcome]:
+    outcomes = await apply_stream(local.cluster.driver, changes, len(changes) / changes[-1].at_s)
+    local.session.record_changes(changes)
+    return outcomes
+
+
 async def measure_fault(local: LocalSession, fault: str, changes: list[Change]) -> Report:
     cluster, (action, _, target) = local.cluster, fault.partition("-")
     name, operator_count = await find_target(local, target) if target else ("", 0)
     election_count = await count_elections(cluster, name)
     ends_at = time.monotonic() + changes[-1].at_s + DRAIN_S
-    stream = asyncio.create_task(local.session.apply_changes(changes))
+    stream = asyncio.create_task(apply_changes(local, changes))
     await asyncio.sleep(FAULT_DELAY_S)
     if action == "pause":
         cluster.pause_process(name)
@@ -168,6 +175,10 @@ def main(
     rate: float,
     duration_s: float,
 ) -> None:
+    if rate > 0.9 * MAX_RATE_PER_PROCESS and set(faults) != {"none"}:
+        raise click.UsageError(
+            f"--rate is {rate:g}, at which the stream starts late; use it with `none` only"
+        )
     uvloop.run(measure_faults(faults or FAULTS, operator_count, process_count, seed, rate, duration_s))
 
 

@@ -3,6 +3,8 @@
 import asyncio
 import threading
 import time
+from collections import Counter
+from itertools import product
 
 import pytest
 
@@ -10,7 +12,7 @@ from chanmesh.control_client import replica_dialler
 from chanmesh.coordinator.leadership import balancing
 from chanmesh.coordinator.registry.etcd import EtcdLease, EtcdRegistry
 from chanmesh.coordinator.registry.interface import RegistryError
-from chanmesh.coordinator.replica import continuity, replica_links
+from chanmesh.coordinator.replica import attach_queue, continuity, replica_links
 from chanmesh.coordinator.replica_state import ReplicaState
 from chanmesh.net.connection import ConnectionOptions
 from chanmesh.wire.control import Presence
@@ -207,3 +209,32 @@ def test_pause_of_the_process_or_its_machine_ends_continuity(monkeypatch, clock)
     tracker.on_election_polled()
     tracker.on_fenced_step()
     assert tracker.is_intact
+
+
+@run_async
+async def test_agent_with_work_gets_its_session_before_the_idle_ones(tmp_path, etcd, monkeypatch):
+    monkeypatch.setattr(continuity, "MAX_GAP_S", 60)
+    async with RestorableCooperative(tmp_path, 2, etcd) as cooperative:
+        alder, birch = await cooperative.start_pair()
+        leader = await cooperative.find_leader()
+        with monkeypatch.context() as patch:
+            patch.setattr(attach_queue, "WINDOW_CLAIM_COUNT", 0)
+            await cooperative.stop_replica(leader)
+            assert (await solve_channels(alder, "north", [7])).status == "solved"
+            assert alder.is_ready and not birch.is_ready
+        await wait_until(lambda: birch.is_ready)
+
+
+def test_hosts_take_turns_within_the_window_of_unanswered_claims(monkeypatch):
+    monkeypatch.setattr(attach_queue, "WINDOW_CLAIM_COUNT", 16)
+    queue = attach_queue.AttachQueue()
+    queue.is_paced = True
+    for host, index in product("ab", range(20)):
+        queue.add_claim(host, f"{host}{index}")
+    assert Counter(host for host, _ in queue.take_claims()) == {"a": 8, "b": 8}
+    assert queue.try_take_claim("a", "a19") and not queue.try_take_claim("a", "a0")
+    queue.record_answers(1)
+    assert not list(queue.take_claims())
+    queue.remove_host("b")
+    queue.record_answers(16)
+    assert [operator for _, operator in queue.take_claims()] == [f"a{index}" for index in range(8, 19)]

@@ -1,5 +1,7 @@
 """A change continues when the cause of its delay ends, and waits for no timer afterwards."""
 
+import pytest
+
 from chanmesh.wire.control import Presence, Sync
 from chanmesh.wire.peer import Frame, Ping
 from tests.support.cooperative import (
@@ -153,3 +155,33 @@ def test_change_that_shares_a_cell_with_a_new_neighbour_takes_four_message_delay
     assert cooperative.wait_for_commit("a", 0.45)
     assert "b" in cooperative.agents["a"].agent.links
     cooperative.check_promises()
+
+
+def create_choice_of_neighbours():
+    """Return a cooperative, the channels for which `a` must move `b` or `c`, and the one that it asks."""
+
+    def create_cooperative():
+        documents = [
+            create_document(name, [channel, channel + 2], "a") for name, channel in (("b", 2), ("c", 3))
+        ]
+        return Cooperative(create_document("a", [1], differs_from="bc"), *documents)
+
+    trial = create_cooperative()
+    before = {name: trial.agents[name].agent.in_force.assignment["x"] for name in "bc"}
+    trial.set_channels("a", sorted(before.values()))
+    assert trial.wait_for_commit("a", 1)
+    trial.run_for(1)
+    (moved,) = [name for name in "bc" if trial.agents[name].agent.in_force.assignment["x"] != before[name]]
+    return create_cooperative(), sorted(before.values()), moved
+
+
+@pytest.mark.parametrize(("is_reported", "timeout_s"), [(True, PROMPT_S), (False, 2.5)])
+def test_change_moves_another_neighbour_soon_after_the_first_one_hangs(is_reported, timeout_s):
+    cooperative, channels, asked = create_choice_of_neighbours()
+    cooperative.agents[asked].pause()
+    cooperative.set_channels("a", channels)
+    assert not cooperative.wait_for_commit("a", 0.1)
+    if is_reported:
+        cooperative.misreport_presence("a", asked, Presence.OFFLINE)
+    assert cooperative.wait_for_commit("a", timeout_s)
+    assert not cooperative.sum_counters()["blocked_count"]

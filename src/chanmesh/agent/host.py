@@ -118,6 +118,9 @@ class Host:
     def send_control(self, operator: str, message: AgentMessage) -> None:
         self._control.send(operator, message)
 
+    def expedite_session(self, operator: str) -> None:
+        self._control.expedite_session(operator)
+
     def watch_peers(self, operator: str, peers: Iterable[str]) -> None:
         self._mesh.watch(operator, peers)
 

@@ -75,6 +75,8 @@ class Transport(Protocol):
 
     def send_control(self, operator: str, message: AgentMessage) -> None: ...
 
+    def expedite_session(self, operator: str) -> None: ...
+
     def watch_peers(self, operator: str, peers: Iterable[str]) -> None: ...
 
 
@@ -112,6 +114,7 @@ class AgentRunner:
         self._unfollow_job = Job(self._update_following, is_background=True)
         self._commit_timeout_job = Job(self._report_stuck_commit)
         self._last_sync: Sync | None = None
+        self._is_session_expedited = False
         self._is_committing = self._is_vote_granted = self._has_tick = False
         self._has_missed_step = self._is_closed = self._is_control_connected = False
         self._sync_waiters: list[asyncio.Future[None]] = []
@@ -198,7 +201,7 @@ class AgentRunner:
         self._notify_core(lambda core: core.receive_control(message), is_urgent=True)
 
     def on_control_connected(self) -> None:
-        self._is_control_connected = True
+        self._is_control_connected, self._is_session_expedited = True, False
         self._notify_core(lambda core: core.session.set_connected(True), is_urgent=True)
 
     def on_control_lost(self) -> None:
@@ -384,6 +387,9 @@ class AgentRunner:
             self._handle_failure(error)
             return
         runtime.metrics["step_count"] += 1
+        if not (self._is_control_connected or self._is_session_expedited) and core.session.is_needed:
+            self._is_session_expedited = True
+            runtime.transport.expedite_session(self.operator)
         self._batched_attempts = output.batched_attempts
         if not has_backlog:
             self._drain_deadline = now + (1 + DRAIN_FACTOR) * (time.monotonic() - now)

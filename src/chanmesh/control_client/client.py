@@ -151,6 +151,8 @@ class ControlClient:
         self._peer_address = ""
         self._challenge = b""
         self._sessions: set[str] = set()
+        self._expedited: set[str] = set()
+        self._unsent_expedited: list[str] = []
         self._watched: set[str] = set()
         self._unsent_messages: list[tuple[str, AgentMessage]] = []
         self._unsent_watches: list[str] = []
@@ -179,6 +181,13 @@ class ControlClient:
         """Send `message` to the leader in this event loop iteration, unless `operator` has no session."""
         if operator in self._sessions:
             self._unsent_messages.append((operator, message))
+            self._schedule_flush()
+
+    def expedite_session(self, operator: str) -> None:
+        """Have the next session of `operator` opened before those of idle agents."""
+        if operator not in self._sessions and operator not in self._expedited:
+            self._expedited.add(operator)
+            self._unsent_expedited.append(operator)
             self._schedule_flush()
 
     def watch(self, names: Iterable[str]) -> None:
@@ -436,10 +445,9 @@ class ControlClient:
         self._challenge = challenge.nonce
         if challenge.revocation_digest != self.revocations.digest:
             self._send_frame(wire.Revocations(self.revocations.entries))
-        self._register(
-            [name for name in self.files.credentials if name not in self.rejections], self._challenge
-        )
-        self._unsent_watches = list(self._watched)
+        names = [name for name in self.files.credentials if name not in self.rejections]
+        self._register(sorted(names, key=self._expedited.__contains__, reverse=True), self._challenge)
+        self._unsent_watches, self._unsent_expedited = list(self._watched), list(self._expedited)
         self._schedule_flush()
 
     def _register(self, operators: list[str], challenge: bytes) -> None:
@@ -464,6 +472,7 @@ class ControlClient:
         # A renewal registers its operator again, which must not cause another renewal.
         self._renew_certificates(set(operators) - self._sessions)
         self._sessions.update(operators)
+        self._expedited.difference_update(operators)
         self._leaderless_count = 0
         for operator in operators:
             self._last_rejections.pop(operator, None)
@@ -536,6 +545,9 @@ class ControlClient:
             self._outbox.push_messages(messages)
         if self._silence is not None:
             self._silence.expect_input()
+        expedited, self._unsent_expedited = self._unsent_expedited, []
+        for start in range(0, len(expedited), wire.MAX_ITEMS_PER_FRAME):
+            self._send_frame(wire.Expedite(expedited[start : start + wire.MAX_ITEMS_PER_FRAME]))
         for start in range(0, len(names), wire.MAX_ITEMS_PER_FRAME):
             self._send_frame(wire.Watch(names[start : start + wire.MAX_ITEMS_PER_FRAME]))
         if self._connection is not None:

@@ -128,6 +128,12 @@ class Moving(Struct, array_like=True, tag=15):
     """The host closes this connection for one to another replica, so its operators stay online meanwhile."""
 
 
+class Expedite(Struct, array_like=True, tag=16):
+    """The agents of `operators` have work that waits for a session, so their claims go first."""
+
+    operators: Annotated[list[Name], Meta(max_length=MAX_ITEMS_PER_FRAME)]
+
+
 HostFrame = (
     Register
     | Send
@@ -143,6 +149,7 @@ HostFrame = (
     | ReturnPolicy
     | FetchRefusals
     | Moving
+    | Expedite
 )
 
 

@@ -133,6 +133,8 @@ class Publication(Struct, array_like=True):
     """The step has just written to the registry, or confirmed that it is unchanged."""
     is_standby: bool | None = None
     """Whether this replica should keep a copy of the registry. None if that is unchanged."""
+    is_paced: bool | None = None
+    """Whether the claims of idle agents wait in the replica's `AttachQueue`. None if that is unchanged."""
 
 
 class Downlink(Protocol):

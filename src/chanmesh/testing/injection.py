@@ -125,6 +125,9 @@ class InjectingHost(Host):
     def send_control(self, operator: str, message: AgentMessage) -> None:
         self._queue.push((operator, None), super().send_control, operator, message)
 
+    def expedite_session(self, operator: str) -> None:
+        self._queue.push((operator, None), super().expedite_session, operator)
+
     def on_session_opened(self, operator: str) -> None:
         self._queue.push((None, operator), super().on_session_opened, operator)
 

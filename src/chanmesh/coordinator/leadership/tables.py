@@ -19,6 +19,13 @@ def select_core_rows(stored: Mapping[str, bytes]) -> dict[str, bytes]:
     return {key[len(CORE_PREFIX) :]: row for key, row in stored.items() if key.startswith(CORE_PREFIX)}
 
 
+def split_core_rows(stored: Mapping[str, bytes]) -> tuple[dict[str, bytes], dict[str, bytes]]:
+    """Return the core's rows and the others. Each `Table` scans all the rows that it gets."""
+    return select_core_rows(stored), {
+        key: row for key, row in stored.items() if not key.startswith(CORE_PREFIX)
+    }
+
+
 def apply_writes(stored: Mapping[str, bytes], writes: Mapping[str, bytes | None]) -> Mapping[str, bytes]:
     return {key: row for key, row in {**stored, **writes}.items() if row is not None} if writes else stored
 

@@ -23,13 +23,14 @@ from chanmesh.coordinator.leadership.balancing import count_surplus
 from chanmesh.coordinator.leadership.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
 from chanmesh.coordinator.leadership.membership import MembershipChanges
 from chanmesh.coordinator.leadership.rotation import Rotation
-from chanmesh.coordinator.leadership.tables import apply_writes, select_core_rows
+from chanmesh.coordinator.leadership.tables import apply_writes, split_core_rows
 from chanmesh.coordinator.leadership.trends import TrendTable
 from chanmesh.coordinator.registry.interface import Lease
 from chanmesh.coordinator.replica_state import LATEST, ReplicaList, ReplicaState
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import DatedRevision, Leader, StartKind, TermStart
 from chanmesh.core.leader.rows import CORE_PREFIX
+from chanmesh.core.leader.sessions import SECONDS_PER_MEMBER
 from chanmesh.errors import ChanmeshError, ConflictError, IncompatibleReplicaError, InputError
 from chanmesh.migration.registry import convert_registry, read_stored_epoch
 from chanmesh.net.pki import Authority
@@ -47,6 +48,8 @@ STANDBY_COUNT = 2
 _MAX_STEP_MESSAGE_COUNT = 10_000
 """Bounds how long one step blocks the event loop."""
 _MAINTENANCE_INTERVAL_S = 1.0
+_UNPACED_START_S = 30.0
+"""After a cold start, changes wait for the reports of idle agents too, so all sessions open at once."""
 
 
 @dataclass(eq=False, slots=True)
@@ -83,10 +86,10 @@ class Leadership:
             self._writes = convert_registry(stored)
         except ChanmeshError as error:
             raise IncompatibleReplicaError(f"{error}; upgrade this replica") from error
-        stored = apply_writes(stored, self._writes)
+        core_rows, stored = split_core_rows(apply_writes(stored, self._writes))
         self._administration = administration = Administration(stored, self._writes, authority)
         self._membership, self._schedule = administration.membership, administration.schedule
-        membership, core_rows = self._membership, select_core_rows(stored)
+        membership = self._membership
         membership.add_member_names(state.member_names)
         membership.merge_revocations(state.generations, state.removals)
         membership.changes.unapplied_removals.clear()
@@ -99,6 +102,7 @@ class Leadership:
         highest_epoch = max(read_stored_epoch(core_rows), state.epoch)
         self._minimum_epoch = self._epoch_floor.advance_past(highest_epoch, time.time())
         self._started_at = time.monotonic()
+        self._paced_from = self._started_at + (0.0 if start_kind is StartKind.CONTINUED else _UNPACED_START_S)
         start = TermStart(
             kind=start_kind,
             minimum_epoch=self._minimum_epoch,
@@ -283,7 +287,7 @@ class Leadership:
         self._administration.run_maintenance(self._routes)
         self._trends.add_samples(self._core.list_attempts(now))
         for link in self._links:
-            link.publication.epoch = self._core.epoch
+            link.publication.epoch, link.publication.is_paced = self._core.epoch, now >= self._paced_from
             link.publication.surplus_count = count_surplus(
                 len(link.attachments), len(self._routes), len(self._links)
             )
@@ -330,6 +334,7 @@ class Leadership:
                     self._administration.health.record_refusal(operator, build, time.time())
                 case uplink.Hello(address, build, copies, rotation):
                     link.address, link.build, link.publication.is_snapshot = address, build, True
+                    link.publication.is_paced = time.monotonic() >= self._paced_from
                     self._links.append(link)
                     self._record_replicas()
                     announcement = msgspec.msgpack.decode(rotation, type=Rotation)
@@ -398,7 +403,7 @@ class Leadership:
             self._links.remove(link)
             self._record_replicas()
             logger.warning("replica disconnected", extra={"replica": link.address})
-        deadline = time.monotonic() + REATTACH_TIMEOUT_S
+        deadline = time.monotonic() + REATTACH_TIMEOUT_S + SECONDS_PER_MEMBER * len(link.attachments)
         for operator in list(link.attachments):
             self._remove_route(operator, None)
             self._reattach_deadlines[operator] = deadline

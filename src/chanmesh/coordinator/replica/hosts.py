@@ -4,9 +4,10 @@ import asyncio
 import logging
 import secrets
 import time
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Coroutine
 from dataclasses import replace
+from itertools import islice
 from types import NoneType
 
 import msgspec
@@ -29,6 +30,7 @@ HOST_OPTIONS = ConnectionOptions(heartbeat_interval_s=1, heartbeat_timeout_s=2)
 _CERTIFICATE_COST = 100
 """What verifying or issuing a certificate counts against a host's message rate."""
 _WATCH_COST = 0.02
+_CLAIMS_PER_ITERATION = 8
 
 
 class HostServer:
@@ -36,18 +38,19 @@ class HostServer:
         self.authority = authority
         self.router = router
         self.counters = counters
-        self.registrations: asyncio.Queue[tuple[HostSession, wire.Register]] = asyncio.Queue()
+        self.registrations: asyncio.Queue[HostSession] = asyncio.Queue()
+        """The sessions with unverified claims."""
         self._enrolment_limit = RateLimit(limits.MAX_ENROLMENT_RATE)
         self._connections: dict[bytes, list[Connection]] = {}
         """By the public key of the certificate, which is empty for anonymous connections."""
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def verify_registrations(self) -> None:
-        """Verify one frame of claims per event loop iteration, so that heartbeats continue meanwhile."""
+        """Verify a few claims per event loop iteration, so that other work continues meanwhile."""
         while True:
-            session, registration = await self.registrations.get()
+            session = await self.registrations.get()
             try:
-                session.verify_claims(registration)
+                session.verify_next_claims()
             except Exception as error:
                 logger.exception("cannot verify the claims", extra={"host": session.host.identity.name})
                 session.host.connection.close(str(error))
@@ -157,7 +160,9 @@ class HostSession:
         self._router = server.router
         self._challenge = secrets.token_bytes(32)
         self._limit = RateLimit(limits.MAX_CONTROL_MESSAGE_RATE)
-        self._unverified_count = 0
+        self._unverified: OrderedDict[str, tuple[wire.Claim, str]] = OrderedDict()
+        """The claims, each with the host's address."""
+        self._is_queued = False
         self._fragments = wire.FragmentBuffer()
         host.connection.set_options(HOST_OPTIONS)
         self._router.hosts.add(host)
@@ -193,6 +198,9 @@ class HostSession:
                 self._enforce_rate_limit(1)
                 timeout_s = HOST_OPTIONS.heartbeat_timeout_s + extra_timeout_s
                 host.connection.set_options(replace(HOST_OPTIONS, heartbeat_timeout_s=timeout_s))
+            case wire.Expedite(operators):
+                self._enforce_rate_limit(len(operators) * _WATCH_COST)
+                self._expedite_claims(operators)
             case wire.Moving():
                 self._enforce_rate_limit(1)
                 host.is_moving = True
@@ -208,20 +216,38 @@ class HostSession:
                 self._enforce_rate_limit(_CERTIFICATE_COST)
                 # The revocation would otherwise close this connection before the answer is sent.
                 self._router.hosts.discard(host)
-                if host.claims or self._unverified_count:
+                if host.claims or self._unverified:
                     raise PeerProtocolError("a connection with operators cannot leave")
                 self._server.answer_request(host.connection, self._leave_cooperative())
             case _:
                 raise PeerProtocolError("a host with a certificate cannot enrol")
 
-    def verify_claims(self, registration: wire.Register) -> None:
+    def verify_next_claims(self) -> None:
+        self._is_queued = False
+        self.verify_claims(list(islice(self._unverified, _CLAIMS_PER_ITERATION)))
+        self._queue_verification()
+
+    def _queue_verification(self) -> None:
+        if self._unverified and not (self._is_queued or self.host.connection.is_closed):
+            self._is_queued = True
+            self._server.registrations.put_nowait(self)
+
+    def _expedite_claims(self, operators: list[str]) -> None:
+        for operator in operators:
+            self._router.expedite_claim(self.host, operator)
+            if operator in self._unverified:
+                self._unverified.move_to_end(operator, last=False)
+        if len(self.host.expedited) > limits.MAX_HOST_OPERATOR_COUNT:
+            raise PeerProtocolError(f"the limit is {limits.MAX_HOST_OPERATOR_COUNT} operators per host")
+
+    def verify_claims(self, operators: list[str]) -> None:
         host = self.host
-        self._unverified_count -= len(registration.claims)
-        for claim in registration.claims:
+        for operator in operators:
             if host.connection.is_closed:
                 return
+            claim, address = self._unverified.pop(operator)
             try:
-                self._router.add_claim(host, self._verify_claim(claim), registration.address)
+                self._router.add_claim(host, self._verify_claim(claim), address)
             except pki.CertificateError as error:
                 self._router.refuse_claim(host, wire.Rejected(claim.operator, "invalid", str(error)))
         self._limit.rate = limits.MAX_CONTROL_MESSAGE_RATE * max(len(host.claims), 1)
@@ -234,20 +260,25 @@ class HostSession:
 
     def _queue_registration(self, registration: wire.Register) -> None:
         self._enforce_rate_limit(len(registration.claims) * _WATCH_COST)
-        self._unverified_count += len(registration.claims)
-        if self._unverified_count + len(self.host.claims) > limits.MAX_HOST_OPERATOR_COUNT:
+        if (
+            len(registration.claims) + len(self._unverified) + len(self.host.claims)
+            > limits.MAX_HOST_OPERATOR_COUNT
+        ):
             raise PeerProtocolError(f"the limit is {limits.MAX_HOST_OPERATOR_COUNT} operators per host")
         if self.host not in self._router.hosts:
             raise PeerProtocolError("the host is leaving")
         try:
             source_host = self.host.connection.peer_host
-            registration.address = wire.resolve_advertised_address(registration.address, source_host)
+            address = wire.resolve_advertised_address(registration.address, source_host)
         except InputError as error:
             raise PeerProtocolError(str(error)) from error
-        if all(claim.certificate == self.host.connection.peer_certificate for claim in registration.claims):
-            self.verify_claims(registration)
-        else:
-            self._server.registrations.put_nowait((self, registration))
+        for claim in registration.claims:
+            self._unverified[claim.operator] = claim, address
+            if claim.certificate == self.host.connection.peer_certificate:
+                self.verify_claims([claim.operator])
+            elif claim.operator in self.host.expedited:
+                self._unverified.move_to_end(claim.operator, last=False)
+        self._queue_verification()
 
     def _verify_claim(self, claim: wire.Claim) -> pki.Identity:
         if claim.certificate == self.host.connection.peer_certificate:

@@ -18,9 +18,11 @@ from chanmesh.control_protocol.refusals import reject_duplicate, reject_replaced
 from chanmesh.coordinator import admin, uplink
 from chanmesh.coordinator.leadership import balancing
 from chanmesh.coordinator.leadership.rotation import read_rotation
+from chanmesh.coordinator.replica.attach_queue import AttachQueue
 from chanmesh.coordinator.replica.relay_queue import RelayQueue
 from chanmesh.coordinator.replica.signed_revocations import SignedRevocations
 from chanmesh.coordinator.replica_state import ReplicaState
+from chanmesh.core.leader.sessions import SECONDS_PER_MEMBER
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.net.connection import Connection
 from chanmesh.net.pki import Authority, Identity
@@ -46,6 +48,8 @@ class Host:
     claims: dict[str, uplink.Attach] = field(default_factory=dict)
     sessions: set[str] = field(default_factory=set)
     """The claimed operators that the present leader has accepted."""
+    expedited: set[str] = field(default_factory=set)
+    """The operators whose next session is urgent."""
     watched: set[str] = field(default_factory=set)
     is_member: bool = False
     """Whether a leader has accepted one of its operators. Until then the directory is withheld."""
@@ -79,6 +83,7 @@ class Router:
         self._counters = counters
         self._send_event: Callable[[uplink.Event], None] | None = None
         self._relay_queue = RelayQueue(self._relay_event)
+        self._attach_queue = AttachQueue[Host]()
         self._directory: dict[str, wire.DirectoryEntry] = {}
         self._watchers: dict[str, set[Host]] = {}
         self._calls: dict[int, asyncio.Future[uplink.Reply | None]] = {}
@@ -109,6 +114,7 @@ class Router:
         """End all sessions. The directory stays, so a change of leader marks nobody offline."""
         self._send_event = None
         self._relay_queue = RelayQueue(self._relay_event)
+        self._attach_queue = AttachQueue()
         self.has_leader.clear()
         for host in self.hosts:
             if host.sessions:
@@ -138,8 +144,8 @@ class Router:
         if publication.is_snapshot:
             self.has_leader.set()
             for host in self.hosts:
-                for claim in host.claims.values():
-                    self._forward_claim(host, claim)
+                for operator in host.claims:
+                    self._queue_claim(host, operator)
         for host, items in changed_entries.items():
             self._send_entries(host, items)
         self._open_sessions(publication.accepted)
@@ -147,6 +153,10 @@ class Router:
             if (claimant := self._find_claimant(rejection.operator, attachment_id)) is not None:
                 self._remove_claim(claimant, rejection)
         self._deliver_messages(publication.messages)
+        if publication.is_paced is not None:
+            self._attach_queue.is_paced = publication.is_paced
+        self._attach_queue.record_answers(len(publication.accepted) + len(publication.rejected))
+        self._forward_claims()
         for request in publication.connection_requests:
             self._deliver_connection_request(request)
         if publication.is_standby is not None:
@@ -206,7 +216,7 @@ class Router:
                 self._remove_claim(previous, reject_duplicate(operator))
             self.routes[operator] = host
             self._first_expiry = min(self._first_expiry, identity.expires_at)
-            host.claims[operator] = claim = uplink.Attach(
+            host.claims[operator] = uplink.Attach(
                 identity,
                 next(self._identifiers),
                 address,
@@ -214,7 +224,14 @@ class Router:
                 host.connection.peer_build,
             )
             if self.has_leader.is_set():
-                self._forward_claim(host, claim)
+                self._queue_claim(host, operator)
+                self._forward_claims()
+
+    def expedite_claim(self, host: Host, operator: str) -> None:
+        if operator not in host.sessions:
+            host.expedited.add(operator)
+        if self._attach_queue.try_take_claim(host, operator):
+            self._forward_claim(host, operator)
 
     def report_refused_build(self, operator: str, build: Build) -> None:
         self._counters["refused_claims"] += 1
@@ -280,10 +297,12 @@ class Router:
 
     def remove_host(self, host: Host) -> None:
         self.hosts.discard(host)
+        self._attach_queue.remove_host(host)
         for operator in host.claims:
             del self.routes[operator]
         if host.is_moving:
-            asyncio.get_running_loop().call_later(_MOVE_TIMEOUT_S, self._detach_operators, list(host.claims))
+            timeout_s = _MOVE_TIMEOUT_S + SECONDS_PER_MEMBER * len(self._directory)
+            asyncio.get_running_loop().call_later(timeout_s, self._detach_operators, list(host.claims))
         else:
             self._detach_operators(host.claims)
         host.claims.clear()
@@ -311,7 +330,19 @@ class Router:
                 host.is_moving = True
                 host.send(wire.Move())
 
-    def _forward_claim(self, host: Host, claim: uplink.Attach) -> None:
+    def _queue_claim(self, host: Host, operator: str) -> None:
+        self._attach_queue.add_claim(host, operator)
+        if operator in host.expedited:
+            self.expedite_claim(host, operator)
+
+    def _forward_claims(self) -> None:
+        for host, operator in self._attach_queue.take_claims():
+            self._forward_claim(host, operator)
+
+    def _forward_claim(self, host: Host, operator: str) -> None:
+        if (claim := host.claims.get(operator)) is None:  # Another host has claimed it meanwhile.
+            self._attach_queue.record_answers(1)
+            return
         self._send_policy(host)
         self._relay_event(claim)
 
@@ -382,6 +413,7 @@ class Router:
                     host.send(wire.Revocations(self.revocations.entries))
                 self._start_watches(host, list(host.watched))
             host.sessions.update(operators)
+            host.expedited.difference_update(operators)
             host.outbox.reset_ranges(operators)
             host.send(wire.Opened(operators))
 

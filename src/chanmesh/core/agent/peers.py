@@ -1,6 +1,6 @@
 """What an agent knows about whether its peers can take part in an attempt."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from math import inf
 from typing import NamedTuple
 
@@ -34,6 +34,8 @@ class PeerDirectory:
         """What each peer has sent since its presence became `RECOVERING`. None means it has no record."""
         self._unresponsive: dict[str, tuple[int, float]] = {}
         """The online peers that have timed out, each with the number of pings and the time of the next."""
+        self._suspects: dict[str, float] = {}
+        """The peers that have been sent a ping, each with the time at which it counts as unresponsive."""
         self._watched: set[str] = set()
         self.new_watched: list[str] = []
         """Until the step's output takes them."""
@@ -50,8 +52,10 @@ class PeerDirectory:
 
     def apply_changes(self, senders: Iterable[str], now: float) -> list[str]:
         """Apply `pending`, and count `senders` as responsive. Return the changed peers."""
-        retried = dict.fromkeys(filter(self._unresponsive.__contains__, senders))
-        events, self.pending, changed = [*retried.items(), *self.pending.items()], {}, []
+        responsive = dict.fromkeys(senders if self._unresponsive or self._suspects else ())
+        changed = self._resolve_suspects(responsive, now) if self._suspects else []
+        retried = dict.fromkeys(filter(self._unresponsive.__contains__, responsive))
+        events, self.pending = [*retried.items(), *self.pending.items()], {}
         for peer, advice in events:
             previous = self.presence.get(peer, Presence.ONLINE)
             if advice is not None:
@@ -67,6 +71,25 @@ class PeerDirectory:
                     self.unreachable[peer] = now
         return changed
 
+    def try_suspect(self, peer: str, deadline: float) -> bool:
+        """Return whether `peer` needs a ping. Without a message by `deadline`, it becomes unresponsive."""
+        if peer in self._suspects or peer in self.unreachable:
+            return False
+        self._suspects[peer] = deadline
+        return True
+
+    def clear_suspicion(self, peer: str) -> None:
+        self._suspects.pop(peer, None)
+
+    def _resolve_suspects(self, responsive: Container[str], now: float) -> list[str]:
+        """Return those that have become unresponsive."""
+        suspects = {peer: deadline for peer, deadline in self._suspects.items() if peer not in responsive}
+        self._suspects = {peer: deadline for peer, deadline in suspects.items() if now < deadline}
+        expired = [peer for peer in suspects if peer not in self._suspects and peer not in self.unreachable]
+        for peer in expired:
+            self.mark_unresponsive(peer, now)
+        return expired
+
     def mark_unresponsive(self, peer: str, now: float) -> None:
         """Count `peer` as unreachable until a message from it arrives, or its presence changes."""
         if peer not in self.unreachable:
@@ -80,8 +103,10 @@ class PeerDirectory:
 
     @property
     def ping_at(self) -> float:
-        """When `take_due_pings` has the next ping. It is infinite unless a peer is unresponsive."""
-        return min(due_at for _, due_at in self._unresponsive.values()) if self._unresponsive else inf
+        """When the next ping is due or times out."""
+        if not (self._unresponsive or self._suspects):
+            return inf
+        return min([*self._suspects.values(), *(due_at for _, due_at in self._unresponsive.values())])
 
     def is_reachable(self, peer: str, attempt: AttemptId) -> bool:
         if self.detached and peer in self.get_detached(attempt):

@@ -183,7 +183,8 @@ class Exchange:
         age_s = offline_at - started_at
         if attempt.is_global:
             return min(expires_at, offline_at + scale_offline_timeout(options.peer_timeout_s, age_s))
-        return min(expires_at, offline_at + scale_timeout(least_s, age_s))
+        least_s = options.offline_peer_timeout_s * (1 << attempt.retry_count)
+        return min(expires_at, offline_at + scale_timeout(least_s, min(age_s, since - started_at)))
 
     def take_frames(self, now: float, priority: Priority) -> list[tuple[str, PeerMessage]]:
         """Return the frames that are due."""
