@@ -14,7 +14,7 @@ from pathlib import Path
 from aiohttp import web
 
 from chanmesh.agent.api import create_application
-from chanmesh.agent.commit_pool import THREAD_COUNT, CommitPool
+from chanmesh.agent.commit_pool import CommitPool
 from chanmesh.agent.directory import Endpoints, OperatorDirectory, find_operator_directories
 from chanmesh.agent.mirror.disk import MirrorDisk
 from chanmesh.agent.mirror.restoring import open_mirrored_store
@@ -241,7 +241,8 @@ class Host:
         if mirror_directory is not None:
             disk = MirrorDisk(mirror_directory, self._settings.data_directory)
             self._resources.callback(disk.close)
-        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        # Several threads would contend for the GIL at each system call, and take four times the CPU time.
+        with ThreadPoolExecutor(1) as executor:
             openings = [loop.run_in_executor(executor, _open_files, entry, disk) for entry in credentials]
             results = await asyncio.gather(*openings, return_exceptions=True)
         errors = [result for result in results if isinstance(result, BaseException)]

@@ -570,6 +570,10 @@ class AgentRunner:
         _resolve_waiters(self._progress_waiters)
 
     def _restart_core(self) -> None:
+        with self._store.preload_rows():
+            self._build_core()
+
+    def _build_core(self) -> None:
         self._store.stage([], convert_store(self._store))
         self.core = ConvertingAgent(
             self.operator,

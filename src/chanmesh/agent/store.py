@@ -15,6 +15,8 @@ import sqlite3
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
+from chanmesh.core.io import StoreReader
+from chanmesh.core.transaction import MemoryRows
 from chanmesh.errors import ChanmeshError, ConflictError
 from chanmesh.files import FileIdentity, sync_path
 
@@ -30,6 +32,8 @@ MIN_RELEASED_BYTES = 8 * 2**20
 MAX_VACUUMED_BYTES = 128 * 2**20
 """VACUUM copies every used page through memory, and blocks commits meanwhile."""
 RESERVED_DISK_BYTES = 512 * 2**20
+MAX_PRELOADED_PAGE_COUNT = 128
+"""A larger store is read faster with a query for each table."""
 
 _COOPERATIVE_KEY = "cooperative"
 TOMBSTONE_PREFIX = "tombstone/"
@@ -208,7 +212,7 @@ class Store:
             )
             resources.callback(self._connection.close)
             self._connection.executescript(_SETTINGS)
-            self._committed = DatabaseReader(self._connection)
+            self._committed: StoreReader = DatabaseReader(self._connection)
             owner = read_store_owner(self._connection, path)
             if owner != operator:
                 raise StorageError(f"{path} is the store of operator {owner!r}, expected {operator!r}")
@@ -244,17 +248,35 @@ class Store:
         except OSError:
             return False
 
+    @contextlib.contextmanager
+    def preload_rows(self) -> Iterator[None]:
+        """Within the block, which must not commit, reads of a small store need no query."""
+        reader = self._committed
+        with self._translate_errors():
+            if self._connection.execute("PRAGMA page_count").fetchone()[0] <= MAX_PRELOADED_PAGE_COUNT:
+                self._committed = MemoryRows(reader.scan(""))
+        try:
+            yield
+        finally:
+            self._committed = reader
+
     def get(self, key: str) -> bytes | None:
         if key in self._staged:
             return self._staged[key]
         if key.startswith((*self._staged_prefixes, *self._tombstones)):
             return None
-        with self._translate_errors():
+        try:
             return self._committed.get(key)
+        except sqlite3.Error as error:
+            raise self._build_error(error) from error
 
     def scan(self, prefix: str) -> list[tuple[str, bytes]]:
-        with self._translate_errors():
+        try:
             stored = self._committed.scan(prefix)
+        except sqlite3.Error as error:
+            raise self._build_error(error) from error
+        if not (stored or self._staged):
+            return []
         deleted = (*self._staged_prefixes, *self._tombstones, TOMBSTONE_PREFIX)
         rows: dict[str, bytes | None] = {key: value for key, value in stored if not key.startswith(deleted)}
         rows.update((key, value) for key, value in self._staged.items() if key.startswith(prefix))
@@ -349,4 +371,7 @@ class Store:
         try:
             yield
         except (sqlite3.Error, OSError) as error:
-            raise StorageError(f"{self.path}: {error}") from error
+            raise self._build_error(error) from error
+
+    def _build_error(self, error: Exception) -> StorageError:
+        return StorageError(f"{self.path}: {error}")
