@@ -1,7 +1,8 @@
 """Detects that backtracking has stalled at one agent, from that agent's own moves and dead ends.
 
 It counts work, so a search that is only slow on a busy CPU is not taken for one that diverges. Only an old
-global attempt needs less: where a whole network diverges, each agent gets little CPU.
+global attempt needs less: where a whole network diverges, each agent gets little CPU. A global attempt needs
+more work than a change, because every cell moves, except at a *crowded* cell, such as that of a town.
 """
 
 from collections.abc import Sequence
@@ -15,15 +16,28 @@ from chanmesh.search.scope import AttemptScope
 _HUB_WEIGHT = 512
 """In a global attempt, an agent of this weight needs twice the level."""
 _MIN_LEVEL = 0.5
+_MIN_COMPARABLE_WEIGHT, _MAX_WEIGHT_RATIO = 16, 8
+"""A neighbour is comparable if it has at least this weight, and this agent at most this multiple of it."""
+_CROWDED_FRACTION = 0.75
 
 
 class StallDetector:
-    __slots__ = ("_activity", "_dead_end_counts", "_scope", "_stall_level", "has_diverged", "level")
+    __slots__ = (
+        "_activity",
+        "_dead_end_counts",
+        "_scope",
+        "_stall_level",
+        "crowded_cells",
+        "has_diverged",
+        "level",
+    )
 
     def __init__(self, scope: AttemptScope) -> None:
         self.has_diverged = False
         self.level = 0.0
         """The work so far, as a multiple of that at which a change has stalled."""
+        self.crowded_cells: set[Cell] = set()
+        """The cells at which a global attempt has stalled, whatever `level` is."""
         self._scope = scope
         self._stall_level = inf
         self._activity = 0.0
@@ -59,6 +73,16 @@ class StallDetector:
             and all(isinstance(rule, Separation) for rule in scope.problem.rules)
         )
 
+    def _is_crowded(self, cell: Cell) -> bool:
+        """Return whether `cell` has many constraints, mostly with operators of a comparable weight.
+
+        That holds in a town. A hub's cell has as many, but with small operators, and backtracking converges.
+        """
+        weights = self._scope.assignment.peer_weights
+        min_weight = max(_MIN_COMPARABLE_WEIGHT, self._scope.weight / _MAX_WEIGHT_RATIO)
+        count = sum(weights.get(arc.peer, 0) >= min_weight for arc in cell.arcs)
+        return count >= max(SPARSE_ARC_COUNT, _CROWDED_FRACTION * len(cell.arcs))
+
     def should_count(self, cell: Cell) -> bool:
         """Return whether to count around `cell`, which costs a few frames for each of its constraints."""
         cell_level = _MIN_LEVEL * len(cell.arcs) / SPARSE_ARC_COUNT
@@ -78,4 +102,10 @@ class StallDetector:
             scope.disclosure.record_cell_nogoods(cell, 1)
             counts[cell] = counts.get(cell, 0) + 1
             self.level = max(self.level, counts[cell] / options.stall_dead_end_count)
+            if (
+                scope.context.is_cold
+                and counts[cell] >= options.stall_dead_end_count
+                and self._is_crowded(cell)
+            ):
+                self.crowded_cells.add(cell)
         scope.counters["stall_count"] += self.is_stalled > was_stalled

@@ -139,6 +139,7 @@ class HardRegions:
             self._scope.context.is_cold
             and self._conflict_tick_counts[cell] < self._options.min_conflicts_tick_count
             and cell not in self._scope.adopted_values
+            and (self._stall.has_diverged or cell not in self._stall.crowded_cells)
         )
 
     def _may_join(self, cell: Cell, plan: Plan) -> bool:
