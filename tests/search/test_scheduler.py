@@ -10,11 +10,19 @@ import pytest
 from chanmesh.search.hard_regions.regions.planner import Planner
 from chanmesh.search.hard_regions.regions.region import Region
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions
+from chanmesh.search.stall import StallDetector
 from chanmesh.testing.workloads.contradictions import add_contradiction
 from chanmesh.testing.workloads.generate import generate_workload
 from chanmesh.wire.search.regions import Echo, Phase, Plan
 from tests.support.random_instances import DIFFERENT, build_clique, build_documents
-from tests.support.regions import LANES, SQUARE_COUNT, build_queen_graph, list_plans, record_items
+from tests.support.regions import (
+    LANES,
+    SQUARE_COUNT,
+    build_queen_graph,
+    list_plans,
+    list_regions,
+    record_items,
+)
 from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 from tests.support.search_scenarios import assert_solution
 
@@ -143,6 +151,24 @@ def test_adoptions_are_finite(max_adoption_count, verdict, monkeypatch):
     )
     options = SearchOptions(has_counting=False, scheduler=scheduler)
     assert SearchNetwork(build_clique(list("abcde"), 4), options).start().run(30) == verdict
+
+
+def test_a_crowded_cell_starts_a_region_long_before_a_global_attempt_stalls():
+    options = replace(LANES, scheduler=SchedulerOptions(global_stall_level=inf, global_stall_age_s=inf))
+    network = SearchNetwork(build_clique([f"op{index}" for index in range(18)], 17), options)
+    records = record_items(network)
+    network.start().run(12.0)
+    plan = list_plans(records)[-1]
+    assert (plan.cell_count, plan.is_tentative, network.get_total("stall_count")) == (18, False, 0)
+
+
+def test_a_tentative_region_takes_no_sparse_cell_and_ends(monkeypatch):
+    monkeypatch.setattr(StallDetector, "_is_crowded", lambda *_: True)
+    options = replace(LANES, scheduler=SchedulerOptions(global_stall_level=inf, global_stall_age_s=inf))
+    network = SearchNetwork(build_clique([f"op{index}" for index in range(8)], 7), options).start()
+    network.run(10.0)
+    assert 0 < network.get_total("region_count") == network.get_total("region_join_count") <= 8
+    assert not any(map(list_regions, network.engines.values()))
 
 
 def test_an_old_global_attempt_stalls_after_less_work():

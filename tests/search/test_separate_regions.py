@@ -8,14 +8,14 @@ import pytest
 
 from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
 from chanmesh.wire.search.local_search import LaneValues
-from chanmesh.wire.search.regions import Phase, Probe
+from chanmesh.wire.search.regions import Phase, Probe, Reach, RestLevel
 from tests.support.random_instances import (
     DIFFERENT,
     assert_central_verdict,
     build_documents,
     check_derivations,
 )
-from tests.support.regions import list_regions
+from tests.support.regions import list_plans, list_regions, record_items
 from tests.support.search_network import SearchNetwork
 
 OPTIONS = SearchOptions(
@@ -44,6 +44,13 @@ class Instance:
         self.edges += [(*pair, DIFFERENT) for pair in combinations(cells, 2)]
         return cells
 
+    def add_town(self, first_channel, extra_channels):
+        """Return a clique whose first cell needs one of `extra_channels`. Backtracking is slow to find that."""
+        domain = range(first_channel, first_channel + 11)
+        town = self.add_clique(12, domain)
+        self.domains[town[0]] = (*domain, *extra_channels)
+        return town
+
     def add_hub_cell(self, domain, neighbours, leaf_domains):
         hub = self.add_cell(domain, neighbours)
         for leaf_domain in leaf_domains:
@@ -58,12 +65,17 @@ class Instance:
             parts.append([self.add_cell(range(part_count), earlier) for _ in range(part_size)])
         return parts
 
+    def list_owners(self):
+        return [f"op{self.owners.get(index, index)}" for index in range(len(self.domains))]
+
+    def build_documents(self):
+        return build_documents(self.list_owners(), self.domains, self.edges)
+
     def start_network(self, seed, options=OPTIONS, has_current=False):
         """With `has_current`, each cell is on the air on the first channel of its domain."""
-        owners = [f"op{self.owners.get(index, index)}" for index in range(len(self.domains))]
-        network = SearchNetwork(build_documents(owners, self.domains, self.edges), options, seed)
-        for index, owner in enumerate(owners) if has_current else ():
-            network.context_fields[owner] = {"preferred": {f"c{index}": self.domains[index][0]}}
+        network = SearchNetwork(self.build_documents(), options, seed)
+        for index, owner in enumerate(self.list_owners()) if has_current else ():
+            network.context_fields[owner].setdefault("preferred", {})[f"c{index}"] = self.domains[index][0]
         return network.start()
 
 
@@ -156,33 +168,72 @@ def test_a_hub_cell_releases_all_its_frozen_edges_with_the_first():
     assert network.get_total("released_edge_count") == 14
 
 
-def test_a_cluster_ignores_a_neighbour_that_a_separate_region_is_searching():
+def build_towns_with_one_common_solution(owner_count=24):
+    """Each town's first cell has three channels in the town's solutions. Only 20 and 50 fit together."""
     instance = Instance()
-    open_town = instance.add_clique(12, range(11))
-    town = instance.add_clique(12, range(20, 32))
-    blocker = instance.add_cell((31,), town[:1])
-    instance.edges += [(blocker, cell, {"type": "separation", "distance": 22}) for cell in open_town]
-    for cell in town[1:]:
-        instance.domains[cell] = range(20, 31)  # The first cell therefore needs channel 31.
-    options = replace(OPTIONS, regions=replace(OPTIONS.regions, heavy_weight=1e9))
-    network = instance.start_network(0, options, has_current=True)
+    towns = [instance.add_town(0, (18, 19, 20)), instance.add_town(30, (48, 49, 50))]
+    pairs = [[first, second] for first in (18, 19, 20) for second in (48, 49, 50)]
+    instance.edges.append((towns[0][0], towns[1][0], {"type": "forbidden", "tuples": pairs[:-1]}))
+    instance.owners = {cell: cell % owner_count for cell in range(24)}
+    return instance, towns
+
+
+@pytest.mark.parametrize("owner_count", [24, 12], ids=["a constraint", "an own rule"])
+@pytest.mark.parametrize("seed", range(2))
+def test_coupled_towns_satisfy_their_common_edge_in_one_search_each(seed, owner_count):
+    instance, towns = build_towns_with_one_common_solution(owner_count)
+    network = instance.start_network(seed, has_current=True)
     members, plans = record_regions(network)
-    assert network.run(20.0) == "timeout"
-    results = [members[each.region] for each in plans.values() if each.phase is Phase.ADOPT]
-    assert set(town) in results
+    assert assert_central_verdict(network, 30.0) == "solved"
+    clusters = [
+        members[region] for region, plan in plans.items() if plan.is_cluster and plan.phase is Phase.ADOPT
+    ]
+    assert sorted(sorted(cells - {0, 12}) for cells in clusters) == [town[1:] for town in towns]
     assert network.get_total("released_edge_count") == 0
+
+
+def test_a_solved_town_rests_beside_an_unsolved_one_for_a_limited_time():
+    instance = Instance()
+    open_town, town = instance.add_clique(12, range(11)), instance.add_town(20, (31,))
+    instance.edges.append((open_town[0], town[0], DIFFERENT))
+    options = replace(OPTIONS, regions=replace(OPTIONS.regions, max_rest_wave_count=12))
+    network = instance.start_network(0, options, has_current=True)
+    records = record_items(network)
+    assert network.run(25.0) == "timeout"
+    plans = list_plans(record for record in records if record[1] == f"op{town[0]}")
+    assert len({plan.wave for plan in plans if plan.rest_level is RestLevel.SOLVED}) == 12
+    assert plans[-1].phase is Phase.ADOPT
+    assert len({network.get_values()[f"op{cell}"][f"c{cell}"] for cell in town}) == 12
+
+
+def test_a_cell_that_cannot_yield_to_a_solved_town_makes_it_start_a_coupled_repair():
+    instance = Instance()
+    town = instance.add_town(0, (18, 19))
+    hub = instance.add_hub_cell((50,), [], [(51,)] * 12)
+    instance.edges.append((hub, town[0], {"type": "forbidden", "tuples": [[50, 99]]}))
+    network = instance.start_network(0, has_current=True)
+    assert network.run(20.0) == "solved"
+    channel = network.get_values()["op0"]["c0"]
+    instance.edges[-1] = (hub, town[0], {"type": "forbidden", "tuples": [[50, channel]]})
+    network.rebase(next(each for each in instance.build_documents() if each.operator == f"op{hub}"))
+    members, plans = record_regions(network)
+    assert assert_central_verdict(network, network.now + 9.0) == "solved"
+    assert {plan.is_repair for region, plan in plans.items() if town[0] in members[region]} == {True}
+    assert {plan.is_repair for region, plan in plans.items() if hub in members[region]} == {False}
 
 
 def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
     instance = Instance()
     first, second = instance.add_partite_graph(4, 4), instance.add_partite_graph(4, 4)
     instance.edges += [(cell, part[0], DIFFERENT) for cell, part in zip(first[0], second, strict=True)]
-    regions = replace(OPTIONS.regions, space_delay_s=0.4, space_period_s=90)
+    regions = replace(
+        OPTIONS.regions, space_delay_s=0.4, space_period_s=90, isolation_wave_count=6, max_isolation_count=1
+    )
     options = replace(OPTIONS, regions=regions, spaces=SpaceOptions(count=32, max_count=32))
     network = instance.start_network(0, options)
     members, plans = record_regions(network)
     assert network.run(90.0) == "unsatisfiable"
-    assert network.get_total("released_edge_count") > 0
+    assert any(plan.reach is Reach.CLUSTERS for plan in plans.values())
     assert {len(members[region]) for region, plan in plans.items() if plan.round_number} >= {32}
     check_derivations(network)
 
@@ -208,6 +259,6 @@ def test_no_agent_keeps_a_record_of_a_region_that_has_ended():
     while sum(map(bool, records)) < 13:
         assert network.run(network.now + 0.1) == "timeout"
         searches = filter(None, (engine._attempt.hard_regions for engine in network.engines.values()))
-        records = [each._neighbours._regions for each in searches]
+        records = [each._neighbours._plans for each in searches]
     assert network.run_until_idle(60.0)
     assert not any(records)

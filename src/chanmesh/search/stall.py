@@ -18,16 +18,17 @@ _HUB_WEIGHT = 512
 _MIN_LEVEL = 0.5
 _MIN_COMPARABLE_WEIGHT, _MAX_WEIGHT_RATIO = 16, 8
 """A neighbour is comparable if it has at least this weight, and this agent at most this multiple of it."""
-_CROWDED_FRACTION = 0.75
+_CROWDED_ARC_COUNT, _CROWDED_FRACTION = 16, 0.75
 
 
 class StallDetector:
     __slots__ = (
         "_activity",
         "_dead_end_counts",
+        "_may_stall_early",
         "_scope",
         "_stall_level",
-        "crowded_cells",
+        "crowded_cell",
         "has_diverged",
         "level",
     )
@@ -36,8 +37,9 @@ class StallDetector:
         self.has_diverged = False
         self.level = 0.0
         """The work so far, as a multiple of that at which a change has stalled."""
-        self.crowded_cells: set[Cell] = set()
-        """The cells at which a global attempt has stalled, whatever `level` is."""
+        self.crowded_cell: Cell | None = None
+        """The cell at which the last activity stalled a global attempt early. An agent has at most one."""
+        self._may_stall_early = scope.context.is_cold
         self._scope = scope
         self._stall_level = inf
         self._activity = 0.0
@@ -81,7 +83,7 @@ class StallDetector:
         weights = self._scope.assignment.peer_weights
         min_weight = max(_MIN_COMPARABLE_WEIGHT, self._scope.weight / _MAX_WEIGHT_RATIO)
         count = sum(weights.get(arc.peer, 0) >= min_weight for arc in cell.arcs)
-        return count >= max(SPARSE_ARC_COUNT, _CROWDED_FRACTION * len(cell.arcs))
+        return count >= max(_CROWDED_ARC_COUNT, _CROWDED_FRACTION * len(cell.arcs))
 
     def should_count(self, cell: Cell) -> bool:
         """Return whether to count around `cell`, which costs a few frames for each of its constraints."""
@@ -91,6 +93,7 @@ class StallDetector:
     def record_activity(self, moved_cells: Sequence[Cell], failed_cells: Sequence[Cell], now: float) -> None:
         scope, options, counts = self._scope, self._scope.options.scheduler, self._dead_end_counts
         was_stalled, self._stall_level = self.is_stalled, 1.0
+        self.crowded_cell = None
         if scope.context.is_cold:  # Every cell moves, and the hubs converge last.
             level = options.global_stall_level * (1 + scope.weight / _HUB_WEIGHT)
             age = (now - scope.started_at) / options.global_stall_age_s
@@ -103,9 +106,9 @@ class StallDetector:
             counts[cell] = counts.get(cell, 0) + 1
             self.level = max(self.level, counts[cell] / options.stall_dead_end_count)
             if (
-                scope.context.is_cold
+                self._may_stall_early
                 and counts[cell] >= options.stall_dead_end_count
                 and self._is_crowded(cell)
             ):
-                self.crowded_cells.add(cell)
+                self.crowded_cell, self._may_stall_early = cell, False
         scope.counters["stall_count"] += self.is_stalled > was_stalled

@@ -2,7 +2,7 @@
 
 `start` names the cells at which backtracking has stalled. In a global attempt they first get min-conflicts on
 the candidate, in place of backtracking. A cell whose conflict outlasts that starts a region (see `regions`),
-unless a region has the conflict's other end.
+unless a region has the conflict's other end. A crowded cell (see `stall`) starts a tentative region at once.
 
 Backtracking goes on beside a small region, and is suspended in a dense one, so that the candidate is at rest
 there. It resumes when the region ends, and when min-conflicts has no conflict left. Nothing is stored, so all
@@ -27,11 +27,14 @@ from chanmesh.search.stall import StallDetector
 from chanmesh.search.ticker import Ticker
 from chanmesh.wire.search import DatagramItem, RegionItem
 from chanmesh.wire.search.regions import Phase, Plan, Probe
-from chanmesh.wire.search.spaces import SpaceUpdate
 
 if TYPE_CHECKING:
     from chanmesh.search.hard_regions.regions.region import Region
     from chanmesh.search.hard_regions.regions.table import RegionTable
+
+
+_DISPLACED_TICK_COUNT = 4
+"""The ticks that backtracking has, at most, to move a cell that a cluster's result conflicts with."""
 
 
 class Suggestion(NamedTuple):
@@ -113,36 +116,38 @@ class HardRegions:
             )
 
     def receive_datagram(self, sender: str, item: DatagramItem) -> None:
-        if self._table is not None and (region := self._table.regions.get(item.region)) is not None:
-            if isinstance(item, SpaceUpdate):
-                region.spaces.receive_datagram(sender, item)
-            else:
-                region.datagrams[sender, item.cell] = item
+        if self._table is not None:
+            self._table.receive_datagram(sender, item)
 
     # Starting
 
     def start(self, cells: Iterable[Cell], now: float) -> None:
         """Start a region at the first of the stalled `cells` that min-conflicts and the regions leave."""
         self._update_deferral(now)
-        for cell in cells:
+        for cell in cells if self._stall.is_stalled else ():
             is_taken = self._may_run_min_conflicts(cell) or self._is_deferred(cell)
             if cell.arcs and not (is_taken or self._find_region(cell)):
                 self._start_region(cell, now)
                 return
+        if (crowded := self._stall.crowded_cell) and not (
+            self._stall.has_diverged or self._find_region(crowded)
+        ):
+            self._start_region(crowded, now, is_tentative=True)
 
-    def _start_region(self, cell: Cell, now: float) -> None:
+    def _start_region(self, cell: Cell, now: float, is_tentative: bool = False) -> None:
         if self._scope.assignment.values[cell] and cell.arcs and self._scope.options.regions.size_limit:
-            self._get_table().start_region(cell, now)
+            self._get_table().start_region(cell, now, is_tentative)
 
     def _may_run_min_conflicts(self, cell: Cell) -> bool:
         return (
             self._scope.context.is_cold
             and self._conflict_tick_counts[cell] < self._options.min_conflicts_tick_count
             and cell not in self._scope.adopted_values
-            and (self._stall.has_diverged or cell not in self._stall.crowded_cells)
         )
 
     def _may_join(self, cell: Cell, plan: Plan) -> bool:
+        if plan.is_tentative and len(cell.arcs) < SPARSE_ARC_COUNT:
+            return False
         return plan.is_dense or not self._is_deferred(cell)
 
     def _is_deferred(self, cell: Cell) -> bool:
@@ -175,6 +180,9 @@ class HardRegions:
         is_suspended = self._is_suspending(now)
         if is_suspended and is_tick and not values:
             values = self._repair_conflicts(now)
+        elif is_tick:
+            for cell in self._list_displaced_cells()[:1]:
+                self._start_region(cell, now)
         return Suggestion(values, self._get_resume_time(is_suspended, now))
 
     def run_tick(self, now: float) -> None:
@@ -205,7 +213,7 @@ class HardRegions:
 
         Return the cells with a conflict that counting should examine, since they have no dead ends.
         """
-        if self._table is None and not self._stall.is_stalled:
+        if self._table is None and not (self._stall.is_stalled or self._neighbours.solved_cells):
             return ()
         outbox, options, regions = self._scope.outbox, self._options, self.list_regions()
         for region in regions:
@@ -215,6 +223,8 @@ class HardRegions:
         if not self._is_suspending(now):
             if self._suspended_at < inf:
                 outbox.request_step(now)
+            if self._list_displaced_cells():
+                outbox.request_step(self._ticker.request_tick(_DISPLACED_TICK_COUNT * options.tick_s, now))
             return ()
         cells = dict.fromkeys(self._iterate_conflict_cells(self._scope.assignment.violated_arcs))
         if not all(map(self._find_region, cells)):
@@ -301,10 +311,34 @@ class HardRegions:
         """Yield the cells of the conflicts that no region has at either end.
 
         A member's candidate is about to be replaced, so a move away from it would be a needless retuning.
+        A cell that a cluster has solved leaves a conflict to the other end, unless that is solved too.
         """
-        find_region = self._neighbours.find_region
-        arcs = (arc for arc in self._scope.assignment.violated_arcs if find_region(arc) is None)
-        return (cell for cell in self._iterate_conflict_cells(arcs) if not self._find_region(cell))
+        neighbours, solved_cells = self._neighbours, self._scope.solved_cells
+        arcs = (
+            arc
+            for arc in self._scope.assignment.violated_arcs
+            if neighbours.find_region(arc) is None
+            and (arc.cell not in solved_cells or neighbours.is_solved(arc.peer.name, arc.peer_cell))
+        )
+        return (cell for cell in self._iterate_conflict_cells(arcs) if not self._is_claimed(cell))
+
+    def _is_claimed(self, cell: Cell) -> bool:
+        """Return whether `cell` is a member, or is solved and may violate a rule with one."""
+        scope = self._scope
+        is_waiting = cell in scope.solved_cells and cell in scope.assignment.unchecked_cells
+        others = (each for _, _, cells in cell.rules for each in cells) if is_waiting else ()
+        return any(map(self._find_region, (cell, *others)))
+
+    def _list_displaced_cells(self) -> list[Cell]:
+        """Return the cells without a region that conflict with the result of a cluster which has ended."""
+        neighbours = self._neighbours
+        return [
+            arc.cell
+            for arc in (self._scope.assignment.violated_arcs if neighbours.solved_cells else ())
+            if neighbours.is_solved(arc.peer.name, arc.peer_cell)
+            and neighbours.find_region(arc) is None
+            and self._find_region(arc.cell) is None
+        ]
 
     def _get_resume_time(self, is_suspended: bool, now: float) -> float:
         """Return when backtracking may decide next. One decision interrupts a long suspension."""

@@ -1,6 +1,6 @@
 """One cell's lanes, connected to the lane values of the members and the candidate of the frozen cells."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from random import Random
 
 import numpy as np
@@ -188,10 +188,6 @@ class CellLanes:
     def _compute_candidate_mask(self, edge_index: int) -> int:
         edge = self.edges[edge_index]
         return edge.compute_mask(self.cell, list(map(self._read_candidate, edge.neighbours)))
-
-    def violates_edges(self, value: int, edge_indices: Iterable[int]) -> bool:
-        """Return whether the mask `value` violates one of the edges, with its neighbours' candidates."""
-        return any(self._compute_candidate_mask(index) & value for index in edge_indices)
 
     def list_heavy_edges(self, min_weight: float) -> list[int]:
         """Return the indices of the frozen edges that have a tuple of over `min_weight`."""

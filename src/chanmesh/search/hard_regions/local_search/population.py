@@ -9,7 +9,7 @@ import numpy as np
 from chanmesh.model.rules import BaseRule
 from chanmesh.search.hard_regions.local_search.arrays import Indices, draw_uniform
 from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes
-from chanmesh.search.hard_regions.local_search.code_table import CodeTable, Slot
+from chanmesh.search.hard_regions.local_search.code_table import CodeTable, Slot, encode_codes
 from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.local_search.joint_rules import JointRule
 from chanmesh.search.hard_regions.local_search.pairs import find_pair
@@ -170,6 +170,12 @@ class Population:
             if peer in self._receivers.get(cell, ()):
                 self._unsent[member], self._change_waves[member] = None, self._wave
 
+    def build_item(self, cell: Cell) -> LaneValues:
+        """Return the values of the member `cell` for another region of this agent."""
+        member = self.cells[cell]
+        codes = encode_codes(self._table.codes[member.slot.row], len(member.shown.channels))
+        return LaneValues(self._region, cell.name, member.shown.channels, codes, self._wave)
+
     def send_values(self) -> None:
         """Send each neighbour one datagram with the members that have changed since the last call."""
         members, self._unsent = self._unsent, {}
@@ -308,7 +314,3 @@ class Population:
     def set_blocker_limit(self, cell: Cell, has_limit: bool) -> None:
         """Without the limit, `run_tick` also returns the cells on a channel that many cells block."""
         self.cells[cell].has_blocker_limit = has_limit
-
-    def violates_edges(self, cell: Cell, value: int, edge_indices: Iterable[int]) -> bool:
-        """Return whether the mask `value` violates one of the edges, with its neighbours' candidates."""
-        return self.cells[cell].violates_edges(value, edge_indices)

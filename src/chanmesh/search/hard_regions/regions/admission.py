@@ -5,13 +5,11 @@ A region must solve all its members in one lane, so two towns take far longer in
 neighbours in any part that it borders. A hub's cell or a constraint between two towns gives a support of 1.
 
 A cell without support joins only as far as `Plan.reach` allows, which rises while a region neither grows nor
-finds a solution. The reach of a cluster stays at `Reach.SUPPORTED`: it releases the blocking edges instead.
+finds a solution. The reach of a cluster stays at `Reach.SUPPORTED` until it merges (see `coupling`).
 """
 
-from collections import Counter, defaultdict
 from collections.abc import Mapping
 
-from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.local_search.pairs import find_pair
 from chanmesh.search.hard_regions.regions.neighbours import NeighbourRegions
 from chanmesh.search.hard_regions.regions.region import Region
@@ -37,17 +35,6 @@ class Admission:
         self._scope = scope
         self._neighbours = neighbours
         self._cell_regions = cell_regions
-        self._release_counts: Counter[Cell] = Counter()
-        """For each cell, the results in which it violated a released edge."""
-
-    def record_result(self, region: Region) -> None:
-        if region.plan.is_cluster:
-            self._scope.solved_cells.update(region.result)
-            self._release_counts.update(region.boundary.list_released_conflicts(region.result))
-
-    def needs_merge(self, cell: Cell) -> bool:
-        """Return whether separate regions have failed on the conflicts of `cell`."""
-        return self._release_counts[cell] >= self._scope.options.regions.max_release_count
 
     def is_admitted(self, cell: Cell, plan: Plan) -> bool:
         """Return whether `cell` joins the region of `plan`, of which it is no member."""
@@ -57,14 +44,19 @@ class Admission:
             _MIN_SUPPORT - (plan.cell_count < _SMALL_CELL_COUNT),
         )
         is_supported = (
-            support >= min_support or self._has_partner(cell, plan.region) or self._is_exempt(cell, plan)
+            support >= min_support
+            or self._scope.solved_cells.get(cell) == plan.cluster
+            or self._has_partner(cell, plan.region)
+            or self._is_exempt(cell, plan)
         )
         if not is_supported and self._get_reach(plan) < self._get_required_reach(cell, owner):
             return False
         if owner is None:
             return True
+        if (is_merging := plan.reach is Reach.CLUSTERS) != (owner.plan.reach is Reach.CLUSTERS):
+            return is_merging
         has_higher_rank = plan.rank > owner.plan.rank
-        if not (plan.is_cluster or owner.plan.is_cluster) or plan.reach is Reach.CLUSTERS:
+        if is_merging or plan.cluster == owner.plan.cluster:
             return has_higher_rank
         owner_support = self._count_support(cell, owner.plan.region)
         if plan.is_cluster and support > _MAJORITY_FACTOR * owner_support:
@@ -77,29 +69,13 @@ class Admission:
         is_retuned = scope.assignment.values[cell] != scope.get_start_value(cell)
         return len(cell.arcs) < SPARSE_ARC_COUNT and (is_retuned or not plan.is_cluster)
 
-    def list_pending_cells(self, cell: Cell, plan: Plan) -> list[CellId]:
-        """Return the neighbours of the member `cell` that a separate region is about to give new channels.
-
-        A solved neighbour mostly keeps its channel, and two repairs must not ignore their common conflict.
-        A region in which `cell` has support is not separate: the invitations between the two merge them.
-        """
-        if not plan.is_cluster:
-            return []
-        neighbours: dict[int, list[CellId]] = defaultdict(list)
-        for arc in cell.arcs:
-            number = self._neighbours.find_region(arc)
-            if number is not None and number != plan.region and not self._neighbours.is_solved(arc):
-                neighbours[number].append((arc.peer.name, arc.peer_cell))
-        return [each for cells in neighbours.values() if len(cells) < _MIN_SUPPORT for each in cells]
-
     def _get_reach(self, plan: Plan) -> Reach:
         """A change has its conflicts in one area, so its regions need no support until they are clusters."""
         return plan.reach if plan.is_cluster or self._scope.context.is_cold else max(plan.reach, Reach.FREE)
 
     def _get_required_reach(self, cell: Cell, owner: Region | None) -> Reach:
-        if owner is not None and owner.plan.is_cluster:
-            return Reach.CLUSTERS
-        return Reach.SOLVED if cell in self._scope.solved_cells else Reach.FREE
+        is_in_cluster = cell in self._scope.solved_cells or (owner is not None and owner.plan.is_cluster)
+        return Reach.CLUSTERS if is_in_cluster else Reach.FREE
 
     def _has_partner(self, cell: Cell, number: int) -> bool:
         """Return whether `cell` can only move together with a member of the region with `number`."""

@@ -5,10 +5,11 @@ from random import Random
 from msgspec.structs import replace
 
 from chanmesh.search.hard_regions.local_search.selection import find_best_lane, select_lanes
+from chanmesh.search.hard_regions.regions.coupling import CouplingPlanner
 from chanmesh.search.hard_regions.spaces.schedule import SpaceSchedule
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import round_interval
-from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan, Reach
+from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan, Reach, RestLevel
 
 _LATE_FRACTION = 0.25
 """Of the frames, which miss their receiver's next tick. At 0.4 a town takes 1.6 times the ticks."""
@@ -34,15 +35,18 @@ class Planner:
         """The wave of the last restart, or of a later solution."""
         self._growth_wave = self._grown_cell_count = 1
         """The last wave in which the region counted as growing, and its cell count then."""
-        self._needs_merge = False
+        self._coupling = CouplingPlanner(scope)
 
-    def plan_first_wave(self) -> Plan:
+    def plan_first_wave(self, cluster: int, is_tentative: bool) -> Plan:
+        """`cluster` is that which has solved the root's cell, or 0."""
         return Plan(
             self._random.getrandbits(63),
             1,
             bytes(4),
             growth=self._size_limit,
             tick_s=self._options.scheduler.tick_s,
+            cluster=cluster,
+            is_tentative=is_tentative,
         )
 
     def plan_retry(self, plan: Plan, duration_s: float) -> Plan:
@@ -72,10 +76,8 @@ class Planner:
             cell_count >= options.dense_cell_count
             and total.edge_count >= options.dense_degree * min(cell_count, 3 * options.dense_cell_count)
         )
-        self._needs_merge |= total.needs_merge
-        is_cluster = not self._needs_merge and (
-            plan.is_cluster or (is_dense and total.edge_count >= options.dense_degree * cell_count)
-        )
+        is_connected = total.edge_count >= options.dense_degree * cell_count
+        cluster = plan.cluster or (is_dense and is_connected) * plan.region
         tick_s = self._adapt_tick(plan.tick_s, total)
         round_number = self._spaces.advance_round(plan, is_dense, best_cost == 0, now)
         # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
@@ -83,13 +85,21 @@ class Planner:
         is_restart = is_growing and is_dense and self._take_restart(plan.wave + 1, total)
         restart_count, is_restoring = plan.restart_count + is_restart, plan.is_restoring and not is_restart
         lane_count = min(self._options.lanes.count << restart_count, total.max_lane_count)
-        sources = best_lane
-        if phase is not Phase.ADOPT:
+        is_solved = best_cost == 0 and phase >= Phase.ADOPT
+        # Copies of a solution undo its needless retunings, each in another order.
+        is_copied = is_solved and phase is Phase.ADOPT and not is_restoring and any(total.retunings)
+        coupling = self._coupling
+        coupling.record_wave(total, is_solved)
+        if is_solved:
+            self._restart_wave, is_restoring = plan.wave, True
+            if is_copied or coupling.rest_level < RestLevel.ENDED:
+                phase = Phase.SEARCH
+        if phase is Phase.ADOPT:
+            sources = best_lane
+        elif is_copied or coupling.rest_level >= RestLevel.CHOSEN:
+            sources = best_lane * lane_count
+        else:
             sources = select_lanes(total.costs, total.retunings, lane_count, self._options.lanes)
-        elif best_cost == 0 and not is_restoring and any(total.retunings):
-            # Copies of the solution undo its needless retunings, each in another order.
-            phase, sources, is_restoring = Phase.SEARCH, best_lane * lane_count, True
-            self._restart_wave = plan.wave
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -104,18 +114,23 @@ class Planner:
             tick_s,
             restart_count,
             is_restoring,
-            is_cluster,
-            self._choose_reach(plan.wave, cell_count, is_cluster),
+            cluster,
+            self._choose_reach(plan.wave, cell_count, bool(cluster) or is_solved),
             len(sources) // 4,
             total.is_changing or phase >= Phase.ADOPT,
+            min(coupling.rest_level, RestLevel.CHOSEN),
+            coupling.is_isolated,
+            plan.is_tentative and not is_connected,
         )
 
-    def _choose_reach(self, wave: int, cell_count: int, is_cluster: bool) -> Reach:
+    def _choose_reach(self, wave: int, cell_count: int, is_complete: bool) -> Reach:
         """Return the reach after `wave`. A root alone gives no support, so it starts at `Reach.FREE`."""
-        if is_cluster or cell_count >= _GROWTH_FACTOR * self._grown_cell_count:
+        if self._coupling.is_merging:
+            return Reach.CLUSTERS
+        if is_complete or cell_count >= _GROWTH_FACTOR * self._grown_cell_count:
             self._growth_wave, self._grown_cell_count = wave, cell_count
         level = (wave - self._growth_wave) // self._options.regions.waves_per_reach
-        return Reach(min(max(level, Reach.FREE if cell_count == 1 else Reach.SUPPORTED), Reach.CLUSTERS))
+        return Reach(min(max(level, Reach.FREE if cell_count == 1 else Reach.SUPPORTED), Reach.BLOCKERS))
 
     def _take_restart(self, wave: int, total: Echo) -> bool:
         """Return whether the lanes restart in `wave`. Those of a city need longer to converge."""
@@ -150,7 +165,9 @@ class Planner:
             and not total.is_changing
         ):
             return Phase.ADOPT
-        if now >= self._contested_at + options.wave_timeout_s:
+        if now >= self._contested_at + options.wave_timeout_s or (
+            plan.is_tentative and plan.reach > Reach.FREE
+        ):
             return Phase.END
         if phase is Phase.COUNT:
             if total.is_changing and now < self._had_room_at + 2 * options.failure_timeout_s:

@@ -1,6 +1,6 @@
 """One agent's part in one region: its members, their links to other agents, and its searches there."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from math import inf
 from random import Random
 
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.local_search.population import Population
 from chanmesh.search.hard_regions.regions.boundary import Boundary
+from chanmesh.search.hard_regions.regions.coupling import Coupling, CouplingIndex
 from chanmesh.search.hard_regions.regions.planner import Planner
 from chanmesh.search.hard_regions.regions.wave import Wave
 from chanmesh.search.hard_regions.spaces.search import SpaceSearch
@@ -19,38 +20,43 @@ from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe, Reach
 from chanmesh.wire.search.spaces import encode_spaces
 
+_INVITATION_PERIOD = 8
+"""The waves after which a cluster whose members are constant invites a cell again that has refused."""
+
 
 class Region:
-    def __init__(self, scope: AttemptScope, plan: Plan | None, random: Random, now: float) -> None:
-        """Join the region of `plan`, or without one start a region as its root."""
+    def __init__(
+        self,
+        scope: AttemptScope,
+        index: CouplingIndex,
+        plan: Plan,
+        planner: Planner | None,
+        random: Random,
+        now: float,
+    ) -> None:
+        """Join the region of `plan`. Its root has a `planner`."""
         self._scope = scope
         self._random = random
-        self._planner: Planner | None = None
-        if plan is None:
-            self._planner = Planner(scope, random, now)
-            plan = self._planner.plan_first_wave()
-        else:
+        self._planner = planner
+        if planner is None:
             # The joins within one wave must converge.
             plan = replace(plan, growth=plan.growth / 3, reach=Reach.SUPPORTED)
         self._invitation_count = plan.growth
         """The cells that this agent may still invite in this wave: its share of the room."""
         self._invited_cells: set[CellId] = set()
-        """The cells that this agent has invited in this wave."""
-        self._boundary_cells: list[CellId] = []
-        """The cells on heavy edges, which the next tick invites."""
-        self._pending_wave = 0
-        """The last wave in which `update_pending_cells` ran."""
+        """The cells that this agent has invited in this wave, or in a cluster since its members changed."""
+        self._has_entered_wave = False
+        """False until `coupling` and `boundary` have had a plan, which needs a tick of the lanes."""
         self._ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000)
         self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
         self.lanes.enter_wave(plan.wave, bytes(4 * plan.lane_count), {})
-        self.boundary = Boundary(scope, self.lanes)
+        self.boundary = Boundary(scope, self.lanes, index.is_solved)
+        self.coupling = Coupling(scope, index, self.lanes, plan.region)
         self.spaces = SpaceSearch(scope, plan.region, random, self.lanes.compute_cell_weight)
         self.cells = self.lanes.cells.keys()
         self.is_contested = self.is_root
         """Whether backtracking has worked on a member since the last echo."""
-        self.needs_merge = False
-        """Whether `Admission.needs_merge` was true of an own cell when it joined."""
         self.is_over = False
         self.datagrams: dict[CellId, LaneValues] = {}
         """The newest values of each neighbouring cell since the last tick."""
@@ -148,7 +154,8 @@ class Region:
                 receivers[arc.cell][peer] = None
             if not arcs:
                 self._set_link(peer, None)
-        self.lanes.set_receivers(receivers)
+        coupled = self.coupling.receivers
+        self.lanes.set_receivers({cell: peers | coupled.get(cell, {}) for cell, peers in receivers.items()})
         links = self._wave.links.items()
         self.spaces.set_members(
             receivers, {(peer.name, name) for peer, probe in links for name in probe.cells}
@@ -179,6 +186,9 @@ class Region:
     def run_searches(self) -> list[Cell]:
         """Run a tick of the lanes and the spaces. Return the own cells that are to join."""
         own_cells = self._run_lanes() if self.plan.phase is Phase.SEARCH else []
+        if not self._has_entered_wave:
+            self._update_boundary(self.plan)
+        self.coupling.publish_own_values()
         if self.spaces.is_due(self.plan.round_number):
             self.send_probes()
             self.spaces.run_tick(self.plan.round_number)
@@ -188,7 +198,8 @@ class Region:
         """Invite the blocking cells that the size limit allows, and return the own ones."""
         scope, options, own_cells = self._scope, self._scope.options.regions, []
         min_rate = options.invitation_violation_rate if self._invitation_count > 0 else inf
-        boundary_cells, self._boundary_cells = self._boundary_cells, []
+        boundary_cells, self.boundary.invited_cells = self.boundary.invited_cells, []
+        self._invited_cells.difference_update(boundary_cells)
         for operator, name in (*self.lanes.run_tick(min_rate, self.plan.is_restoring), *boundary_cells):
             if (operator, name) in self._invited_cells:
                 continue
@@ -213,9 +224,9 @@ class Region:
                 self.lanes.resend_values(peer)
         for peer, invited in self._unsent.items():
             if peer not in self._scope.offline_peers:
-                probe = Probe(
-                    wave.get_plan(peer), self._list_member_names(peer), tuple(invited), peer is wave.parent
-                )
+                needed = tuple(name for name in invited if (peer.name, name) in self.boundary.needed_cells)
+                names = self._list_member_names(peer)
+                probe = Probe(wave.get_plan(peer), names, tuple(invited), peer is wave.parent, needed)
                 self._scope.outbox.send_item(peer, ("probe", wave.plan.region), probe)
         self._unsent, self._new_peers = {}, {}
         self.lanes.send_values()
@@ -255,8 +266,11 @@ class Region:
             self.lanes.restart_lanes()
         if not self._is_counted:  # `plan.reach` assumes that this agent's members are no recent growth.
             plan = replace(plan, reach=Reach.SUPPORTED)
+        previous = wave.plan
         wave.enter(plan, parent, now)
-        self._invitation_count, self._invited_cells = plan.growth * len(self.cells), set()
+        self._invitation_count = plan.growth * len(self.cells)
+        if plan.is_flooding or not plan.is_cluster or plan.wave % _INVITATION_PERIOD == 0:
+            self._invited_cells = set()
         for peer in wave.active_peers:
             self._unsent.setdefault(peer, [])
         if plan.phase >= Phase.ADOPT:
@@ -268,16 +282,23 @@ class Region:
             self._update_links()
         imported = {} if plan.solved_space is None else self.spaces.get_solution(plan.solved_space)
         self.lanes.enter_wave(plan.wave, plan.sources, imported)
-        self._boundary_cells = self.boundary.enter_wave(plan)
+        self._update_boundary(previous)
 
-    def update_pending_cells(self, list_cells: Callable[[Cell, Plan], Iterable[CellId]]) -> None:
-        """Once in each wave, make each member ignore the neighbours that `list_cells` returns."""
-        if self._pending_wave != self.plan.wave:
-            self._pending_wave = self.plan.wave
-            for cell, member in self.lanes.cells.items():
-                self.boundary.set_pending_cells(
-                    cell, list_cells(cell, self.plan) if member.frozen_edges else ()
-                )
+    def _update_boundary(self, previous: Plan) -> None:
+        """Apply the present plan to the edges that leave the region. `previous` is the plan before it."""
+        plan, coupling, receivers = self.plan, self.coupling, self.coupling.receivers
+        self._has_entered_wave = True
+        coupling.enter_wave(plan)
+        self.boundary.enter_wave(plan, coupling.cells)
+        if coupling.receivers != receivers:
+            self._update_links()
+        for cell, peers in coupling.receivers.items():
+            for peer in peers:
+                is_new = peer not in receivers.get(cell, ())
+                if is_new:
+                    self.lanes.resend_values(peer)
+                if is_new or (plan.cluster, plan.rest_level) != (previous.cluster, previous.rest_level):
+                    self._unsent.setdefault(peer, [])
 
     def _take_echo(self) -> Echo:
         plan, assignment, links = self.plan, self._scope.assignment, self._wave.links
@@ -294,9 +315,9 @@ class Region:
             len(self.cells),
             sum(len(each.edges) - len(each.frozen_edges) for each in self.lanes.cells.values()),
             conflict_count,
-            self.is_contested or conflict_count > 0,
+            self.is_contested or conflict_count > 0 or bool(self.coupling.cells),
             self._is_changing,
-            needs_merge=self.needs_merge,
+            rest_level=self.coupling.rest_level,
         )
         self.is_contested, self._is_changing, self._is_counted = False, False, True
         return echo

@@ -1,19 +1,23 @@
 """The regions that one agent's cells are in. It decides which region gets a cell, and routes the items."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from math import inf
 from random import Random
 
 from chanmesh.search.hard_regions.local_search.cell_lanes import estimate_lane_work
+from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.regions.admission import Admission
+from chanmesh.search.hard_regions.regions.coupling import CouplingIndex
 from chanmesh.search.hard_regions.regions.joining import list_joining_cells
 from chanmesh.search.hard_regions.regions.neighbours import NeighbourRegions
+from chanmesh.search.hard_regions.regions.planner import Planner
 from chanmesh.search.hard_regions.regions.region import Region
 from chanmesh.search.options import MAX_STEP_WORK
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.fields import MAX_CODE_COUNT
-from chanmesh.wire.search import RegionItem
+from chanmesh.wire.search import DatagramItem, RegionItem
+from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
 
 _MAX_LONG_LIST_WORK = 2**15
@@ -34,6 +38,8 @@ class RegionTable:
         self._random = random
         self._may_join = may_join
         self._admission = Admission(scope, neighbours, self.cell_regions)
+        self._neighbours = neighbours
+        self._index = CouplingIndex(self._find_plan, self._is_solved)
         self._domains: dict[Cell, list[int]] = {}
         """The domain under which each member joined."""
         self._left_waves: dict[int, float] = {}
@@ -41,16 +47,32 @@ class RegionTable:
         self._inboxes: dict[int, list[tuple[Peer, Probe | Echo]]] = {}
         """By region: the items that await its next tick."""
 
-    def start_region(self, cell: Cell, now: float) -> None:
+    def _find_plan(self, cell: CellId) -> Plan | None:
+        if cell[0] != self._scope.operator:
+            return self._neighbours.find_plan(*cell)
+        region = self.cell_regions.get(self._scope.problem.cells[cell[1]])
+        return None if region is None or region.is_over else region.plan
+
+    def _is_solved(self, cell: CellId) -> bool:
+        if cell[0] != self._scope.operator:
+            return self._neighbours.is_solved(*cell)
+        return self._scope.problem.cells[cell[1]] in self._scope.solved_cells
+
+    def start_region(self, cell: Cell, now: float, is_tentative: bool = False) -> None:
         if not self._is_affordable(cell):
             return
-        region = Region(self._scope, None, self._random, now)
+        planner = Planner(self._scope, self._random, now)
+        plan = planner.plan_first_wave(self._scope.solved_cells.get(cell, 0), is_tentative)
+        region = Region(self._scope, self._index, plan, planner, self._random, now)
         self.regions[region.plan.region] = region
         self._scope.counters["region_count"] += 1
         self._move_cell(cell, region)
 
-    def offer_cells(self, cells: Iterable[Cell], plan: Plan, now: float) -> None:
-        """Give the region of `plan` those of `cells` that `Admission` admits."""
+    def offer_cells(self, cells: Iterable[Cell], plan: Plan, needed: Container[str], now: float) -> None:
+        """Give the region of `plan` those of `cells` that `Admission` admits.
+
+        Any other cell whose name is in `needed` starts a region, unless it has one.
+        """
         for cell in cells:
             owner = self.cell_regions.get(cell)
             if not (self._scope.assignment.values[cell] and self._may_join(cell, plan)) or (
@@ -58,9 +80,13 @@ class RegionTable:
             ):
                 continue
             if not (self._admission.is_admitted(cell, plan) and (owner or self._is_affordable(cell))):
+                if owner is None and cell.name in needed:
+                    self.start_region(cell, now)
                 continue
             if (region := self.regions.get(plan.region)) is None:
-                region = self.regions[plan.region] = Region(self._scope, plan, self._random, now)
+                region = self.regions[plan.region] = Region(
+                    self._scope, self._index, plan, None, self._random, now
+                )
             if not region.is_over:
                 self._move_cell(cell, region)
 
@@ -77,7 +103,6 @@ class RegionTable:
             owner.remove_cell(cell)
         self.cell_regions[cell], self._domains[cell] = region, cell.channels
         region.add_cell(cell, self._scope.get_start_value(cell))
-        region.needs_merge |= self._admission.needs_merge(cell)
 
     def receive_item(self, sender: Peer, item: RegionItem) -> None:
         """Raises PeerProtocolError on a malformed item."""
@@ -85,6 +110,15 @@ class RegionTable:
             self._inboxes.setdefault(item.region, []).append((sender, item))
         elif (region := self.regions.get(item.region)) is not None:
             region.spaces.receive_item(sender, item)
+
+    def receive_datagram(self, sender: str, item: DatagramItem) -> None:
+        region = self.regions.get(item.region)
+        if isinstance(item, LaneValues):
+            self._index.store_values((sender, item.cell), item)
+            if region is not None:
+                region.datagrams[sender, item.cell] = item
+        elif region is not None:
+            region.spaces.receive_datagram(sender, item)
 
     def run_ticks(self, now: float) -> None:
         """Join the regions that have invited this agent, and run the ticks that are due."""
@@ -99,8 +133,11 @@ class RegionTable:
                 if not region.is_over:
                     region.advance_wave(now)
                 if not region.is_over:
-                    region.update_pending_cells(self._admission.list_pending_cells)
-                    self.offer_cells(region.run_searches(), region.plan, now)
+                    cells = region.run_searches()
+                    needed = [
+                        name for each, name in region.boundary.needed_cells if each == self._scope.operator
+                    ]
+                    self.offer_cells(cells, region.plan, needed, now)
         for region in self.regions.values():
             region.send_probes()
 
@@ -123,7 +160,8 @@ class RegionTable:
         if plan.wave > self._left_waves.get(plan.region, 0):
             region = self.regions.get(plan.region)
             if probe.invited_cells or region is None or not region.has_probe(sender, probe):
-                self.offer_cells(list_joining_cells(self._scope, sender, probe, self._random), plan, now)
+                cells = list_joining_cells(self._scope, sender, probe, self._random)
+                self.offer_cells(cells, plan, probe.needed_cells, now)
         if (region := self.regions.get(plan.region)) is not None:
             region.receive_probe(sender, probe, now)
 
@@ -131,7 +169,9 @@ class RegionTable:
         ended = [region for region in self.regions.values() if region.is_over]
         for region in ended:
             del self.regions[region.plan.region]
-            self._admission.record_result(region)
+            region.coupling.close()
+            if region.plan.is_cluster:
+                self._scope.solved_cells.update(dict.fromkeys(region.result, region.plan.cluster))
             for cell in [cell for cell, owner in self.cell_regions.items() if owner is region]:
                 del self.cell_regions[cell]
             last_wave = inf if region.is_root else region.plan.wave

@@ -43,7 +43,7 @@ def merge_echoes(echoes: Sequence[Echo]) -> Echo:
         any(echo.is_changing for echo in echoes),
         min(probe_count, MAX_TOTAL),
         min(total_delay_s / max(probe_count, 1), MAX_DURATION_S),
-        any(echo.needs_merge for echo in echoes),
+        min(echo.rest_level for echo in echoes),
     )
 
 

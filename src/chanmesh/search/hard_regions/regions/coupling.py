@@ -1,0 +1,147 @@
+"""The edges between the members of two regions, of which at least one is a cluster.
+
+Such regions are *coupled*: each reads the other's lane i as its own lane i, so both ends avoid the conflict
+and raise its weights. Each region still selects its own lanes. One lane therefore never has to solve several
+towns, and no town is bound by an arbitrary choice of its neighbour.
+
+A solved region *rests* until the regions within two couplings are solved too, since they may need it to move.
+A region that stays unsolved is *isolated*: it ignores its coupled edges until it has a solution, to which its
+neighbours must then adapt. If that keeps failing, as it does for a contradiction, it merges with them.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+from chanmesh.search.hard_regions.local_search.edges import CellId
+from chanmesh.search.hard_regions.local_search.population import Population
+from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.search.local_search import LaneValues
+from chanmesh.wire.search.regions import Echo, Plan, RestLevel
+
+_GLOBAL_ISOLATION_FACTOR = 3
+"""A global attempt merges this much later. There, a merge of satisfiable towns would spread to all others."""
+
+
+class CouplingIndex:
+    """What the regions of one agent know about the cells next to them, and which of them read each."""
+
+    def __init__(
+        self, find_plan: Callable[[CellId], Plan | None], is_solved: Callable[[CellId], bool]
+    ) -> None:
+        self.find_plan = find_plan
+        """Returns the plan of the region that has the cell."""
+        self.is_solved = is_solved
+        """Returns whether the cell has taken the result of a cluster."""
+        self.readers: dict[CellId, dict[Coupling, None]] = {}
+
+    def store_values(self, cell: CellId, item: LaneValues) -> None:
+        for coupling in self.readers.get(cell, ()):
+            coupling.store_values(cell, item)
+
+
+class Coupling:
+    """The coupled edges of one agent's members in one region."""
+
+    def __init__(self, scope: AttemptScope, index: CouplingIndex, lanes: Population, region: int) -> None:
+        self.cells: dict[CellId, LaneValues | None] = {}
+        """The members of other regions that are next to an own member, with their last values."""
+        self.receivers: dict[Cell, dict[Peer, None]] = {}
+        """For each own member: the other operators that own its neighbours in `cells`."""
+        self.rest_level = RestLevel.ENDED
+        """The lowest among the regions of `cells`."""
+        self._scope = scope
+        self._index = index
+        self._lanes = lanes
+        self._region = region
+        self._is_isolated = False
+        self._own_cells: list[Cell] = []
+        """The members that have a rule with an own cell of a coupled region."""
+
+    def store_values(self, cell: CellId, item: LaneValues) -> None:
+        if item.region != self._region:
+            self.cells[cell] = item
+            if not self._is_isolated:
+                self._lanes.store_values(cell, item)
+
+    def enter_wave(self, plan: Plan) -> None:
+        """Find the coupled cells, and give the lanes their values unless `plan` is isolated."""
+        scope, cells, self.rest_level = self._scope, {}, RestLevel.ENDED
+        receivers: dict[Cell, dict[Peer, None]] = defaultdict(dict)
+        self._own_cells = []
+        for cell, member in self._lanes.cells.items():
+            for neighbour in (
+                each for index in member.frozen_edges for each in member.edges[index].neighbours
+            ):
+                other = self._index.find_plan(neighbour)
+                if other is None or other.region == plan.region or not (plan.cluster or other.cluster):
+                    continue
+                cells[neighbour] = self.cells.get(neighbour)
+                self.rest_level = min(self.rest_level, other.rest_level)
+                if neighbour[0] != scope.operator:
+                    receivers[cell][scope.problem.peers[neighbour[0]]] = None
+                elif cell not in self._own_cells:
+                    self._own_cells.append(cell)
+        self.receivers = dict(receivers)
+        self._replace_cells(cells)
+        if plan.is_isolated != self._is_isolated:
+            self._is_isolated = plan.is_isolated
+            for neighbour, item in cells.items():
+                if plan.is_isolated:
+                    self._lanes.remove_values(neighbour)
+                elif item is not None:
+                    self._lanes.store_values(neighbour, item)
+
+    def publish_own_values(self) -> None:
+        """Give the other regions of this agent the values that they read, as a datagram would."""
+        for cell in self._own_cells:
+            if cell in self._lanes.cells:
+                self._index.store_values((self._scope.operator, cell.name), self._lanes.build_item(cell))
+
+    def close(self) -> None:
+        self._replace_cells({})
+
+    def _replace_cells(self, cells: dict[CellId, LaneValues | None]) -> None:
+        readers = self._index.readers
+        for cell in [cell for cell in self.cells if cell not in cells]:
+            del readers[cell][self]
+            if not readers[cell]:
+                del readers[cell]
+            if (plan := self._index.find_plan(cell)) is None or plan.region != self._region:
+                self._lanes.remove_values(cell)
+        for cell in cells:
+            readers.setdefault(cell, {})[self] = None
+        self.cells = cells
+
+
+class CouplingPlanner:
+    """The root's decisions about the coupled regions. Each attribute is for the next plan."""
+
+    def __init__(self, scope: AttemptScope) -> None:
+        self.rest_level = RestLevel.UNSOLVED
+        self.is_isolated = False
+        self.is_merging = False
+        self._options = options = scope.options.regions
+        factor = _GLOBAL_ISOLATION_FACTOR if scope.context.is_cold else 1
+        self._remaining_isolation_count = factor * options.max_isolation_count
+        self._solved_wave_count = self._unsolved_wave_count = 0
+        """Of the consecutive waves up to the last one."""
+
+    def record_wave(self, total: Echo, is_solved: bool) -> None:
+        options, is_coupled = self._options, total.rest_level < RestLevel.ENDED
+        level, self.rest_level = min(self.rest_level, total.rest_level), RestLevel.UNSOLVED
+        if not is_solved:
+            self._solved_wave_count = 0
+            self._unsolved_wave_count += 1
+            if is_coupled and self._unsolved_wave_count >= options.isolation_wave_count:
+                self.is_merging |= not self._remaining_isolation_count
+                self.is_isolated = not self.is_merging
+            return
+        self._unsolved_wave_count = 0
+        if self.is_isolated:
+            self.is_isolated = False
+            self._remaining_isolation_count -= 1
+            return
+        self._solved_wave_count += 1
+        is_over = not is_coupled or self._solved_wave_count > options.max_rest_wave_count
+        self.rest_level = RestLevel.ENDED if is_over else RestLevel(level + 1)
