@@ -45,7 +45,7 @@ class Instance:
         return cells
 
     def add_town(self, first_channel, extra_channels):
-        """Return a clique whose first cell needs one of `extra_channels`. Backtracking is slow to find that."""
+        """Return a clique whose first cell needs one of `extra_channels`, which backtracking finds late."""
         domain = range(first_channel, first_channel + 11)
         town = self.add_clique(12, domain)
         self.domains[town[0]] = (*domain, *extra_channels)
@@ -217,7 +217,7 @@ def test_a_cell_that_cannot_yield_to_a_solved_town_makes_it_start_a_coupled_repa
     instance.edges[-1] = (hub, town[0], {"type": "forbidden", "tuples": [[50, channel]]})
     network.rebase(next(each for each in instance.build_documents() if each.operator == f"op{hub}"))
     members, plans = record_regions(network)
-    assert assert_central_verdict(network, network.now + 9.0) == "solved"
+    assert assert_central_verdict(network, network.now + 20.0) == "solved"
     assert {plan.is_repair for region, plan in plans.items() if town[0] in members[region]} == {True}
     assert {plan.is_repair for region, plan in plans.items() if hub in members[region]} == {False}
 

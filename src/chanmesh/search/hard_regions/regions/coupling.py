@@ -83,7 +83,11 @@ class Coupling:
                 elif cell not in self._own_cells:
                     self._own_cells.append(cell)
         self.receivers = dict(receivers)
-        self._replace_cells(cells)
+        for neighbour in [each for each in self.cells if each not in cells]:
+            self.remove_cell(neighbour)
+        for neighbour in cells:
+            self._index.readers.setdefault(neighbour, {})[self] = None
+        self.cells = cells
         if plan.is_isolated != self._is_isolated:
             self._is_isolated = plan.is_isolated
             for neighbour, item in cells.items():
@@ -98,20 +102,18 @@ class Coupling:
             if cell in self._lanes.cells:
                 self._index.store_values((self._scope.operator, cell.name), self._lanes.build_item(cell))
 
-    def close(self) -> None:
-        self._replace_cells({})
-
-    def _replace_cells(self, cells: dict[CellId, LaneValues | None]) -> None:
-        readers = self._index.readers
-        for cell in [cell for cell in self.cells if cell not in cells]:
-            del readers[cell][self]
+    def remove_cell(self, cell: CellId) -> None:
+        """Stop reading `cell`, if it is coupled. The lanes then take it as frozen, until it joins them."""
+        if cell in self.cells:
+            readers = self._index.readers
+            del self.cells[cell], readers[cell][self]
             if not readers[cell]:
                 del readers[cell]
-            if (plan := self._index.find_plan(cell)) is None or plan.region != self._region:
-                self._lanes.remove_values(cell)
-        for cell in cells:
-            readers.setdefault(cell, {})[self] = None
-        self.cells = cells
+            self._lanes.remove_values(cell)
+
+    def close(self) -> None:
+        for cell in list(self.cells):
+            self.remove_cell(cell)
 
 
 class CouplingPlanner:

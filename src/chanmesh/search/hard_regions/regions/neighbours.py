@@ -27,8 +27,8 @@ class NeighbourRegions:
             self._plans[sender.name] = plans
 
     def remove_peer(self, peer: Peer) -> None:
+        """Forget the regions of `peer`. Its solved cells keep their channels, so they stay recorded."""
         self._plans.pop(peer.name, None)
-        self.solved_cells.pop(peer.name, None)
 
     def is_solved(self, operator: str, cell_name: str) -> bool:
         """Return whether that cell has taken the result of a cluster."""

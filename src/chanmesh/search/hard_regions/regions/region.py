@@ -94,6 +94,7 @@ class Region:
 
     def add_cell(self, cell: Cell, value: int) -> None:
         """Start `cell` from the mask `value`, and announce it to all its neighbours."""
+        self.coupling.remove_cell((self._scope.operator, cell.name))
         self.lanes.add_cell(cell, value)
         self._scope.counters["region_join_count"] += 1
         self._record_change(arc.peer for arc in cell.arcs)
@@ -138,7 +139,8 @@ class Region:
             self._is_changing = self._has_new_links = True
             for name in set(old_cells) - set(cells):
                 self.lanes.remove_values((peer.name, name))
-            if set(cells) - set(old_cells):
+            for name in set(cells) - set(old_cells):
+                self.coupling.remove_cell((peer.name, name))
                 self._new_peers[peer] = None
 
     def _is_adjacent(self, peer: Peer, probe: Probe) -> bool:
