@@ -32,7 +32,8 @@ ALLOWED_IMPORTS = {
     "core.recovery": CORE | {"core.consent", "core.sealing"},
     "core.agent": CORE
     | {"core.consent", "core.recovery", "core.sealing"}
-    | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
+    | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"}
+    | {"checkers.dead_end_step"},
     "core.leader": UTILITIES
     | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
     "clearance": CORE | {"core.agent.committed_view"},
