@@ -193,3 +193,17 @@ async def test_weak_etag_gives_the_revision(backend):
             assert (await client.get_document())[0] == backend.revision
     finally:
         await server.cleanup()
+
+
+@run_async
+async def test_concurrent_first_requests_are_refused_only_once_for_an_unknown_instance(url, backend):
+    statuses, trace_config = [], aiohttp.TraceConfig()
+
+    async def record_status(_, __, parameters):
+        statuses.append(parameters.response.status)
+
+    trace_config.on_request_end.append(record_status)
+    async with aiohttp.ClientSession(trace_configs=[trace_config]) as session:
+        client = AgentClient(url, "alder", backend.token, session)
+        await asyncio.gather(*(client.get_document() for _ in range(20)))
+    assert statuses == [401] + [200] * 20

@@ -1,5 +1,7 @@
 """What the clients of the agent's and the coordinator's HTTP APIs share."""
 
+import asyncio
+import contextlib
 import hmac
 import secrets
 import socket
@@ -23,12 +25,16 @@ DEAD_HOST_TIMEOUT_S = 8
 """A connection fails once the server's kernel has been silent for this long. A slow reply is no failure."""
 MAX_SIGNATURE_COUNT = 3
 """A valid token is refused under an outdated instance, and when aiohttp repeats a request by itself."""
+INSTANCE_TIMEOUT_S = 2.0
+"""Concurrent requests wait this long for the first one to learn the instance, or each would be sent twice."""
 
 _UNPROVED_REFUSAL = b'{"error": "the server does not accept this token", "code": "unauthorized"}'
 _TCP_OPTIONS = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_USER_TIMEOUT": DEAD_HOST_TIMEOUT_S * 1000}
 
 _instances: WeakKeyDictionary[aiohttp.ClientSession, dict[str, str]] = WeakKeyDictionary()
 """For each session, the last known instance of the server at each URL."""
+_first_replies: WeakKeyDictionary[aiohttp.ClientSession, dict[str, asyncio.Event]] = WeakKeyDictionary()
+"""For each session and URL: set once a request has had a response, or has failed."""
 
 
 class UnverifiedServerError(aiohttp.ClientError):
@@ -75,20 +81,29 @@ async def send_signed_request(
     The reply is from a holder of `token`, or is a 401 with nothing of the server's.
     Raises `aiohttp.ClientError` or `TimeoutError`.
     """
-    instances = _instances.setdefault(session, {})
+    instances, first_replies = _instances.setdefault(session, {}), _first_replies.setdefault(session, {})
+    if (first_reply := first_replies.get(url)) is None:
+        first_reply = first_replies[url] = asyncio.Event()
+    elif not first_reply.is_set():
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(first_reply.wait(), min(timeout_s, INSTANCE_TIMEOUT_S))
     headers = {"Content-Type": "application/json", **(headers or {})}
     fields = SignedFields(method, path, query or {}, headers, compute_body_digest(body or b""))
     for signature_count in range(1, MAX_SIGNATURE_COUNT + 1):
         credentials = sign_request(token, instances.get(url, ""), secrets.token_hex(16), fields)
-        async with session.request(
-            method,
-            url + path,
-            params=query,
-            data=None if body is None else aiohttp.BytesPayload(body),
-            headers={"Authorization": f"{SCHEME} {credentials}", **headers},
-            timeout=aiohttp.ClientTimeout(total=timeout_s, sock_connect=DEAD_HOST_TIMEOUT_S),
-            allow_redirects=False,
-        ) as response:
+        try:
+            response = await session.request(
+                method,
+                url + path,
+                params=query,
+                data=None if body is None else aiohttp.BytesPayload(body),
+                headers={"Authorization": f"{SCHEME} {credentials}", **headers},
+                timeout=aiohttp.ClientTimeout(total=timeout_s, sock_connect=DEAD_HOST_TIMEOUT_S),
+                allow_redirects=False,
+            )
+        finally:
+            first_reply.set()
+        async with response:
             proof = response.headers.get(PROOF_HEADER, "")
             is_proved = proof.isascii() and hmac.compare_digest(proof, sign_response(token, credentials))
             offered = response.headers.get(INSTANCE_HEADER, "")
