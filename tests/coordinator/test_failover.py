@@ -12,7 +12,7 @@ from chanmesh.control_client import replica_dialler
 from chanmesh.coordinator.leadership import balancing
 from chanmesh.coordinator.registry.etcd import EtcdLease, EtcdRegistry
 from chanmesh.coordinator.registry.interface import RegistryError
-from chanmesh.coordinator.replica import attach_queue, continuity, replica_links
+from chanmesh.coordinator.replica import attach_queue, continuity, replica_links, server
 from chanmesh.coordinator.replica_state import ReplicaState
 from chanmesh.net.connection import ConnectionOptions
 from chanmesh.wire.control import Presence
@@ -238,3 +238,25 @@ def test_hosts_take_turns_within_the_window_of_unanswered_claims(monkeypatch):
     queue.remove_host("b")
     queue.record_answers(16)
     assert [operator for _, operator in queue.take_claims()] == [f"a{index}" for index in range(8, 19)]
+
+
+@run_async
+async def test_restarted_leader_leaves_the_lease_to_a_replica_with_continuity(tmp_path, etcd, monkeypatch):
+    monkeypatch.setattr(continuity, "MAX_GAP_S", 60)
+    monkeypatch.setattr(server, "COLD_ELECTION_DELAY_S", 60)
+    async with LongLeaseCooperative(tmp_path, 2, etcd) as cooperative:
+        index = await cooperative.find_leader()
+        follower, may_elect = cooperative.replicas[1 - index], asyncio.Event()
+        elect_leader = follower._registry.elect_leader
+
+        async def elect_late(address):
+            await may_elect.wait()
+            return await elect_leader(address)
+
+        await wait_until(lambda: follower._continuity.is_intact)
+        monkeypatch.setattr(follower._registry, "elect_leader", elect_late)
+        await asyncio.sleep(0.3)
+        await cooperative.start_replica(await crash_leader(cooperative, monkeypatch))
+        await asyncio.sleep(0.5)
+        may_elect.set()
+        assert await cooperative.find_leader() == 1 - index

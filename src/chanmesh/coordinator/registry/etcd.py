@@ -92,6 +92,10 @@ class EtcdRegistry:
                 return EtcdLease(self.gateway, self._prefix, lease_id, int(pair["create_revision"]), log)
         return b64decode(pair.get("value", "")).decode()
 
+    async def find_leader(self) -> str | None:
+        pair = await self._read_leader()
+        return None if pair is None else b64decode(pair.get("value", "")).decode()
+
     async def preload_rows(self) -> None:
         log = self._log
         changes = await log.fetch_changes(_REQUEST_DEADLINE_S)

@@ -43,6 +43,9 @@ class Registry(Protocol):
     async def elect_leader(self, address: str) -> Lease | str:
         """Acquire the lease for the replica at `address`, or return the address of its holder."""
 
+    async def find_leader(self) -> str | None:
+        """Return the address of the lease's holder, if there is one."""
+
     async def preload_rows(self) -> None:
         """Bring a copy of the rows up to date, so that the next lease reads only the later commits."""
 

@@ -69,6 +69,9 @@ class SqliteRegistry:
     async def elect_leader(self, address: str) -> Lease | str:
         return self
 
+    async def find_leader(self) -> str | None:
+        return None
+
     async def preload_rows(self) -> None:
         pass
 

@@ -59,6 +59,9 @@ class ThreadedRegistry:
             return outcome
         return ThreadedLease(outcome, self._thread, self._max_stall_s)
 
+    async def find_leader(self) -> str | None:
+        return await self._thread.run(self._registry.find_leader())
+
     async def preload_rows(self) -> None:
         await self._thread.run(self._registry.preload_rows())
 

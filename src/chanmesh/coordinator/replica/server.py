@@ -20,7 +20,7 @@ from chanmesh.coordinator.replica.continuity import Continuity
 from chanmesh.coordinator.replica.endpoints import Endpoints
 from chanmesh.coordinator.replica.replica_links import LeaderAddress, follow_leader
 from chanmesh.coordinator.replica.router import Router
-from chanmesh.coordinator.replica_state import ReplicaState
+from chanmesh.coordinator.replica_state import LATEST, ReplicaState
 from chanmesh.core.leader import Leader, StartKind
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.errors import ChanmeshError, IncompatibleReplicaError
@@ -33,6 +33,9 @@ logger = logging.getLogger(__name__)
 _ELECTION_INTERVAL_S = 0.2
 _URGENT_ELECTION_INTERVAL_S = 0.05
 """While the replica has no leader, or a silent one."""
+COLD_ELECTION_DELAY_S = 1.5
+_MAX_STANDBY_LATENCY_S = 0.5
+"""A standby whose own requests to the registry take longer would be no better leader."""
 _PRELOAD_INTERVAL_S = 0.5
 _WARNING_INTERVAL_S = 10.0
 _MAINTENANCE_INTERVAL_S = 1.0
@@ -166,7 +169,7 @@ class Replica:
         is_first_outcome = True
         while self._failure is None:
             try:
-                outcome = await self._registry.elect_leader(self._lease_value)
+                outcome = await self._elect_leader()
             except RegistryError as error:
                 # The leader may still be reachable, and it answers only while it holds the lease.
                 self.counters["registry_errors"] += 1
@@ -193,6 +196,17 @@ class Replica:
                     await self._is_election_due.wait()
             self._is_election_due.clear()
         raise self._failure
+
+    async def _elect_leader(self) -> Lease | str:
+        """A replica that would make a cold start first leaves a vacant lease to the others."""
+        known = self.state.replicas.get(LATEST)
+        if known is not None and len(known.addresses) > 1 and not self._continuity.is_intact:
+            deadline = time.monotonic() + COLD_ELECTION_DELAY_S
+            while time.monotonic() < deadline:
+                if (holder := await self._registry.find_leader()) is not None:
+                    return holder
+                await asyncio.sleep(_URGENT_ELECTION_INTERVAL_S)
+        return await self._registry.elect_leader(self._lease_value)
 
     def _get_start_kind(self) -> StartKind:
         if self._continuity.is_intact:
@@ -272,9 +286,10 @@ class Replica:
 
     async def _depose_if_stale(self, lease_value: str) -> None:
         """A leader that is only busy, or cut off from this replica, still renews its lease in a thread."""
+        deadline = time.monotonic() + _MAX_STANDBY_LATENCY_S
         with contextlib.suppress(RegistryError):
             is_stale = self.router.is_standby and await self._registry.is_lease_stale(lease_value)
-            if is_stale and self._is_leader_silent:
+            if is_stale and self._is_leader_silent and time.monotonic() < deadline:
                 logger.warning("deposing a leader that does not answer", extra={"leader": lease_value})
                 await self._depose_leader(lease_value)
 
