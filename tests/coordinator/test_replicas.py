@@ -185,14 +185,14 @@ async def test_operators_of_a_lost_replica_go_offline_if_they_do_not_move(tmp_pa
 
 @run_async
 async def test_host_leaves_a_replica_that_is_cut_off_from_the_registry(tmp_path, etcd, monkeypatch):
-    async def fail_election(address):
+    async def fail_election(*arguments):
         raise RegistryError("no route")
 
     monkeypatch.setattr(client, "_LEADERLESS_TIMEOUT_S", 0.1)
     async with Cooperative(tmp_path, 2, etcd) as cooperative:
         await cooperative.stop_replica(0)
         registry = cooperative.open_registry()
-        registry.elect_leader = fail_election
+        registry.elect_leader = registry.find_leader = fail_election
         monkeypatch.setattr(cooperative, "open_registry", lambda index: registry)
         await cooperative.start_replica(0)
         host = cooperative.start_host(cooperative.provision("alder"), coordinators=cooperative.addresses)
