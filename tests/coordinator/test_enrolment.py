@@ -1,5 +1,6 @@
 """Names and tokens keep their meaning through an interrupted `join` and a lost registry."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -187,4 +188,22 @@ async def test_refused_join_keeps_the_key_of_an_interrupted_one(tmp_path):
         with pytest.raises(ChanmeshError, match="expired, used or withdrawn"):
             await join_cooperative(expired, path)
         await join_cooperative(token, path)
+        await connect_from_disk(cooperative, "alder")
+
+
+@run_async
+async def test_directory_that_is_renamed_back_refuses_the_token_of_a_name_that_joined_since(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        token, path = await create_token(cooperative, "alder"), cooperative.directories[0].path
+        await cooperative.stop_replica()
+        await asyncio.sleep(0.02)  # Change times have the resolution of the kernel's tick.
+        shutil.copytree(path.rename(tmp_path / "original"), path)
+        await cooperative.start_replica()
+        await join_cooperative(await create_token(cooperative, "alder"), tmp_path / "alder")
+        await cooperative.stop_replica()
+        shutil.rmtree(path)
+        (tmp_path / "original").rename(path)
+        await cooperative.start_replica()
+        with pytest.raises(ChanmeshError, match="used or withdrawn"):
+            await join_cooperative(token, tmp_path / "other")
         await connect_from_disk(cooperative, "alder")

@@ -120,6 +120,15 @@ class CooperativeDirectory:
         if not self._has_started_here():
             write_private_file(self.started_path, b"%d" % self.create_change_time())
 
+    def mark_if_renamed(self) -> None:
+        """Make a renamed directory count as a copy, because another may have been used under its name.
+
+        A rename updates only the change time. Call it before creating an entry, which updates both times.
+        """
+        status = self.path.stat()
+        if status.st_ctime_ns > status.st_mtime_ns and self.started_path.exists():
+            write_private_file(self.started_path, b"")
+
     def _has_started_here(self) -> bool:
         path = self.started_path
         return path.exists() and path.read_bytes() == b"%d" % self.create_change_time()

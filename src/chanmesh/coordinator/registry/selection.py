@@ -24,6 +24,7 @@ def open_registry(
                 f"{directory.path} belongs to a replica on etcd, but --etcd is missing; to change to the "
                 f"embedded registry, stop all replicas and delete {directory.etcd_marker_path}"
             )
+        directory.mark_if_renamed()
         return SqliteRegistry(directory.registry_path)
     if etcd_tls_directory is None:
         raise InputError("--etcd needs --etcd-tls-dir")
