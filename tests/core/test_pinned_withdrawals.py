@@ -84,3 +84,15 @@ def test_consent_that_is_given_again_releases_the_cell():
     cooperative.patch_document("b", CONSENT["standing"][0])
     cooperative.set_channels("a", [2])
     assert cooperative.wait_for_commit("a", 10)
+
+
+def test_dropped_constraint_that_a_neighbour_mirrors_later_moves_no_cell():
+    a = create_document("a", [1, 2], differs_from="b")
+    a["cells"]["x"]["current"] = 1
+    cooperative = Cooperative(a, create_document("b", [1]))
+    cooperative.patch_document("a", CONTRADICTION | {"constraints": None})
+    cooperative.run_for(5)
+    cooperative.patch_document("b", {"constraints": {"a": create_separation("x", "a/x")}})
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").channels == {"x": 1}
+    assert cooperative.agents["b"].agent.get_status().waiting_for == ("a",)

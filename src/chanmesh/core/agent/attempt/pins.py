@@ -5,13 +5,28 @@ A pin is an assumption of the search, like the channel of an offline neighbour, 
 A change that needs the cell to move is therefore blocked, and never refuted.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.state import UNKNOWN_END
+from chanmesh.core.agent.storage.committed import CommittedState
+from chanmesh.core.consent.binding import find_unbound
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.consent.grants import diff_indexes
+from chanmesh.model.terms import have_same_terms
 from chanmesh.wire.fields import PIN_SUFFIX
 from chanmesh.wire.peer import AttemptId, AttemptKind
+
+
+def _iterate_dropped_requests(
+    committed: CommittedState, peer: str, index: DeclarationIndex, saved: DeclarationIndex
+) -> Iterator[str]:
+    """Yield the cells of the unbound constraints that `saved` lacks. A change of `peer` can mirror them."""
+    link, kept = committed.links.get(peer), dict(saved.get_declaration(peer).constraints)
+    other = (link.peer if link else UNKNOWN_END).declaration
+    for name, terms in find_unbound(index.get_declaration(peer), other):
+        if not have_same_terms(kept.get(name), terms):
+            yield terms.cells[0]
 
 
 def find_pins(context: AgentContext, attempt: AttemptId, index: DeclarationIndex) -> dict[str, int]:
@@ -27,6 +42,8 @@ def find_pins(context: AgentContext, attempt: AttemptId, index: DeclarationIndex
     values, cells = committed.header.values, index.document.cells
     diff = diff_indexes(index, committed.get_index(saved), committed.links)
     withdrawn = {grant.cell for grant in diff.list_withdrawals()}
+    for peer in index.declarations.keys() & attempt.initiators:
+        withdrawn.update(_iterate_dropped_requests(committed, peer, index, committed.get_index(saved)))
     pins = {cell: values[cell] for cell in sorted(withdrawn) if values.get(cell) in cells[cell].domain}
     outside = committed.restrictions.find_withdrawn(pins) if is_initiator else {}
     return {cell: channel for cell, channel in pins.items() if cell not in outside}
