@@ -89,3 +89,17 @@ def test_upgrade_clears_no_cell_onto_the_channel_that_a_recent_retuning_has_yet_
     cooperative.set_client("b", "per_cell")
     cooperative.run_for(10)
     assert cooperative.get_air() == {"a": 2, "b": 3}
+
+
+@pytest.mark.parametrize("patch", [{"constraints": {"k": REQUEST}}, {"cells": {"new": None}}])
+def test_instruction_to_a_person_is_recalled_when_its_new_cell_may_no_longer_start(patch):
+    cooperative = RadioCooperative(create_cell_document("a", [1]), create_cell_document("b", [2]), a="absent")
+    cooperative.patch_document("a", NEW_CELL)
+    cooperative.run_for(5)
+    clearance = cooperative.get_clearance("a")
+    clearance.finish_run(clearance.issue_run(()).sequence, "delivered")
+    assert cooperative.get_cell("a", "new").may_transmit
+    cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(5)
+    assert not cooperative.get_cell("a", "new").may_transmit

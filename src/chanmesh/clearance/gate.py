@@ -139,9 +139,9 @@ class Gate:
         return frozenset(edges)
 
     def _is_recalled(self, cell: str) -> bool:
-        """A person may act days later, when the window has closed or a new constraint binds."""
+        """A person may act days later, when the window has closed, or the constraints have changed."""
         return self._cells.rows[cell].stage is Stage.DELIVERED and (
-            cell in self._openings or any(each.cause == "channel" for each in self._iterate_blockers(cell))
+            cell in self._openings or bool(self._get_blockers_by_peer(cell))
         )
 
     def describe_cell(self, cell: str, has_stop: bool) -> CellStatus:
