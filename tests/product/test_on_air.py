@@ -7,11 +7,12 @@ import itertools
 import json
 import os
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 import pytest
 
 from chanmesh.net.http_client import create_session
-from tests.support.hook_radios import TIMEOUT_S, Radios, read_cell, wait_for_state
+from tests.support.hook_radios import TIMEOUT_S, Radios, read_cell, run_watch, wait_for_state
 from tests.support.live import LiveOperator, poll_until
 from tests.support.shell import Shell
 
@@ -263,3 +264,11 @@ def test_state_file_without_runs_tells_the_agent_which_radio_lags(operators, rad
     radios.set_fault(f"{birch.name}/B", "broken")
     start_watch(birch)
     wait_for_state(birch, "B", "failed", on_air=1, claims=(1, 2))
+
+
+def test_command_that_outlasts_the_timeout_succeeds_in_a_retry(operators, radios):
+    alder, _ = operators
+    alder.apply_document(cells={"A": {"channels": [1]}})
+    with run_watch(alder, "sleep 1.5", "--confirm --exec-timeout 1"):
+        wait_for_state(alder, "A", "on_air")
+    assert "killed after 1 s" in Path("stderr.txt").read_text()

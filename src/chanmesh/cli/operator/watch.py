@@ -202,7 +202,7 @@ def _create_default_state_path(endpoint: Endpoint) -> Path:
     default=DEFAULT_COMMAND_TIMEOUT_S,
     show_default=True,
     metavar="SECONDS",
-    help="Kill COMMAND after this long. Its retunings count as failed, and are repeated.",
+    help="Kill COMMAND after this long. Its cells fail, and their retry gets twice as long.",
 )
 @click.option(
     "--stale-after",

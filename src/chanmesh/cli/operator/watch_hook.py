@@ -7,8 +7,9 @@ One loop owns all state. It polls the agent for runs, also while the command exe
 import asyncio
 import contextlib
 import time
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
@@ -69,6 +70,8 @@ class HookDriver:
         """The agent's next reply follows the confirmation for `WatchState.is_unreported`."""
         self._queue: deque[Delivery] = deque()
         self._commands: dict[asyncio.Task[int], Delivery] = {}
+        self._timeout_counts: Counter[str] = Counter()
+        """How often each cell's command has reached its timeout. The key "" is for events without a cell."""
         self._report_failure_count = 0
         self._failed_report: tuple[Delivery, float] | None = None
         """The report that failed last, and the monotonic time of its retry."""
@@ -326,9 +329,24 @@ class HookDriver:
         options = self._options
         event = delivery.build_event(state, options.is_per_cell)
         task = asyncio.create_task(
-            run_command(options.command, event, options.lock_descriptor, options.command_timeout_s)
+            run_command(options.command, event, options.lock_descriptor, partial(self._is_overdue, delivery))
         )
         self._commands[task] = delivery
+
+    def _is_overdue(self, delivery: Delivery, duration_s: float) -> bool:
+        """Each timeout doubles the next one of its cells. A longer one holds only while it delays no cell."""
+        names, timeout_s = list(delivery.changes) or [""], self._options.command_timeout_s
+        if duration_s >= timeout_s * 2 ** max(self._timeout_counts[name] for name in names):
+            self._timeout_counts.update(names)
+            return True
+        if duration_s < timeout_s or self._options.is_per_cell or self._instructions is None:
+            return False
+        busy_cells = {name for each in self._list_deliveries() for name in each.changes}
+        return any(
+            cell.state == "retune_due"
+            and not (cell.may_transmit or name in busy_cells or self._timeout_counts[name])
+            for name, cell in self._instructions.status.cells.items()
+        )
 
     def _finish_command(self, delivery: Delivery, exit_code: int) -> None:
         if exit_code:

@@ -7,6 +7,7 @@ import itertools
 import os
 import signal
 import threading
+import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
 from pathlib import Path
@@ -18,6 +19,7 @@ from chanmesh.cli.operator import output
 from chanmesh.errors import ChanmeshError
 
 _LOCK_RETRY_INTERVAL_S = 0.1
+_TIMEOUT_CHECK_INTERVAL_S = 0.2
 _WATCH_LOCK_OFFSET = 0
 _COMMAND_LOCK_OFFSET = 1
 _WRAPPER_SCRIPT = 'trap : HUP INT TERM; /bin/sh -c "$1"; exit $?'
@@ -99,9 +101,12 @@ def _kill_process_tree(pid: int) -> None:
 
 
 async def run_command(
-    command: str, event: dict[str, object], lock_descriptor: int | None, timeout_s: float
+    command: str, event: dict[str, object], lock_descriptor: int | None, is_overdue: Callable[[float], bool]
 ) -> int:
-    """Return the exit code. Names reach `command` only as JSON on standard input, never through a shell."""
+    """Return the exit code. Names reach `command` only as JSON on standard input, never through a shell.
+
+    The command is killed once `is_overdue` is true of its duration in seconds.
+    """
     epoch = event["epoch"]
     environment = {
         name: value
@@ -117,9 +122,14 @@ async def run_command(
         if lock_descriptor is None
         else partial(_lock_byte, lock_descriptor, _COMMAND_LOCK_OFFSET, fcntl.LOCK_SH),
     )
-    try:
-        await asyncio.wait_for(process.communicate(msgspec.json.encode(event) + b"\n"), timeout_s)
-    except TimeoutError:
-        output.print_line(f"The command is killed after --exec-timeout, {timeout_s:g} s.", is_error=True)
-        _kill_process_tree(process.pid)
+    started_at = time.monotonic()
+    ended = asyncio.ensure_future(process.communicate(msgspec.json.encode(event) + b"\n"))
+    while not (await asyncio.wait([ended], timeout=_TIMEOUT_CHECK_INTERVAL_S))[0]:
+        if is_overdue(duration_s := time.monotonic() - started_at):
+            output.print_line(
+                f"The command is killed after {duration_s:.0f} s (--exec-timeout).", is_error=True
+            )
+            _kill_process_tree(process.pid)
+            ended.cancel()
+            break
     return await process.wait()
