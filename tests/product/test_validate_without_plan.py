@@ -1,5 +1,7 @@
 """Without a band plan, `validate` reports only contradictions that every plan has."""
 
+import json
+
 import pytest
 from click.testing import CliRunner
 
@@ -26,3 +28,18 @@ def test_assumed_unit_causes_no_contradiction(tmp_path, cells, rule, expected_ex
     result = CliRunner().invoke(main, ["validate", *map(str, tmp_path.glob("*.csv"))])
     assert result.exit_code == expected_exit_code, result.output
     assert expected_exit_code or "duplex" in result.output
+
+
+def test_distance_wider_than_the_band_is_refused_and_a_current_outside_the_list_is_named(tmp_path):
+    (tmp_path / "plan.json").write_text(json.dumps({"unit_hz": 25_000, "bands": [{"first": 1, "last": 9}]}))
+
+    def validate_distance(distance):
+        constraint = {"type": "separation", "cells": ["x", "b/y"], "distance": distance}
+        cells = {"x": {"channels": [1, 2], "current": 3}}
+        path = tmp_path / "a.json"
+        path.write_text(json.dumps({"operator": "a", "cells": cells, "constraints": {"k": constraint}}))
+        return CliRunner().invoke(main, ["validate", str(path), f"--band-plan={tmp_path / 'plan.json'}"])
+
+    assert "whose `current` is not allowed: x" in validate_distance(8).output
+    refusal = validate_distance(9)
+    assert (refusal.exit_code, "constraint 'k': the distance is 9" in refusal.output) == (2, True)
