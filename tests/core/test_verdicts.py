@@ -25,6 +25,7 @@ from tests.support.cooperative import (
     create_pair,
     create_separation,
 )
+from tests.support.held_saves import keep_refuted_newcomers_out
 
 
 def save_during_a_partition(cooperative, patches, duration_s=20, is_joint=True):
@@ -224,7 +225,8 @@ def test_neighbour_that_lacks_the_other_end_of_the_link_learns_the_excluded_cons
     assert (result.excluded, result.unverified) == (("b/new",), ("b",))
 
 
-def test_neighbour_offers_its_nonce_again_after_a_delayed_one_of_its_earlier_store():
+def test_neighbour_offers_its_nonce_again_after_a_delayed_one_of_its_earlier_store(monkeypatch):
+    keep_refuted_newcomers_out(monkeypatch)
     cooperative = Cooperative(create_document("a", [1], differs_from="b"))
     cooperative.add_member(merge_patch(create_document("b", [2], "a"), CONTRADICTION))
     cooperative.run_for(10)

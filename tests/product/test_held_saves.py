@@ -41,7 +41,9 @@ def alder(operators):
 
 
 def test_later_save_comes_into_force_and_revert_keeps_it(live, alder):
-    assert "includes your held changes" in alder.run_command("add cell z --channels 7 --dry-run", exit_code=3)
+    preview = alder.run_command("add cell z --channels 7 --dry-run")
+    assert "Fits as things are" in preview and "Left out, because it stays held: cell x" in preview
+    assert "Unsatisfiable" in alder.run_command("set x --retune-cost 5 --dry-run", exit_code=3)
     output = alder.run_command("add cell z --channels 7 --wait", exit_code=3)
     assert "Held, so not in force as saved: cell x. Every other change is in force." in output
     assert "Use the channels of revision 3 without its held changes" in output
@@ -194,3 +196,41 @@ def test_save_beside_a_held_contradiction_needs_no_confirmation(operators):
     alder.save_patch(CONTRADICTION, exit_code=3)
     assert "Saved revision 3" in alder.run_command("add cell z --channels 7")
     poll_until(lambda: alder.get_result().channels == {"x": 1, "z": 7})
+
+
+def save_refuted_patch(operator, patch):
+    operator.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(patch))
+
+
+def create_request_without_room(live):
+    birch = live.add_operator("birch", cells={"y": {"channels": [2]}})
+    constraint = create_separation("x", "birch/y")
+    alder = live.add_operator("alder", cells={"x": {"channels": [2]}})
+    alder.save_patch({"constraints": {"k": constraint}}, exit_code=5)
+    poll_until(lambda: birch.read_json("get requests"))
+    birch.run_command("accept alder --wait", exit_code=5)
+    poll_until(lambda: alder.get_result().excluded)
+    return alder, birch
+
+
+def test_wait_for_a_save_that_makes_room_includes_the_held_acceptance(live):
+    alder, _ = create_request_without_room(live)
+    assert "consent" not in alder.run_command("add cell x --channels 3 --replace --wait")
+
+
+def test_preview_lists_no_held_constraint_as_a_request(operators):
+    alder, _ = operators
+    patch = CONTRADICTION | {"constraints": {"held": create_separation("p", "birch/y")}}
+    save_refuted_patch(alder, patch)
+    preview = alder.read_json("add cell z --channels 7 --dry-run")["what_if"]
+    assert (preview["status"], preview.get("requests")) == ("fits", None)
+
+
+def test_explanation_separates_the_own_contradiction_from_that_of_a_neighbour(live):
+    alder, _ = create_request_without_room(live)
+    save_refuted_patch(alder, CONTRADICTION)
+    output = alder.run_command("explain")
+    assert "typo" in output and "birch" not in output and "1 other contradiction" in output
+    own, other = alder.read_json("explain")["contradictions"]
+    assert (own["is_own"], list(own["cells"])) == (True, ["p", "q"])
+    assert (other["is_own"], list(other["constraints"])) == (False, ["k"])

@@ -84,7 +84,7 @@ def delete_the_derivation_log_after_the_verdict(monkeypatch):
 
 def explain_without_rules(monkeypatch):
     def list_cores(call, self):
-        return [replace(core, rules={}) for core in call(self)]
+        return [(replace(core, rules={}), is_own) for core, is_own in call(self)]
 
     wrap_method(Auditor, "list_standing_cores", list_cores)(monkeypatch)
 

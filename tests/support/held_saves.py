@@ -1,5 +1,7 @@
 """Saves behind a refuted revision."""
 
+from chanmesh.core.agent.storage.committed import CommittedState
+
 NEW_CELL = {"cells": {"y": {"channels": [7]}}}
 
 
@@ -8,3 +10,8 @@ def save_patches(cooperative, operator, *patches):
         cooperative.patch_document(operator, patch)
         cooperative.run_for(3)
     return cooperative.read_latest(operator)
+
+
+def keep_refuted_newcomers_out(monkeypatch):
+    """Prolong the time between the refutation of a first revision and the commit of its variant."""
+    monkeypatch.setattr(CommittedState, "is_newcomer", False)

@@ -40,7 +40,7 @@ from chanmesh.model.glossary import FROZEN_REASON
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.replies import WriteReply
 from chanmesh.model.result import AgentStatus, Result, Retuning
-from chanmesh.model.what_if import HELD_REASON, WhatIfResult
+from chanmesh.model.what_if import WhatIfResult
 from chanmesh.net.removal_marker import delete_removal_markers, has_removal_marker
 
 REVOKED_READ_TIMEOUT_S = 0.1
@@ -226,7 +226,12 @@ class AgentService:
                 core = await establish_read(self._runner)
         if core.is_frozen:
             raise FrozenError(FROZEN_REASON if core.needs_replacement else "the revision in force is lost")
-        return (0 if core.in_force is None else core.in_force.revision), core.document_in_force
+        document = core.document_in_force
+        if core.in_force is not None:
+            return core.in_force.revision, document
+        if core.state_epoch and not document.cells:
+            raise UndecidedError("the store lacks the variant in force until the saved revision commits")
+        return (core.get_status().solved_revision if core.state_epoch else 0), document
 
     async def get_draft(self) -> Document:
         """Return what a frozen member's replacement is compared with."""
@@ -299,8 +304,6 @@ class AgentService:
         while (result := await self._answer_what_if(edit, is_local, deadline, is_disclosing)) is None:
             if loop.time() >= deadline:
                 return WhatIfResult("undecided", reason="another change was saved during the search")
-        if result.status == "unsatisfiable" and self._runner.get_core().history.last_entry.held:
-            return replace(result, reason=HELD_REASON)
         return result
 
     async def _answer_what_if(
@@ -320,6 +323,7 @@ class AgentService:
                     await asyncio.wait([self._local_what_if])  # Its thread outlasts a timeout.
                 core = self._runner.get_core()
                 document, _, changes = core.editor.check_edit(limit_memory(edit), is_refreshed)
+                whole, (document, held) = document, core.remove_held_entries(document)
                 document = core.what_ifs.restrict_document(document, self.get_band_plan())
                 revision = core.saved_revision
                 links, values = dict(core.links), get_committed_values(core)
@@ -349,7 +353,7 @@ class AgentService:
         if result.status == "fits" and result.assignment and not result.declarers:
             core.what_ifs.record_answer(document, links, values, result.assignment)
         if result.status == "undecided" and not (is_disclosing or is_first):
-            disclosures = list_disclosures(self._runner.get_core().declarations, document)
+            disclosures = list_disclosures(self._runner.get_core().declarations, whole)
             result = replace(result, disclosures=disclosures)
         if result.status == "undecided" and is_refreshed and not (is_first or is_local or result.disclosures):
             if self._runner.get_core().saved_revision != revision:
@@ -370,7 +374,7 @@ class AgentService:
                 remaining_s = deadline - asyncio.get_running_loop().time()
                 async with asyncio.timeout(min(REFRESH_TIMEOUT_S, remaining_s)):
                     await self._runner.wait_until_durable()
-        return replace(result, consent_changes=changes)
+        return replace(result, consent_changes=changes, held=tuple(held))
 
     async def _wait_for_links(self, core: Agent, peers: set[str], deadline: float) -> str:
         """Wait for a link to each of `peers` that shares a cell. Return "", or why one may be missing."""

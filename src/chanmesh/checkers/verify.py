@@ -76,6 +76,8 @@ def verify_results(
 
     @cache
     def build_revision(operator: str, revision: int) -> JsonObject:
+        if not revision:
+            return {"operator": operator, "cells": {}}
         return reduce(patch_revision, patches[operator][: revision - 1], first_documents[operator])
 
     def build_document(answer: JsonObject) -> JsonObject:
@@ -138,7 +140,7 @@ def _check_revisions(
                 f"{last_revision - 1} changes end at revision {last_revision}"
             )
         for key, revision in result.get("held", {}).items():
-            if key.partition(".")[0] not in SECTIONS or not 1 <= revision <= last_revision:
+            if key.partition(".")[0] not in SECTIONS or not 0 <= revision <= last_revision:
                 yield f"{result['operator']}: held has {key!r} at revision {revision}, which was never saved"
 
 

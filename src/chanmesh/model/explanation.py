@@ -30,6 +30,10 @@ class Explanation(Struct, frozen=True):
     neighbour_constraints: tuple[NeighbourConstraint, ...] = ()
     neighbours: tuple[str, ...] = ()
     """The operators to call: those that share a constraint or a nogood of the derivation with this one."""
+    is_own: bool = False
+    """A contradiction among these entries refutes this operator's own saved revision."""
+    contradictions: "tuple[Explanation, ...]" = ()
+    """If the entries are from several contradictions: each of those by itself, the own ones first."""
 
     @property
     def has_entries(self) -> bool:

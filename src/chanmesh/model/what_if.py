@@ -22,12 +22,6 @@ BUDGET_FRACTION = 0.25
 MIN_ANSWER_COUNT = 8
 
 
-HELD_REASON = (
-    "the answer includes your held changes. If this change is independent of them, saving it puts it into "
-    "force without them, and may retune cells. That was not checked"
-)
-
-
 class NeighbourRequest(Struct, frozen=True):
     """What a document asks of one neighbour, beyond the revision in force."""
 
@@ -50,7 +44,7 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     unbound: tuple[str, ...] = ()
     """The own constraints that the answer leaves out, because consent to them is missing or unknown."""
     reason: str = ""
-    """With `undecided`: the cause, as a sentence without a full stop. With `unsatisfiable`: `HELD_REASON`."""
+    """With `undecided`: the cause, as a sentence without a full stop."""
     is_local: bool = False
     """The agent answered alone and sent nothing."""
     consent_changes: tuple[ConsentChange, ...] = ()
@@ -68,6 +62,8 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     requests: dict[str, NeighbourRequest] = {}
     released_neighbours: tuple[str, ...] = ()
     """The neighbours in a refuted or blocked change that a save can release, and that may retune cells."""
+    held: tuple[str, ...] = ()
+    """The entries of earlier saves that would stay held. The answer has them as they are in force."""
 
 
 def mark_unchecked(result: WhatIfResult) -> WhatIfResult:

@@ -1,9 +1,10 @@
 """Saves or tries a change, reports it, and waits for its epoch."""
 
+import asyncio
 import contextlib
 import functools
 import sys
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -45,7 +46,7 @@ from chanmesh.model.editing import Patch, create_patch, get_section
 from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON, SECTION_NOUNS
 from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
 from chanmesh.model.restrictions import may_state_lock
-from chanmesh.model.result import AgentStatus
+from chanmesh.model.result import AgentStatus, Result
 
 MAX_WRITE_ATTEMPT_COUNT = 8
 VERDICT_TIMEOUT_S = 3.0
@@ -182,6 +183,17 @@ async def wait_behind_revision(client: AgentClient, status: AgentStatus, revisio
         with contextlib.suppress(UndecidedError):
             await client.wait_for_assignment(revision=revision, timeout_s=VERDICT_TIMEOUT_S)
     return is_behind
+
+
+async def _wait_for_released_consent(
+    client: AgentClient, result: Result, excluded: Collection[str]
+) -> Result:
+    """If a save has made room for a constraint of `excluded`, its held acceptance binds in a later epoch."""
+    with contextlib.suppress(TimeoutError, UndecidedError):
+        async with asyncio.timeout(VERDICT_TIMEOUT_S):
+            while set(result.unbound).intersection(excluded).difference(result.excluded):
+                result = await client.wait_for_assignment(after=result.epoch, timeout_s=VERDICT_TIMEOUT_S)
+    return result
 
 
 async def _has_pending_withdrawal(client: AgentClient, change: _Change, revision: int) -> bool:
@@ -381,6 +393,7 @@ async def submit_change(
         if options.is_dry_run:
             return await _try_change(client, change, options)
         is_saving = is_replacement or bool(change.patch)
+        excluded = (await client.get_status()).excluded if options.is_waiting else ()
         try:
             if is_saving:
                 reply = await _save_change(client, change, options, confirmed)
@@ -428,6 +441,7 @@ async def submit_change(
         is_pending = is_withdrawal and await print_pending_protections(client)
         return ExitCode.UNDECIDED if is_pending else ExitCode.DONE
     result = await wait_for_revision(client, revision, options.timeout_s)
+    result = await _wait_for_released_consent(client, result, excluded)
     plan, causes = await read_display_plan(client, options.is_json), await read_unbound_causes(client, result)
     radios = None if options.is_json else await read_matching_radios(client, result)
     print_cleared_result(result, radios, options.is_json, plan, causes)

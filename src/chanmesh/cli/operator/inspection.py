@@ -23,6 +23,8 @@ from chanmesh.model.glossary import AGENT_STATES, FROZEN_REMEDY, OTHER_KEY_ADVIC
 from chanmesh.model.notation import describe_relation
 from chanmesh.model.result import AgentStatus, Result
 
+MAX_SHOWN_CONTRADICTION_COUNT = 10
+
 
 def _describe_second_copy(status: AgentStatus) -> str:
     advice = "" if status.has_mirror else "; run `chanmesh backup`, or start the agent with --mirror-dir"
@@ -140,7 +142,15 @@ async def status_command(client: AgentClient, is_json: bool) -> ExitCode:
 
 def _print_explanation(explanation: Explanation, plan: BandPlan | None) -> None:
     click.echo(f"Epoch {explanation.epoch} leaves out an unsatisfiable change.")
-    print_involved_entries(explanation, plan)
+    parts = explanation.contradictions or (explanation,)
+    shown = [each for each in parts if each.is_own == explanation.is_own][:MAX_SHOWN_CONTRADICTION_COUNT]
+    for number, each in enumerate(shown, 1):
+        if len(shown) > 1:
+            click.echo(f"\nContradiction {number}")
+        print_involved_entries(each, plan)
+    if hidden_count := len(parts) - len(shown):
+        others = output.format_count(hidden_count, "other contradiction")
+        click.echo(f"\nYour entries also take part in {others}. `chanmesh explain --json` has each.")
 
 
 @click.command("explain")

@@ -121,14 +121,14 @@ def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPl
             output.print_line(f"Asking the neighbours shows {shown}. --dry-run --disclose asks them.")
     elif answer.status == "unsatisfiable":
         click.echo(f"Unsatisfiable{': the document contradicts itself' if answer.is_local else ''}.")
-        if answer.reason:
-            output.print_line(f"Note: {answer.reason}.")
     else:
         output.print_line(f"{_describe_solution(answer)} {_describe_moves(answer)}")
         assignment = answer.assignment or {}
         output.print_channel_changes(
             {cell: (None, assignment.get(cell)) for cell in added_cells} | answer.retuned, plan
         )
+    if answer.held:
+        output.print_line(f"Left out, because it stays held: {output.describe_held(answer.held)}.")
     if answer.explanation is not None:
         print_involved_entries(answer.explanation, plan)
     if answer.declarers:

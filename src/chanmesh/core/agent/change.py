@@ -428,6 +428,8 @@ class ChangeScheduler:
     def _select_repair(self) -> Revision | None:
         """Return the revision of the repair that the committed state needs, if any."""
         committed, peers = self._context.committed, self._context.peers
+        if committed.is_newcomer:
+            return self._variant
         if not committed.is_in_force:
             held = committed.select_repair_revision()
             # While the proof that refuted the last repair holds, another would only add a copy of it.

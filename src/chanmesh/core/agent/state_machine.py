@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
-from chanmesh.core.agent.audit.unsat_core import build_explanation
+from chanmesh.core.agent.audit.unsat_core import explain_contradictions
 from chanmesh.core.agent.band_plan_moves import is_plan_check_due
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.committed_view import CommittedView
@@ -365,10 +365,15 @@ class Agent:
         epoch, revision = self.applied_epoch, self._committed.header.covered_number
         if not self.history.get_refuted_count(epoch):
             raise EpochUnavailableError(f"epoch {epoch} refutes no revision, so it has no explanation")
-        return build_explanation(self.operator, epoch, revision, self._auditor.list_standing_cores())
+        return explain_contradictions(self.operator, epoch, revision, self._auditor.list_standing_cores())
 
     def list_released_neighbours(self, document: Document) -> tuple[str, ...]:
         return self._auditor.list_released_neighbours(self.declarations.derive_index(document))
+
+    def remove_held_entries(self, document: Document) -> tuple[Document, list[str]]:
+        """Return what a save of `document` would put into force, and the entries that would stay held."""
+        restricted = self.what_ifs.restrict_document(document, self._committed.restrictions.plan)
+        return self._variants.remove_held_entries(self.what_ifs.derive_index(restricted), document)
 
     def start_what_if(self, document: Document) -> WhatIf:
         """A later step sets its `result`. `what_ifs.remove_what_if` must release it."""

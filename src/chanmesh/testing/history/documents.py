@@ -122,6 +122,7 @@ class DocumentLog:
         """Like `find_version`, with each entry of `held` as in the revision that it names."""
         versions = {number: self.find_version(number, at) for number in {revision, *held.values()}}
         documents = {number: each.document for number, each in versions.items() if each}
+        documents |= {0: {}} if 0 in held.values() else {}  # Revision 0 has no entries.
         if (version := versions[revision]) is None or len(documents) < len(versions):
             return None
         if not held:

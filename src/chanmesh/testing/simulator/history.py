@@ -270,7 +270,9 @@ class History:
         """Return the document of `revision` with its declarations to the deferred members."""
         saves = self.saves[operator]
         document = saves[revision.save_index].revision.document
-        return rebuild_document(document, revision.held, lambda index: saves[index].revision.document)
+        return rebuild_document(
+            document, revision.held, lambda index: saves[index].revision.document if index >= 0 else {}
+        )
 
     def iterate_ancestors(self, operator: str, index: int) -> Iterator[Save]:
         """Yield the save `index` and the saves that its store had served before, the newest first."""

@@ -285,7 +285,7 @@ class Recorder(Observer):
     def _record_variant(self, operator: str, number: int, variant: Variant) -> None:
         """Take only the names and numbers that the results will show, as `checkers/validity.py` confirms."""
         ancestors = self.history.iterate_ancestors(operator, self._served_indexes[operator])
-        indexes = {each.revision.number: each.revision.save_index for each in ancestors}
+        indexes = {each.revision.number: each.revision.save_index for each in ancestors} | {0: -1}
         self._held_entries[operator, number] = {key: indexes[each] for key, each in variant.held.items()}
 
     def _record_epoch(self, number: int, rows: Mapping[str, bytes]) -> None:

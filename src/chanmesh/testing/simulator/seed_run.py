@@ -210,6 +210,7 @@ class SeedRun:
         """The save must meet no peer timeout, after which it moves an own cell instead of that peer's."""
         document = self._generator.create_edit(self._plan.choice(list(before.saved))).document
         assert document is not None
+        corrected_count = self.cluster.counters["corrected_save_count"]
         results = self._clients.ask_what_if(document, SETTLE_TIMEOUT_S)
         self._reader.run_for(SETTLE_TIMEOUT_S, lambda: bool(results))
         probabilities = self.network.loss_probability, self.network.late_probability
@@ -223,7 +224,9 @@ class SeedRun:
         }
         self._clients.save_document(document)
         operator, after_save = document["operator"], self._wait_for_quiescence()
-        if after_save is not None and after_save.saved[operator] != before.saved[operator]:
+        # The agent refuses a file that adds a withdrawn channel, and the client then saves another one.
+        is_same_file = corrected_count == self.cluster.counters["corrected_save_count"]
+        if after_save is not None and after_save.saved[operator] != before.saved[operator] and is_same_file:
             result = results[0] if results else None
             document = add_history(before.saved[operator].document, document)
             self.history.what_ifs.append(

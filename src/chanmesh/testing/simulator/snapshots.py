@@ -38,14 +38,21 @@ def _was_frozen(history: History, operator: str, time: float) -> bool:
 
 
 def _list_pending_saves(history: History, operator: str, saved: SavedRevision) -> list[set[str]]:
-    revisions = (epoch.in_force.get(operator) for epoch in history.epochs)
-    whole_indexes = {each.save_index for each in revisions if each and not each.variant}
+    """Return the entries of each save since the last whole one in force. A first state's count one by one."""
+    revisions = [each for epoch in history.epochs if (each := epoch.in_force.get(operator))]
+    # An epoch that a registry has lost may have had a later save in force than the last epoch has.
+    last_index = revisions[-1].save_index if revisions else -1
+    indexes = {each.save_index for each in revisions if not each.variant and each.save_index <= last_index}
+    later = (each for each in revisions if each.save_index > max(indexes, default=-1))
+    first = next((each for each in later if -1 in each.held.values()), None)
+    first_keys = [{key} for key in first.held] if first else []
+    indexes = indexes | {first.save_index} if first else indexes
     documents = []
     for save in history.iterate_ancestors(operator, saved.save_index):
         documents.append(save.revision.document)
-        if save.revision.save_index in whole_indexes:
+        if save.revision.save_index in indexes:
             break
-    return [list_changed_entries(old, new) for new, old in pairwise(documents)]
+    return [*(list_changed_entries(old, new) for new, old in pairwise(documents)), *first_keys]
 
 
 def _has_no_valid_file(history: History, operator: str) -> bool:

@@ -120,6 +120,8 @@ class TermsOracle:
 
     def get_revision(self, operator: str, index: int) -> SavedRevision:
         """Return the save `index` with the earlier terms that it has after the faults so far."""
+        if index < 0:
+            return SavedRevision(0, {"operator": operator, "cells": {}, SUPERSEDED: {}})
         saves = self._history.saves[operator]
         revision = saves[index].revision
         peers = {

@@ -6,6 +6,9 @@ import { createTable } from "./common/table.js";
 import { describeCell, describeRelation, listConstraints } from "./entries.js";
 import { drawExplanation } from "./graph.js";
 
+// More contradictions than this share one table.
+const MAX_SEPARATE_COUNT = 10;
+
 function listRows(explanation, plan) {
   const describeTerms = (relation, cells) => `${describeRelation(relation, plan)}, on ${cells.join(", ")}`;
   return [
@@ -49,5 +52,8 @@ export function renderExplanation({ result, explanation, plan }) {
   const title = isOwner
     ? `Why revision ${result.revision} is unsatisfiable`
     : "Your part in another operator's unsatisfiable change";
-  renderSection("explanation", title, Boolean(isOwner || isInvolved) && createExplanation(explanation, plan));
+  const parts = (explanation?.contradictions ?? []).filter((part) => part.is_own === explanation.is_own);
+  const shown = parts.length > 0 && parts.length <= MAX_SEPARATE_COUNT ? parts : [explanation];
+  const isShown = Boolean(isOwner || isInvolved);
+  renderSection("explanation", title, isShown && shown.flatMap((part) => createExplanation(part, plan)));
 }

@@ -117,10 +117,11 @@ function createVerdict({ change, answer }) {
         moves,
       "warning",
     ],
-    unsatisfiable: [`is unsatisfiable.${answer.reason ? ` Note: ${answer.reason}.` : ""}`, "failure"],
+    unsatisfiable: ["is unsatisfiable.", "failure"],
     undecided: [`is undecided: ${answer.reason}.`, "warning"],
   }[answer.status];
-  return createNote(`${change.description} ${text}`, className);
+  const held = answer.held ? ` Left out, because it stays held: ${formatNames(answer.held)}.` : "";
+  return createNote(`${change.description} ${text}${held}`, className);
 }
 
 function createMoves({ assignment = {}, retuned }, { saved, plan }) {

@@ -266,12 +266,16 @@ class Auditor:
         }
         return tuple(sorted(peers))
 
-    def list_standing_cores(self) -> list[UnsatCore]:
-        """Cores can differ in an entry of one name. Those that hold on all saved revisions come last."""
-        saved, ranked = self._context.revisions.saved, {}
+    def list_standing_cores(self) -> list[tuple[UnsatCore, bool]]:
+        """Return each core with whether this agent owns its proof.
+
+        Cores can differ in an entry of one name. Those that hold on all saved revisions come last.
+        """
+        saved, ranked, owned = self._context.revisions.saved, {}, set(map(id, self._list_owned()))
         for number, proof in self.proofs.items():
             if proof.notice and not proof.notice.waiting_for:
-                core = ranked[not proof.notice.is_relaxed, number] = proof.core.copy()
+                core = proof.core.copy()
+                ranked[not proof.notice.is_relaxed, number] = (core, id(proof) in owned)
                 if core.cells and self._is_contained(proof, saved):
                     cells = self._context.committed.get_index(saved).document.cells
                     core.cells = {name: cells[name] for name in core.cells}

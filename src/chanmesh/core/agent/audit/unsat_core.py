@@ -3,6 +3,8 @@
 from collections.abc import Iterable
 
 from msgspec import Struct
+from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.consent.declarations import DeclarationIndex
@@ -85,4 +87,19 @@ def build_explanation(operator: str, epoch: int, revision: int, cores: list[Unsa
             NeighbourConstraint(peer, each.name, each.bound) for peer, each in constraints if not each.is_own
         ),
         neighbours=tuple(dict.fromkeys(peer for peer, _ in constraints)),
+    )
+
+
+def explain_contradictions(
+    operator: str, epoch: int, revision: int, cores: list[tuple[UnsatCore, bool]]
+) -> Explanation:
+    """`cores` has each core with whether its proof is against the own saved revision."""
+    parts = (
+        replace(build_explanation(operator, epoch, revision, [core]), is_own=is_own) for core, is_own in cores
+    )
+    distinct = sorted({encode(each): each for each in parts}.values(), key=lambda each: not each.is_own)
+    return replace(
+        build_explanation(operator, epoch, revision, [core for core, _ in cores]),
+        is_own=any(each.is_own for each in distinct),
+        contradictions=tuple(distinct) if len(distinct) > 1 else (),
     )

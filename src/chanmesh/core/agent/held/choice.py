@@ -10,14 +10,11 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.held.protections import Protection
-from chanmesh.core.agent.held.units import Unit
+from chanmesh.core.agent.held.units import MOVE_NUMBER, Unit
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.entries import EntryKey, find_entry, split_entry_key
 from chanmesh.model.restrictions import BAND_PLAN_RULE_PREFIX
-
-_MOVE_NUMBER = -1
-"""`Unit.number` of a cell's move into the band plan, whose only key is that cell's name."""
 
 IndexBuilder = Callable[[Collection[EntryKey], Collection[str]], DeclarationIndex]
 """Returns the index of the variant with these held entries and kept cells."""
@@ -37,7 +34,7 @@ class HoldChooser:
         self._in_force, self._saved, self._build_index = in_force, saved, build_index
         self._protections = protections
         self._units = {key: unit for unit in units for key in unit.keys}
-        self._moves = {cell: Unit(_MOVE_NUMBER, False, (cell,)) for cell in outside_cells}
+        self._moves = {cell: Unit(MOVE_NUMBER, False, (cell,)) for cell in outside_cells}
         self._constraint_keys: dict[str, list[EntryKey]] = {}
         """By neighbour: the pending constraints, which may give consent by mirroring."""
         self._dependents: dict[Unit, list[Unit]] = {}
@@ -89,8 +86,8 @@ class HoldChooser:
 
     def _split_units(self, units: Collection[Unit]) -> tuple[list[EntryKey], list[str]]:
         closure = self._add_dependents(units)
-        keys = sorted(key for unit in closure if unit.number != _MOVE_NUMBER for key in unit.keys)
-        return keys, sorted(unit.keys[0] for unit in closure if unit.number == _MOVE_NUMBER)
+        keys = sorted(key for unit in closure if unit.number != MOVE_NUMBER for key in unit.keys)
+        return keys, sorted(unit.keys[0] for unit in closure if unit.number == MOVE_NUMBER)
 
     def _iterate_removing_keys(self, index: DeclarationIndex) -> Iterator[EntryKey]:
         """Yield the entries in force by which the terms bind that the variant with `index` loses."""
@@ -139,10 +136,13 @@ class HoldChooser:
         if is_progress(*(choice := self._split_units(held))):
             return choice
         only_causes = {units[0] for units in causes if len(units) == 1}
+        moves = {unit for units in causes for unit in units if unit.number == MOVE_NUMBER}
         for unit in sorted(held - only_causes):
             cycle = {each for each in self._add_dependents([unit]) if unit in self._add_dependents([each])}
-            reduced, index = self._protect_terms(held - cycle)
-            is_refuted = any(core.is_contained_in(index) for core in cores)
-            if not is_refuted and is_progress(*(choice := self._split_units(reduced))):
-                return choice
+            # A cell that is still outside the band plan cannot move, so holding its move costs nothing.
+            for kept in (held, held | moves) if moves else (held,):
+                reduced, index = self._protect_terms(kept - cycle)
+                is_refuted = any(core.is_contained_in(index) for core in cores)
+                if not is_refuted and is_progress(*(choice := self._split_units(reduced))):
+                    return choice
         return None

@@ -8,6 +8,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.model.document import split_reference
 from chanmesh.model.entries import EntryKey, are_acceptances, iterate_changed_entries
 from chanmesh.model.terms import get_terms
 
@@ -51,6 +52,10 @@ class HeldReporter:
         """Yield the neighbours' constraints that would bind with the held acceptances."""
         committed = self._context.committed
         refuted = committed.get_index(committed.header.refuted)
+        variant = self._context.revisions.find_variant(committed.header.in_force)
+        for name in variant.unlinked if variant else ():
+            if name in refuted.document.accepted and split_reference(name)[0] not in committed.links:
+                yield name
         for peer in refuted.find_changed_peers(committed.index):
             link, exclusion = committed.links.get(peer), committed.exclusions.get(peer)
             linked = link.peer.declaration if link else None

@@ -27,7 +27,8 @@ from chanmesh.core.agent.held.variants import (
 )
 from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.core.consent.declarations import DeclarationIndex
-from chanmesh.model.entries import EntryKey
+from chanmesh.model.document import Document
+from chanmesh.model.entries import EntryKey, iterate_changed_entries, replace_entries
 from chanmesh.wire.control import Revision
 
 _RETRY_BACKOFF = Backoff(2.0, 60.0)
@@ -81,7 +82,7 @@ class VariantSelector:
     def select_variant(self, now: float) -> Revision | None:
         """Return the variant to try, or None unless it puts more of a refuted revision into force."""
         committed, saved = self._context.committed, self._context.revisions.saved
-        if committed.header.refuted != saved or not committed.is_in_force:
+        if committed.header.refuted != saved or not (committed.is_in_force or committed.is_newcomer):
             self._dropped_cores = []
             return None
         revision = self._select_cached()
@@ -108,7 +109,9 @@ class VariantSelector:
         base = revisions.find_document(in_force.completed)
         assert base is not None
         units = self._pending_saves.list_units(base)
-        outside = committed.restrictions.find_withdrawn(committed.header.values)
+        outside = committed.restrictions.find_withdrawn(
+            committed.header.values if committed.is_in_force else {}
+        )
         # `CompletionSelector` adds the deferred members afterwards, since their entries may be in the proofs.
         revision = replace(revisions.saved, deferred=in_force.deferred, suspended=in_force.suspended)
         protections = list(
@@ -118,15 +121,43 @@ class VariantSelector:
         last, key_count = revisions.find_variant(in_force), sum(len(unit.keys) for unit in units)
 
         def is_progress(keys: list[EntryKey], kept_cells: list[str]) -> bool:
+            if committed.is_newcomer:
+                return not {f"cells.{name}" for name in saved.cells}.issubset(keys)
             # Results name the held entries of the variant in force, also those that a later save has undone.
             has_undone_entry = last is not None and bool(last.held.keys() - keys)
             return len(keys) < key_count or has_undone_entry or needs_shared_move(committed, kept_cells)
 
         if (choice := chooser.choose_held(cores, is_progress)) is None:
             return None
-        revision = store_variant(self._context, revision, self._build_variant(*choice), True)
+        variant = self._build_variant(*choice)
+        used = (row for core in cores for row in core.constraints.items() if row[0] not in committed.links)
+        names = {f"{peer}/{each.name}" for peer, row in used for each in row if not each.is_own}
+        unlinked = tuple(sorted(name for name in names if f"accepted.{name}" in variant.held))
+        revision = store_variant(self._context, revision, replace(variant, unlinked=unlinked), True)
         named = committed.get_index(revision.completed).declarations
         return revision.include_peers(peer for peer in revision.deferred if peer not in named)
+
+    def remove_held_entries(
+        self, index: DeclarationIndex, document: Document
+    ) -> tuple[Document, list[EntryKey]]:
+        """Return what a save of `document`, which has `index`, would put into force, and the held entries.
+
+        It is `document` itself unless a proof still holds on it, and the edit needs none of those entries.
+        """
+        committed, revisions = self._context.committed, self._context.revisions
+        is_refuted = committed.is_in_force and committed.header.refuted == revisions.saved
+        cores = self._auditor.list_cores_against(revisions.saved) if is_refuted else []
+        if not any(core.is_contained_in(index) for core in cores):
+            return document, []
+        base = revisions.find_document(committed.header.in_force.completed)
+        assert base is not None
+        edited = set(iterate_changed_entries(revisions.saved_document, document))
+        units = self._pending_saves.list_units(base)
+        keys = sorted(key for unit in units if edited.isdisjoint(unit.keys) for key in unit.keys)
+        rest = replace_entries(document, keys, base)
+        named = {cell for rule in rest.rules.values() for cell in rule.cells}
+        named.update(each.cells[0] for each in (*rest.constraints.values(), *rest.accepted.values()))
+        return (rest, keys) if edited and named.issubset(rest.cells) else (document, [])
 
     def _build_variant(self, keys: Collection[EntryKey], kept_cells: Collection[str]) -> Variant:
         context = self._context

@@ -2,6 +2,7 @@
 
 A unit is a save, because a patch is atomic: "replace k1 by k2" must not only remove k1. Saves that change the
 same entry form one unit. A new acceptance is a unit of its own, because each answers another constraint.
+So is each entry of a member that has had no state in force, because that has no version to replace.
 """
 
 from collections.abc import Collection, Iterable, Iterator
@@ -13,6 +14,11 @@ from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.entries import EntryKey, find_entry, iterate_changed_entries, split_entry_key
 from chanmesh.wire.control import Revision
+
+MOVE_NUMBER = -4
+"""`Unit.number` of a cell's move into the band plan, whose only key is that cell's name."""
+_FIRST_NUMBERS = {"cells": -3, "rules": -2, "constraints": -1, "accepted": -1}
+"""`Unit.number` of an entry from before the first state in force, by its section."""
 
 
 class Unit(NamedTuple):
@@ -76,6 +82,14 @@ def _split_acceptances(
         yield Unit(number, False, tuple(sorted(remaining)))
 
 
+def _split_first_entries(keys: Iterable[EntryKey]) -> Iterator[Unit]:
+    """A cell is held last, because its other entries protect it only while it is in force."""
+    for key in keys:
+        section, _ = split_entry_key(key)
+        if section != "declined":
+            yield Unit(_FIRST_NUMBERS[section], section == "accepted", (key,))
+
+
 class PendingSaves:
     """Stores which entries each save has changed, until that save is in force."""
 
@@ -88,7 +102,7 @@ class PendingSaves:
         """The saved revision has just replaced `previous`."""
         committed, revisions = self._committed, self._revisions
         in_force, document = committed.held_revision.completed, revisions.find_document(previous)
-        if previous == in_force or document is None:
+        if previous == in_force or document is None or committed.is_newcomer:
             return
         if (base := revisions.find_document(in_force)) is not None and in_force.number:
             self._add_unrecorded(previous.number, iterate_changed_entries(base, document))
@@ -96,8 +110,13 @@ class PendingSaves:
             self._saves.put(revisions.saved.number, keys)
 
     def _add_unrecorded(self, number: int, keys: Iterable[EntryKey]) -> None:
-        if unrecorded := sorted(set(keys).difference(*self._saves.values())):
+        if unrecorded := sorted(set(keys).difference(self._collect_first_keys(), *self._saves.values())):
             self._saves.put(number, (*self._saves.get(number, ()), *unrecorded))
+
+    def _collect_first_keys(self) -> set[EntryKey]:
+        """Return the entries that are held since the first state in force."""
+        variant = self._revisions.find_variant(self._committed.header.in_force)
+        return {key for key, number in variant.held.items() if not number} if variant else set()
 
     def remove_saves_in_force(self) -> None:
         if self._saves:
@@ -113,10 +132,13 @@ class PendingSaves:
         """Call it only for a saved revision that was refuted, since it merges the rows of earlier saves."""
         revisions, saves = self._revisions, self._saves
         saved = revisions.saved_document
+        if self._committed.is_newcomer:
+            return list(_split_first_entries(iterate_changed_entries(in_force, saved)))
         self._add_unrecorded(revisions.saved.number, iterate_changed_entries(in_force, saved))
         merged = _merge_saves(sorted(saves.items()))
         saves.remove(*saves.keys() - merged.keys())
-        units: list[Unit] = []
+        first_keys = sorted(self._collect_first_keys().difference(*merged.values()))
+        units = list(_split_first_entries(key for key in first_keys if find_entry(saved, key)))
         for number, keys in merged.items():
             if len(keys) != len(saves[number]):
                 saves.put(number, tuple(sorted(keys)))
@@ -126,10 +148,12 @@ class PendingSaves:
 
     def list_revision_units(self, in_force: Document, revision: Revision) -> list[Unit]:
         """Return the units of a stored `revision`. If a later one is saved, no row changes."""
-        if revision == self._revisions.saved:
-            return self.list_units(in_force)
         document = self._revisions.find_document(revision)
         assert document is not None
+        if not (in_force.cells or self._committed.header.in_force.number):
+            return list(_split_first_entries(iterate_changed_entries(in_force, document)))
+        if revision == self._revisions.saved:
+            return self.list_units(in_force)
         changed = set(iterate_changed_entries(in_force, document))
         saves = _merge_saves(sorted(row for row in self._saves.items() if row[0] <= revision.number))
         remaining = changed.difference(*saves.values())

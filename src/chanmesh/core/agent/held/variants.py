@@ -20,7 +20,7 @@ from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.consent.superseded import Entries, get_entry_name, get_peer
 from chanmesh.model.document import Document
 from chanmesh.model.entries import EntryKey, replace_entries, split_entry_key
-from chanmesh.wire.control import Revision
+from chanmesh.wire.control import NO_REVISION, Revision
 
 MAX_UNUSED_COUNT = 8
 """The variants that stay stored although nothing uses them, so that a retry reuses their numbers."""
@@ -112,7 +112,8 @@ def restore_variant(context: AgentContext, revision: Revision, recorded_channels
         return
     rows = revisions.variants.items()
     variants = [replace(stored[row.number], variant=key) for key, row in rows if row.number in stored]
-    for source in [*variants, *(each for each in stored.values() if each != revision.whole)]:
+    sources = [*variants, *(each for each in stored.values() if each != revision.whole)]
+    for source in sources if first else [*sources, NO_REVISION]:
         if (keys := _find_held_keys(context, revision, source)) is not None:
             kept_cells = context.committed.restrictions.find_withdrawn(recorded_channels)
             variant = build_variant(context, revision.whole, keys, source, kept_cells)

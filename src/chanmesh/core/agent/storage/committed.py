@@ -112,6 +112,11 @@ class CommittedState:
         return self.header.state_epoch > 0 and self.tracker.is_intact and not self.has_missed_entries
 
     @property
+    def is_newcomer(self) -> bool:
+        """Whether this store is intact, and its member has no state in force."""
+        return not self.header.state_epoch and self.tracker.is_intact and self.header.gap is None
+
+    @property
     def recovery_state(self) -> RecoveryState:
         if self.header.gap is not None:
             return RecoveryState.UNREPORTED

@@ -23,6 +23,8 @@ class Variant(Struct, frozen=True, array_like=True):
     """The earlier terms for each neighbour with a constraint in `held` (`SupersededLog`)."""
     kept_cells: tuple[str, ...] = ()
     """The cells that may stay on their channels in force, although the band plan has withdrawn those."""
+    unlinked: tuple[str, ...] = ()
+    """The neighbours' constraints whose acceptances are held, and that only a proof has shown so far."""
 
     @property
     def is_partial(self) -> bool:

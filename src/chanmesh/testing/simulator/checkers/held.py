@@ -23,6 +23,7 @@ def check_held_entries(history: History, epoch: Epoch, result: Result) -> Iterat
         *(history.iterate_ancestors(operator, each) for each in (last_index, in_force.save_index))
     )
     documents = {each.revision.number: each.revision.document for each in ancestors}
+    documents[0] = {}
     number = result.in_force.revision if result.in_force else result.revision
     if not documents.keys() >= {number, *result.held.values()}:
         yield f"{result} names a revision that its operator has not saved"

@@ -110,7 +110,11 @@ class Fleet:
         for name, driver in drivers:  # After a loss, the present document may be an earlier one.
             saves = [(each.time, each.revision.document) for each in history.saves.get(name, ())]
             log.saves[name] = [*saves, (self._cluster.scheduler.now, convert_document(driver.agent.document))]
-        log.frozen_operators = {name for name, each in drivers if each.agent.is_frozen}
+        log.frozen_operators = {
+            name
+            for name, each in drivers
+            if each.agent.is_frozen or each.agent.get_status().has_unknown_channels
+        }
         log.withdrawn_channels = history.band_plans[-1][1]
         excluded = (each for each in reversed(faults) if is_undetectable(history, *each))
         log.excluded_from = {operator: fault.time for operator, fault in excluded}
