@@ -245,3 +245,18 @@ def test_acceptance_that_0_3_0_kept_for_another_disk_becomes_a_request_again(rej
     assert [each.name for each in cooperative.agents["a"].agent.get_status().consent_requests] == ["a"]
     commit_patch(cooperative, "a", GRANTS["accepted"])
     assert cooperative.read_statuses() == {"solved"}
+
+
+def test_member_has_the_results_of_the_epochs_before_its_upgrade():
+    cooperative = create_accepted_constraint()
+    stop_agents(cooperative)
+    for operator in "ab":
+        upgrade_store(cooperative, operator)
+    cooperative.replace_leader(has_continuity=False)
+    cooperative.run_for(1)
+    cooperative.confirm_registry()
+    start_agents(cooperative, "a")
+    commit_patch(cooperative, "a", {"cells": {"x": {"channels": [9]}}})
+    epoch = cooperative.read_latest("a").epoch
+    start_agents(cooperative, "b")
+    assert find_result(cooperative, "b", epoch).assignment == {"x": 5}

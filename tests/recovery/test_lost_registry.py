@@ -12,7 +12,6 @@ from tests.support.cooperative import (
     create_separation,
     create_star,
 )
-from tests.support.held_saves import keep_refuted_newcomers_out
 from tests.support.losses import GRANTS
 
 NEW_CELL = {"cells": {"mast": {"channels": [7], "shared_with": ["b"]}}}
@@ -155,8 +154,7 @@ def test_store_applies_its_missed_commit_that_a_restored_registry_holds():
     cooperative.check_promises()
 
 
-def test_restored_registry_does_not_revive_a_state_whose_revocation_the_store_applied(monkeypatch):
-    keep_refuted_newcomers_out(monkeypatch)
+def test_restored_registry_does_not_revive_a_state_whose_revocation_the_store_applied():
     cooperative = create_pair()
     backup = cooperative.take_registry_backup()
     cooperative.patch_document("a", CONTRADICTION)
@@ -206,8 +204,7 @@ def miss_first_commit(*others, shared_with=()):
     return cooperative
 
 
-def test_member_whose_first_commit_was_lost_with_the_registry_blocks_nobody(monkeypatch):
-    keep_refuted_newcomers_out(monkeypatch)
+def test_member_whose_first_commit_was_lost_with_the_registry_blocks_nobody():
     cooperative = miss_first_commit()
     cooperative.lose_registry()
     cooperative.start_agent("a")

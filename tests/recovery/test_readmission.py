@@ -10,7 +10,6 @@ from tests.support.cooperative import (
     create_document,
     create_pair,
 )
-from tests.support.held_saves import keep_refuted_newcomers_out
 from tests.support.losses import damage_store
 
 LATER_CHANNELS = {"in force": [4], "refuted": [2], "pending": [5]}
@@ -81,8 +80,7 @@ def test_delayed_sync_of_a_revoked_store_names_no_revision():
     cooperative.check_promises()
 
 
-def test_revocation_outlasts_an_enrolment_before_the_registry_is_known_to_be_lost(monkeypatch):
-    keep_refuted_newcomers_out(monkeypatch)
+def test_revocation_outlasts_an_enrolment_before_the_registry_is_known_to_be_lost():
     cooperative = create_pair()
     cooperative.stop_agent("a")
     cooperative.lose_disk("b")
@@ -114,8 +112,7 @@ def test_member_that_enrols_again_copies_no_link_from_before_its_revocation():
     assert cooperative.history.epochs[-1].in_force["a"].deferred == ("b",)
 
 
-def test_link_from_before_a_revocation_that_the_registry_has_lost_blocks_no_change(monkeypatch):
-    keep_refuted_newcomers_out(monkeypatch)
+def test_link_from_before_a_revocation_that_the_registry_has_lost_blocks_no_change():
     cooperative = create_pair()
     backup = cooperative.take_backup("a")
     cooperative.patch_document("b", CONTRADICTION)

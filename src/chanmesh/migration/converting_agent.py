@@ -42,6 +42,14 @@ class _ConvertingReplayer(LogReplayer):
     old_ends: dict[str, Declaration] | None = None
     """While it is not None, it collects the neighbours' declarations from those of format 1."""
 
+    def _is_recorded(self, epoch: int, update: Update) -> bool:
+        """A converted store has no stamp yet, so its first update compares the states."""
+        header = self._committed.header
+        if self.old_ends is None:
+            return super()._is_recorded(epoch, update)
+        is_equal = (update.state_epoch, update.in_force) == (header.state_epoch, header.in_force)
+        return is_equal and update.stamp_epoch < epoch
+
     def _open_end(self, link: Link, sealed: bytes, peer: str, entry: LogEntry) -> LinkEnd:
         try:
             return super()._open_end(link, sealed, peer, entry)

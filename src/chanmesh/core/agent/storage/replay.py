@@ -139,10 +139,16 @@ class LogReplayer:
                 committed.exclusions.put(peer, open_exclusion(exclusion, own, peer, self._operator))
         if entry.refuted is not None:
             header.refuted = entry.refuted
-        is_recorded = update.stamp == header.stamp and update.stamp_epoch < entry.epoch
-        if header.gap is None or (committed.is_in_force and is_recorded and not update.is_diverged):
+        is_known = committed.is_in_force and not update.is_diverged and self._is_recorded(entry.epoch, update)
+        if header.gap is None or is_known:
             self._record_result(self._build_result(entry.epoch, tuple(moves), entry.refuted_count))
+        else:
+            self._pending.discard_entries()  # The last one would stand for this epoch too.
         committed.close_epoch(entry.epoch)
+
+    def _is_recorded(self, epoch: int, update: Update) -> bool:
+        """Return whether the registry had this store's state before `epoch`."""
+        return update.stamp == self._committed.header.stamp and update.stamp_epoch < epoch
 
     def _has_foreign_digest(self, entry: LogEntry) -> bool:
         """A later disk may have reported it, with a copied end that no log has. It gave other results."""
