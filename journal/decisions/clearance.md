@@ -101,3 +101,22 @@ The answer no longer says whether there is a cycle, because the initiator sees t
 With this design, 2,000 radio seeds had 24,556 starts and 2,864 stops, 1,499 loss scripts had 15,059 starts, and 500 seeds with losses or other faults had 5,787.
 None started into a conflict. One stop was reported falsely, because the checker did not know that a constraint which is only saved also needs consent.
 Seventeen scripts each catch the removal of one rule.
+
+## One mode for hooks
+
+The default mode moved all of an operator's cells in one run, so that an event's `assignment` was a whole epoch. One failed radio in a swap, or two disjoint windows, then stopped every other cell.
+
+| What `assignment` has while a cell waits | Outcome |
+| --- | --- |
+| The waiting cell's old channel | It mixes epochs, which P2 forbids. |
+| No such field | A shell hook that iterates over it succeeds without retuning, and so confirms a channel that the radio lacks. |
+| Only the cells that are on their targets | Chosen. No hook starts into a conflict. One that rewrites all radios must read the new field `transmit`. |
+
+Commands still run one at a time by default. With overlapping commands, a slow one that applies its whole event would put another cell back on a channel that was
+released meanwhile. The cost is that a slow radio delays its own operator's next run, by at most the timeout of 60 s. A fixed timeout would kill a slower hook for ever,
+so it doubles for the cells that reach it, and the longer one holds only while no other cell is due.
+
+At an upgrade, no store knows whether its radios lag. Claiming every earlier channel would ask each operator to confirm every cell that ever moved. The agent claims those
+of the last 24 hours, which covers a daily window, and `watch` states the channels of its state file.
+
+A search still weighs windows only within one operator. No search compares costs between operators, and a message that did would show a neighbour the window.

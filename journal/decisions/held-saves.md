@@ -40,3 +40,18 @@ A variant's number ends in a keyed checksum of its held entries. Two copies of a
 
 Variants take no part in joint attempts, a first revision has none, and the rest is not split further when it is blocked.
 [Protocol](../../docs/protocol.md#held-saves) lists the effects.
+
+## First revisions and replacements
+
+A first revision is one save, so as one unit it could hold nothing less than itself.
+
+| Option | Outcome |
+| --- | --- |
+| Hold the cells of the proof, with all their entries | A cell that is on the air loses its other constraints because of one typo. |
+| Hold single entries | Chosen. A first version retuned a cell whose `current` was outside its list without the held constraint, onto the neighbour's channel. Such a cell is now held with the entry. |
+| The same for a replacement, or after a readmission | Rejected. A held entry must keep its version in force, and a lost disk has no such version of a rule. The member would leave its freeze, and neighbours could then move its cells against a rule that the radios still need. |
+
+A variant that holds a newcomer's only acceptance creates no link, so the result could not name the excluded constraint (held seed 42). Naming every held acceptance
+was wrong for names that declare nothing (six of 120 seeds). The variant now stores the names that its proofs showed.
+
+Seed 1373 held a save that shared a private cell which could not leave a withdrawn channel. Releasing a unit now also tries holding such moves, which cost nothing.

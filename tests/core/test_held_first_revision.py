@@ -64,3 +64,11 @@ def test_restored_store_resumes_with_the_first_variant(is_backup_older):
     result = cooperative.read_latest("n")
     assert (result.held, result.channels["x"]) == ({"rules.typo": 0}, 3)
     cooperative.check_promises()
+
+
+def test_cell_is_not_retuned_without_its_held_constraint():
+    displaced = {"cells": {"x": {"channels": [2], "current": 5}}}
+    cooperative = add_newcomer(displaced, NEW_CELL)
+    result = cooperative.read_latest("n")
+    assert (result.held, result.channels) == ({"cells.x": 0, "constraints.b": 0}, {"y": 7})
+    cooperative.check_promises()

@@ -15,6 +15,7 @@ from tests.support.cooperative import (
     create_pair,
     create_star,
 )
+from tests.support.held_saves import keep_refuted_newcomers_out
 
 
 def test_rejected_votes_do_not_postpone_the_stall_timeout():
@@ -128,7 +129,8 @@ def test_old_disk_of_a_rejoining_agent_reports_a_partial_epoch():
     assert (result.status, result.refuted_count) == ("solved", 1)
 
 
-def test_member_that_enrols_again_has_no_result_for_the_epochs_of_its_absence():
+def test_member_that_enrols_again_has_no_result_for_the_epochs_of_its_absence(monkeypatch):
+    keep_refuted_newcomers_out(monkeypatch)
     cooperative = create_pair()
     cooperative.add_member({"operator": "c", **CONTRADICTION})
     cooperative.run_for(5)

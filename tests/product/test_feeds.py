@@ -78,7 +78,7 @@ def test_revert_returns_to_the_revision_in_force(operators, interface):
 def test_revert_does_not_empty_a_document_that_was_never_in_force(live):
     alder = live.add_operator("alder")
     rules = {"never": {"type": "forbidden", "cells": ["x"], "tuples": [[1]]}}
-    alder.apply_document("--force --wait", 3, cells={"x": {"channels": [1]}}, rules=rules)
+    alder.apply_document("--force --wait", 3, cells={"x": {"channels": [1], "current": 2}}, rules=rules)
     assert "No channels are in force" in alder.run_command("export", exit_code=3)
     assert "no revision is in force" in alder.run_command("revert", exit_code=1)
     assert alder.read_json("status")["saved_revision"] == 1

@@ -229,8 +229,13 @@ def test_preview_lists_no_held_constraint_as_a_request(operators):
 def test_explanation_separates_the_own_contradiction_from_that_of_a_neighbour(live):
     alder, _ = create_request_without_room(live)
     save_refuted_patch(alder, CONTRADICTION)
-    output = alder.run_command("explain")
-    assert "typo" in output and "birch" not in output and "1 other contradiction" in output
+    first, second = alder.run_command("explain").split("Contradiction 2, which refutes another operator's")
+    assert ("typo" in first, "birch" in first, "typo" in second, "birch" in second) == (
+        True,
+        False,
+        False,
+        True,
+    )
     own, other = alder.read_json("explain")["contradictions"]
     assert (own["is_own"], list(own["cells"])) == (True, ["p", "q"])
     assert (other["is_own"], list(other["constraints"])) == (False, ["k"])

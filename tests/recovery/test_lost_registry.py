@@ -12,6 +12,7 @@ from tests.support.cooperative import (
     create_separation,
     create_star,
 )
+from tests.support.held_saves import keep_refuted_newcomers_out
 from tests.support.losses import GRANTS
 
 NEW_CELL = {"cells": {"mast": {"channels": [7], "shared_with": ["b"]}}}
@@ -204,7 +205,8 @@ def miss_first_commit(*others, shared_with=()):
     return cooperative
 
 
-def test_member_whose_first_commit_was_lost_with_the_registry_blocks_nobody():
+def test_member_whose_first_commit_was_lost_with_the_registry_blocks_nobody(monkeypatch):
+    keep_refuted_newcomers_out(monkeypatch)
     cooperative = miss_first_commit()
     cooperative.lose_registry()
     cooperative.start_agent("a")

@@ -143,14 +143,14 @@ async def status_command(client: AgentClient, is_json: bool) -> ExitCode:
 def _print_explanation(explanation: Explanation, plan: BandPlan | None) -> None:
     click.echo(f"Epoch {explanation.epoch} leaves out an unsatisfiable change.")
     parts = explanation.contradictions or (explanation,)
-    shown = [each for each in parts if each.is_own == explanation.is_own][:MAX_SHOWN_CONTRADICTION_COUNT]
-    for number, each in enumerate(shown, 1):
-        if len(shown) > 1:
-            click.echo(f"\nContradiction {number}")
+    for number, each in enumerate(parts[:MAX_SHOWN_CONTRADICTION_COUNT], 1):
+        if len(parts) > 1:
+            owner = "your own" if each.is_own else "another operator's"
+            click.echo(f"\nContradiction {number}, which refutes {owner} change")
         print_involved_entries(each, plan)
-    if hidden_count := len(parts) - len(shown):
-        others = output.format_count(hidden_count, "other contradiction")
-        click.echo(f"\nYour entries also take part in {others}. `chanmesh explain --json` has each.")
+    if (hidden_count := len(parts) - MAX_SHOWN_CONTRADICTION_COUNT) > 0:
+        others = output.format_count(hidden_count, "more contradiction")
+        click.echo(f"\nYour entries take part in {others}. `chanmesh explain --json` has each.")
 
 
 @click.command("explain")

@@ -6,6 +6,7 @@ from itertools import pairwise
 from math import inf
 
 from chanmesh.checkers.held import list_changed_entries
+from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster
@@ -37,6 +38,16 @@ def _was_frozen(history: History, operator: str, time: float) -> bool:
     )
 
 
+def _split_first_entries(first: SavedRevision, saved: JsonObject) -> list[set[str]]:
+    """The entries of a held cell are held with it, so they count as saves that share that cell."""
+    parts = []
+    for key in first.held:
+        section, _, name = key.partition(".")
+        named = saved.get(section, {}).get(name, {}).get("cells", ())
+        parts.append({key, *first.held.keys() & {f"cells.{cell}" for cell in named}})
+    return parts
+
+
 def _list_pending_saves(history: History, operator: str, saved: SavedRevision) -> list[set[str]]:
     """Return the entries of each save since the last whole one in force. A first state's count one by one."""
     revisions = [each for epoch in history.epochs if (each := epoch.in_force.get(operator))]
@@ -45,7 +56,7 @@ def _list_pending_saves(history: History, operator: str, saved: SavedRevision) -
     indexes = {each.save_index for each in revisions if not each.variant and each.save_index <= last_index}
     later = (each for each in revisions if each.save_index > max(indexes, default=-1))
     first = next((each for each in later if -1 in each.held.values()), None)
-    first_keys = [{key} for key in first.held] if first else []
+    first_keys = _split_first_entries(first, saved.document) if first else []
     indexes = indexes | {first.save_index} if first else indexes
     documents = []
     for save in history.iterate_ancestors(operator, saved.save_index):

@@ -113,8 +113,9 @@ class CommittedState:
 
     @property
     def is_newcomer(self) -> bool:
-        """Whether this store is intact, and its member has no state in force."""
-        return not self.header.state_epoch and self.tracker.is_intact and self.header.gap is None
+        """Whether this store is intact, and its member has never had a state in force."""
+        header = self.header
+        return not (header.state_epoch or header.is_removed) and self.tracker.is_intact and header.gap is None
 
     @property
     def recovery_state(self) -> RecoveryState:
