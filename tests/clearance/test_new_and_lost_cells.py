@@ -3,6 +3,7 @@
 import pytest
 
 from chanmesh.clearance.rows import PREFIX
+from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.clearance import Blocker
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.control import Vote
@@ -103,3 +104,16 @@ def test_instruction_to_a_person_is_recalled_when_its_new_cell_may_no_longer_sta
     cooperative.patch_document("a", patch)
     cooperative.run_for(5)
     assert not cooperative.get_cell("a", "new").may_transmit
+
+
+def test_new_cell_with_a_withdrawn_target_releases_an_earlier_one_by_going_off():
+    documents = create_cell_document("a", [1], "b", current=None), create_cell_document("b", [2], (), "a")
+    cooperative = RadioCooperative(*documents, a="absent")
+    cooperative.move_cell("a", 3)
+    cooperative.move_cell("b", 1)
+    cooperative.cluster.publish_band_plan(BandPlan(1, (Band(1, 2),)))
+    cooperative.run_for(5)
+    assert cooperative.get_air() == {"a": None, "b": 2}
+    cooperative.set_client("a", "per_cell")
+    cooperative.run_for(10)
+    assert cooperative.get_air() == {"a": None, "b": 1}

@@ -123,7 +123,7 @@ class Gate:
             for cell in self.stale
             if self._cells.rows[cell].is_new
             and not self._is_occupied(cell)
-            and any(each.cause in ("consent", "saved_entry") for each in self._iterate_blockers(cell))
+            and any(each.cause not in ("channel", "no_report") for each in self._iterate_blockers(cell))
         ]
 
     def find_edges(self, group: frozenset[str]) -> frozenset[Edge]:

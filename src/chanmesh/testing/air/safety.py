@@ -68,7 +68,12 @@ def _check_order(order: Order, tunings: dict[Cell, Tuning], timeline: Timeline) 
 
 def _check_saved_entries(order: Order, aired: set[Cell], timeline: Timeline, log: AirLog) -> Iterator[str]:
     """A first start waits for the saved entries that name the cell, in any save that the agent may hold."""
-    started = {(order.operator, name) for name, channel in order.channels.items() if channel is not None}
+    in_force = timeline.epochs[timeline.get_index(order.epoch)].documents.get(order.operator, {"cells": {}})
+    started = {
+        (order.operator, name)
+        for name, channel in order.channels.items()
+        if channel is not None and in_force["cells"].get(name, {}).get("current") is None
+    }
     if not (log.has_save_times and (cells := started - aired)):
         return
     saves = [each for each in log.saves.get(order.operator, ()) if each[0] <= order.time]
