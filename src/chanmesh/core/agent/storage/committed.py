@@ -112,6 +112,12 @@ class CommittedState:
         return self.header.state_epoch > 0 and self.tracker.is_intact and not self.has_missed_entries
 
     @property
+    def is_newcomer(self) -> bool:
+        """Whether this store is intact, and its member has never had a state in force."""
+        header = self.header
+        return not (header.state_epoch or header.is_removed) and self.tracker.is_intact and header.gap is None
+
+    @property
     def recovery_state(self) -> RecoveryState:
         if self.header.gap is not None:
             return RecoveryState.UNREPORTED
