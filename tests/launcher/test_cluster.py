@@ -75,8 +75,11 @@ def test_solve_reports_its_own_epoch_after_that_of_a_change(tmp_path, monkeypatc
         monkeypatch.setattr(cluster.driver, "_drain_reads", decide_change_first)
         outcome = await cluster.driver.solve("nightly")
         history = (await cluster.driver.get_leader_status()).history
-        assert [summary.kind for summary in history] == ["cold", "change", "nightly"]
-        assert {result.epoch for result in outcome.results} == {history[0].epoch + 2}
+        assert [(each.kind, each.initiator_count) for each in history[-2:]] == [
+            ("change", 1),
+            ("nightly", len(outcome.results)),
+        ]
+        assert {result.epoch for result in outcome.results} == {history[-2].epoch + 1}
 
     run_on_cluster(tmp_path, ClusterOptions(process_count=1), check_cluster)
 
@@ -161,7 +164,7 @@ def test_demo(tmp_path):
     assert list_processes(tmp_path) == []
 
 
-def test_first_solve_goes_on_without_a_member_that_is_killed(tmp_path):
+def test_first_night_goes_on_without_a_member_that_is_killed(tmp_path):
     workload = generate_workload("medium", 30, seed=2)
     operator = workload.rank_operators()[0].operator
 
@@ -180,5 +183,5 @@ def test_first_solve_goes_on_without_a_member_that_is_killed(tmp_path):
             await Session(cluster.driver, workload, seed=2).verify_solution(outcome.results)
             return (await cluster.driver.get_leader_status()).history
 
-    first, *later = uvloop.run(run_check())
-    assert (first.kind, first.voter_count) == ("cold", 29) and later
+    *earlier, last = uvloop.run(run_check())
+    assert (sum(each.initiator_count for each in earlier), last.initiator_count) == (29, 1)

@@ -49,6 +49,17 @@ def test_run_solves_a_stream_under_injected_conditions(tmp_path):
     assert list_processes(tmp_path) == []
 
 
+def test_report_of_a_contradictory_scenario_has_each_agents_own_verdict(tmp_path):
+    scenario, output, report = (tmp_path / name for name in ("s.jsonl", "r.jsonl", "report.json"))
+    run_chanmesh("generate", "loose", "--operators", 40, "--contradiction", "odd-cycle", "--output", scenario)
+    run_chanmesh("run", scenario, "--output", output, "--report", report, expected_code=3)
+    assert {row["status"] for row in read_lines(output)} == {"unsatisfiable"}
+    run_chanmesh("verify", scenario, output)
+    figures = json.loads(report.read_text())
+    assert figures["undecided_count"] == 0
+    assert 0 < figures["refutation_s"] <= figures["solve_s"] == figures["solve_latency_s"]["max"]
+
+
 def test_report_counts_a_forced_retune(tmp_path):
     scenario = write_lines(tmp_path / "s.jsonl", *create_pair([1], [1, 2]))
     change = {"at_s": 0, "operator": "a", "patch": {"cells": {"x": {"channels": [2]}}}}
@@ -116,7 +127,10 @@ def test_directory_with_content_is_refused(tmp_path):
 def test_timeout_exits_with_code_4(tmp_path):
     changes, output = write_lines(tmp_path / "c.jsonl", LATE_CHANGE), tmp_path / "r.jsonl"
     arguments = ("--changes", changes, "--output", output, "--data-dir", tmp_path / "data", "--timeout", 2)
-    assert "--timeout 2 s" in run_chanmesh("run", VALLEY, *arguments, expected_code=4).stderr
+    completed = run_chanmesh("run", VALLEY, *arguments, "--report", tmp_path / "report.json", expected_code=4)
+    assert "--timeout 2 s" in completed.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["status"] == "undecided" and (report["undecided_count"] > 0) == (report["solve_s"] is None)
     assert not output.exists()
     assert list_processes(tmp_path) == []
 

@@ -195,7 +195,7 @@ class ClusterDriver:
 
         def record_answer(answer: Answer) -> None:
             night.add_answer(answer.result, answer.received_at)
-            self._on_progress("First night: verdicts", night.finished_count, len(polls))
+            self._on_progress("Solving: first verdicts", night.finished_count, len(polls))
             if night.is_complete:
                 is_complete.set()
 
@@ -206,7 +206,7 @@ class ClusterDriver:
             may_save.set()
             if on_start is not None:
                 on_start()
-            self._on_progress("First night: verdicts", 0, len(polls))
+            self._on_progress("Solving: first verdicts", 0, len(polls))
             while not is_complete.is_set():
                 interval_s = RETRY_INTERVAL_S + CHANGE_DELAY_S * (len(polls) - night.finished_count)
                 with contextlib.suppress(TimeoutError):

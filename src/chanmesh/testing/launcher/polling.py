@@ -197,6 +197,7 @@ async def _poll_in_worker(
         stdout=asyncio.subprocess.PIPE,
         limit=MAX_DOCUMENT_BYTES,
         start_new_session=True,
+        env=os.environ | {"SSL_CERT_FILE": os.devnull},  # aiohttp loads the authorities, which takes 0.1 s.
     )
     assert worker.stdin is not None and worker.stdout is not None
     decoder, stdin = msgspec.json.Decoder(Answer | None), worker.stdin

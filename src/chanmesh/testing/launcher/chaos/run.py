@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 from typing import Literal
 
 import msgspec
@@ -32,6 +33,7 @@ from chanmesh.testing.workloads.network import Workload
 STATUS_FILE = "statuses.jsonl"
 STATUS_TIMEOUT_S = 15.0
 MIN_WITHDRAWAL_DURATION_S = 15.0
+MAX_FIRST_FAULT_DELAY_S = 1.5
 HUB_COUNT = 2
 """The largest hubs get a process each, so that a fault can strike one alone."""
 
@@ -189,7 +191,7 @@ async def run_chaos(
     async with ChaosCluster(
         documents, directory, cluster_options, on_progress, dedicated_groups=groups
     ) as cluster:
-        await cluster.supervise(cluster.driver.run_first_night())
+        await cluster.supervise(_run_first_night(cluster, fault_options, load_options.seed))
         timings = await cluster.supervise(
             record_history(
                 cluster.driver,
@@ -204,6 +206,30 @@ async def run_chaos(
         )
         await _write_statuses(cluster.driver, directory / STATUS_FILE)
         return timings, cluster.list_exceptions()
+
+
+async def _run_first_night(cluster: ChaosCluster, options: FaultOptions, seed: int) -> None:
+    """Restart or pause one process while the first revisions are in their batch."""
+    random, has_started = Random(f"{seed} first night"), asyncio.Event()
+
+    async def inject_fault() -> None:
+        await has_started.wait()
+        await asyncio.sleep(random.uniform(0.0, MAX_FIRST_FAULT_DELAY_S))
+        is_leader, duration_s = random.random() < 0.5, random.uniform(0.0, options.max_duration_s)
+        name = await cluster.driver.find_leader() if is_leader else random.choice(cluster.list_names("agent"))
+        if random.random() < 0.5:
+            await cluster.restart_process(name, duration_s)
+        else:
+            cluster.pause_process(name)
+            await asyncio.sleep(duration_s)
+            cluster.resume_process(name)
+
+    async with asyncio.TaskGroup() as tasks:
+        if options.kinds:
+            tasks.create_task(inject_fault())
+        await cluster.driver.run_first_night(has_started.set)
+    await cluster.driver.wait_until_ready()
+    await cluster.driver.read_results()
 
 
 async def _write_statuses(driver: ClusterDriver, path: Path) -> None:
