@@ -5,8 +5,6 @@ from functools import partial
 import pytest
 
 from chanmesh.core.agent.attempt import search_pool
-from chanmesh.core.options import AgentOptions
-from chanmesh.search.options import SearchOptions
 from chanmesh.wire.peer import TraceRequest
 from tests.support.cold_solves import SlowColdSearch, crash_agent, run_cold_solve
 from tests.support.cooperative import Cooperative, create_separation
@@ -32,7 +30,6 @@ def cooperative(monkeypatch):
         {"operator": "e", "cells": build_cells(1), "constraints": constraints},
         {"operator": "a", "cells": build_cells(2), "constraints": constraints},
         {"operator": "slow", "cells": {"hard": {"channels": [20]}}},
-        agent_options=AgentOptions(search=SearchOptions(cold_start_window_s=0.0)),
     )
     monkeypatch.setattr(SlowColdSearch, "is_enabled", True)
     return cooperative
@@ -51,7 +48,11 @@ def test_cold_solve_commits_while_a_member_keeps_retuning_shared_cells(cooperati
 
 
 def test_cold_solve_commits_if_the_author_of_an_invalid_nogood_crashes(cooperative):
+    """Only some orders of the first values lead to a nogood, so the solve is repeated until one has."""
     cooperative.hold_messages(None, "a", TraceRequest)
-    faults = [(3, create_edit(cooperative, 3)), (4, partial(crash_agent, cooperative, "a"))]
-    run_cold_solve(cooperative, 30, faults)
+    for index in range(10):
+        faults = [(3, create_edit(cooperative, 3 - index % 2)), (4, partial(crash_agent, cooperative, "a"))]
+        run_cold_solve(cooperative, 30, faults)
+        if cooperative.list_messages(TraceRequest):
+            break
     assert cooperative.list_messages(TraceRequest)

@@ -239,9 +239,7 @@ def test_record_has_the_decision_on_a_deferred_link(store_fault, is_withdrawn, i
 @pytest.mark.parametrize("store_fault", ["restored", "rolled back"])
 @pytest.mark.parametrize("registry_fault", ["intact", "lost"])
 @pytest.mark.parametrize("is_granted", [False, True])
-def test_store_from_before_the_first_epoch_undoes_no_decision(
-    request, store_fault, registry_fault, is_granted
-):
+def test_store_from_before_the_first_epoch_undoes_no_decision(store_fault, registry_fault, is_granted):
     document = FLEXIBLE_DOCUMENT | {"accepted": {} if is_granted else ACCEPTED}
     cooperative = Cooperative(document, create_document("b", [1], differs_from="a"), is_solved=False)
     backup = cooperative.take_backup("a")

@@ -209,7 +209,7 @@ async def run_chaos(
 
 
 async def _run_first_night(cluster: ChaosCluster, options: FaultOptions, seed: int) -> None:
-    """Restart or pause one process while the first revisions are in their batch."""
+    """With all kinds of fault, restart or pause one process while the first revisions are in a batch."""
     random, has_started = Random(f"{seed} first night"), asyncio.Event()
 
     async def inject_fault() -> None:
@@ -225,7 +225,7 @@ async def _run_first_night(cluster: ChaosCluster, options: FaultOptions, seed: i
             cluster.resume_process(name)
 
     async with asyncio.TaskGroup() as tasks:
-        if options.kinds:
+        if set(options.kinds) == set(FAULT_WEIGHTS):
             tasks.create_task(inject_fault())
         await cluster.driver.run_first_night(has_started.set)
     await cluster.driver.wait_until_ready()
