@@ -14,6 +14,7 @@ from pathlib import Path
 
 from scripts.promise_check.checks.run import check_history
 from scripts.promise_check.corruptions import check_corruptions
+from scripts.promise_check.recording.actions import MIXES
 from scripts.promise_check.recording.faults import LOSS_FAULTS, ORDINARY_FAULTS
 from scripts.promise_check.recording.run import run_recorder
 
@@ -58,6 +59,7 @@ def create_parser():
         record.add_argument(f"--{name}", type=type(default), default=default, help=f"{text} ({default})")
     for name, text in RECORD_FLAGS.items():
         record.add_argument(f"--{name}", action="store_true", help=text)
+    record.add_argument("--mix", choices=MIXES, default="edits", help="the weights of the actions")
     record.add_argument(
         "--upgrade-from",
         metavar="EXECUTABLE",

@@ -41,7 +41,11 @@ def check_refuted_count(checker, epoch, answers, refuted, previous):
     counts = {answer.get("refuted_count", 0) for answer in answers}
     unanswered = (each for operator, each in previous.items() if not checker.table[epoch].get(operator))
     is_exact = checker.is_complete(epoch) and not any(map(is_refuted, unanswered))
-    if counts and (len(counts) > 1 or len(refuted) > max(counts) or (is_exact and counts != {len(refuted)})):
+    # A held acceptance is not `excluded` once its declarer has edited the constraint, but stays refuted.
+    holder_count = sum(is_refuted(each) or "held" in each for each in checker.table[epoch].values() if each)
+    if counts and (
+        len(counts) > 1 or len(refuted) > max(counts) or (is_exact and max(counts) > holder_count)
+    ):
         checker.report("A9 refuted_count", f"epoch {epoch}: counts {counts}, unsatisfiable at {refuted}")
 
 

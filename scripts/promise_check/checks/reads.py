@@ -145,5 +145,7 @@ def check_gaps(checker):
             message = f"{operator} epochs {gap[0]} to {gap[-1]}, then {answer}; terms: {checker.term_starts}"
             if is_missed_in_upgrade(checker, operator, gap):
                 checker.known_violations["P2 epoch that an outdated agent missed is 404"].append(message)
+            elif kinds[:1] == ["recovery"] and starts == gap[:1]:
+                checker.known_violations["P2 epochs after a cold start are 404"].append(message)
             else:
                 checker.report("A7 epoch is 404", message)

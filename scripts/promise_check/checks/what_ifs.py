@@ -1,5 +1,7 @@
 """The answers of what-ifs."""
 
+import copy
+
 from scripts.promise_check.model.answers import get_state
 from scripts.promise_check.model.documents import fix_channels
 
@@ -16,6 +18,12 @@ def check_what_ifs(checker):
 
 def is_what_if_correct(checker, what_if, epoch):
     operator, answer, document = what_if["operator"], what_if["answer"], what_if["document"]
+    if held := answer.get("held"):  # The answer has these entries as they are in force.
+        document, in_force = copy.deepcopy(document), checker.get_document(operator, epoch) or {}
+        for section, name in (path.split(".", 1) for path in held):
+            document[section].pop(name, None)
+            if name in in_force.get(section, ()):
+                document[section][name] = in_force[section][name]
     if answer["status"] == "unsatisfiable":
         return checker.solve_epoch(epoch, {operator: document})
     documents = {operator: fix_channels(document, answer["assignment"])}

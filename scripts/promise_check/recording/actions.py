@@ -24,6 +24,7 @@ from scripts.promise_check.recording.patches import (
     share_cell,
     unlock_cells,
     unshare_cell,
+    widen_channels,
 )
 from scripts.promise_check.recording.workload import create_relation
 
@@ -298,3 +299,21 @@ ACTION_WEIGHTS = {
     readd_constraint: 3,
     request_acceptance: 6,
 }
+RETUNING_WEIGHTS = {
+    claim_channel: 20,
+    swap_channels: 6,
+    widen_channels: 20,
+    add_cell: 6,
+    remove_cell: 4,
+    add_constraint: 4,
+    remove_constraint: 2,
+    share_cell: 12,
+    decide_consent: 6,
+    request_acceptance: 10,
+    lock_cell: 2,
+    revert_document: 2,
+    edit_rule: 2,
+    send_concurrent_writes: 2,
+}
+MIXES = {"edits": ACTION_WEIGHTS, "retunings": RETUNING_WEIGHTS}
+"""With `retunings`, most constraints bind and most changes move a cell."""

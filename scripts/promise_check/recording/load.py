@@ -2,11 +2,14 @@
 
 import asyncio
 
-from scripts.promise_check.recording.actions import ACTION_WEIGHTS, revert_document, run_action
+from scripts.promise_check.recording.actions import MIXES, revert_document, run_action
 
 
 async def generate_writes(recorder):
-    order = recorder.rng.sample(recorder.operators, len(recorder.operators))
+    order, mix = (
+        recorder.rng.sample(recorder.operators, len(recorder.operators)),
+        MIXES[recorder.arguments.mix],
+    )
     weights = [
         1 / (rank + 2) ** 0.8 + (0.15 if operator in recorder.operators[:2] else 0)
         for rank, operator in enumerate(order)
@@ -14,7 +17,7 @@ async def generate_writes(recorder):
     while True:
         await asyncio.sleep(recorder.rng.expovariate(recorder.arguments.rate))
         operator = recorder.rng.choices(order, weights)[0]
-        action = recorder.rng.choices(list(ACTION_WEIGHTS), list(ACTION_WEIGHTS.values()))[0]
+        action = recorder.rng.choices(list(mix), list(mix.values()))[0]
         if recorder.rng.random() < min(0.5, len(recorder.refuted) / len(order)):
             operator, action = recorder.rng.choice(sorted(recorder.refuted)), revert_document
         if not recorder.write_locks[operator].locked() and operator not in recorder.joiners:

@@ -76,6 +76,16 @@ async def edit_channels(recorder, operator, document):
     }
 
 
+async def widen_channels(recorder, operator, document):
+    """Give one cell all channels but its present one, and the others all that no band plan withdraws."""
+    channels, moved = set(range(1, recorder.arguments.channels - 1)), select_cell(recorder, operator)
+    cells = {
+        name: {"channels": sorted(channels), "locked": None} for name in list_editable(document["cells"])
+    }
+    cells[moved] = {"channels": sorted(channels - {recorder.channels[operator].get(moved)}), "locked": None}
+    return {"cells": cells}
+
+
 async def add_cell(recorder, operator, document):
     if (cell := f"c{recorder.rng.randrange(7)}") not in document["cells"]:
         return {
