@@ -73,6 +73,9 @@ P13 grants these through the limits in [the clearance page](../../docs/clearance
 | An operator that was taken for offline sent other channels. | A nogood must hold for one combination of the channels that it had. |
 | A store or the registry has gone back since an operator's last read. | P3 takes any of its saves for the latest. The refuted revision must still fail with those in force. |
 | A change has no solution only because of a frozen member's domains, rules or constraints. | It is accepted as blocked. |
+| A resuming member's document is refuted. | It counts as frozen, because its channels are fixed until it has a satisfiable document (P6). |
+| The client corrects the file of a what-if for a withdrawn channel before it saves. | The what-if is not compared with that save. |
+| A history has radios. | A first start is checked against the epochs, and only in the simulator against the saved document too. |
 | A blocked change names several members. | One of them must have fixed channels. Whether the change needs that one or another to move is not checked. |
 | A saved revision drops an own constraint. | The oracle of blocked changes takes its cell for pinned, because the neighbour may have mirrored it. |
 | A withdrawal removes its cell too. | The simulator does not check that the cell is pinned until then. |

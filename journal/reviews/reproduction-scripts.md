@@ -1,6 +1,6 @@
 # The reproduction scripts against shared records and clearance
 
-Status: done, with two scripts that have no replacement as strict. The judgements are model-labelled, by a tester that wrote neither redesign.
+Status: done, with one script that has no replacement as strict. The judgements are model-labelled, by a tester that wrote neither redesign.
 
 Two sets of scripts each showed one bug on real processes: 139 in `../shared/bugs`, and 170 in `scripts/reproductions/history`. They were
 run once against the redesigned code, up to nine at a time on three cores. A script that stopped before its check was copied, adapted just enough to reach
@@ -9,7 +9,7 @@ The shared scripts outside `search/` were run again after the fixes below, with 
 
 | Set | ok unchanged | Replaced | No replacement as strict |
 | --- | ---: | ---: | ---: |
-| `../shared/bugs`, 137 run | 111 | 24 | 2 |
+| `../shared/bugs`, 137 run | 112 | 24 | 1 |
 
 Of the project's own 170, 135 were ok at once, 2 showed regressions, and 13 were ok after an adaptation. The other 20 expect what the redesign
 refuses or excludes. Only the shared helper that starts `watch` and the one that upgrades were changed for that first run.
@@ -27,12 +27,14 @@ The whole suite passed with each of the first four. In 1 and 2, the script stopp
    ignored copies that were dated before its last epoch. It now compares them only with the revision that it knows.
 5. `unenforced` listed a constraint twice if it was both unbound and excluded. The load script's events showed this, and 0.6.0 may have done the same.
 
+6. The upgrade from 0.3.0 dropped the acceptances that a neighbour held for a member with a lost disk. `migration/returned_consent.py` now finishes that recovery, and
+   `tools/upgrade-drops-lost-consent` is ok unchanged.
+
 ## Shared scripts without a replacement as strict
 
 | Script | Outcome | Why it stays | Nearest test |
 | --- | --- | --- | --- |
 | `leads/epoch-repeats-after-clock-correction` | `BUG`. After a start with a clock that is an hour ahead, a lost disk and a restore, epoch numbers go back and repeat until a witness connects. Its checks of the channels pass. | Exclusion E3. 0.6.0 passed by a lead of 10^12 after each restore, but a later snapshot then took the epochs back without any wrong clock. | `coordinator/test_epoch_numbers.py::test_first_witness_of_a_lost_fast_clock_raises_the_epochs_for_good` |
-| `tools/upgrade-drops-lost-consent` | `BUG`. A member recovered on 0.3.0 without an acceptance, while its neighbour was offline. After the upgrade, that neighbour no longer returns it. | The script needs a late copy to edit a document, which is the deleted mechanism. The declarer is `incomplete`, and the member lists the request. An adapted copy that accepts it again is ok. | `recovery/test_lost_consent.py::test_confirmed_file_is_final` |
 
 ## Replaced shared scripts
 

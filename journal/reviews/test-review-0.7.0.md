@@ -33,6 +33,9 @@ Of the 744, 152 cannot be judged in this way, because they patch removed code or
 | A backup meets a restored registry, or a member has no key. | It often recovered without its operator. | It is frozen until its operator confirms a document. |
 | An agent misses two cold starts. | It answered for the epochs between them. | They are 404. |
 
+All five stay. The first three are inside the exclusions, and the fourth is rule R4. For the fifth, an answer that a registry has lost may have let another copy of the
+store give a result for those epochs, so any reply but 404 could change an epoch's result (P2). A member that was only `outdated` now has its results.
+
 ## The 112 expected failures
 
 The numbers are those of the classification that preceded the design. Names omit `test_`, and paths are below `tests/`.

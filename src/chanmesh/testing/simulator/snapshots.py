@@ -24,8 +24,17 @@ class LivelockError(Exception):
 
 
 def _is_frozen(history: History, operator: str, result: Result | None) -> bool:
-    """Return whether `operator` has asked for a document, and has given no channels since."""
-    return not (result and result.channels) and _was_frozen(history, operator, inf)
+    """Return whether `operator` has asked for a document, and has given no channels since.
+
+    A store that has lost its state in force, and whose document is refuted, needs another document too.
+    """
+    if result and result.channels:
+        return False
+    if result and result.status == "unsatisfiable" and operator in history.epochs[-1].in_force:
+        read = history.find_last_read(operator, inf, has_channels=True)
+        if history.was_disk_lost(operator, read.ended_at if read else 0.0, inf):
+            return True
+    return _was_frozen(history, operator, inf)
 
 
 def _was_frozen(history: History, operator: str, time: float) -> bool:
