@@ -232,6 +232,8 @@ class ChangeScheduler:
             awaited = (committed.unverified, self._repair_blockers, committed.header.in_force.deferred)
             if any(peer in each for each in awaited) or not committed.is_in_force:
                 self.delay_repair(now)
+        elif peer in self.waiting_for and committed.is_new_neighbour(peer):
+            self._retry_early()  # Once it is offline, the retry defers it.
 
     def on_links_changed(self) -> None:
         """An epoch may have freed a channel, so that the blocked change no longer needs its blockers."""
