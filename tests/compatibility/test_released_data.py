@@ -260,7 +260,7 @@ async def test_stored_refutation_is_explained_and_audited(tmp_path, release, nam
         await cooperative.check_stored_data()
         epoch = await cooperative.verify_epoch(0, "partial")
         expected = {
-            operator: msgspec.convert({**stored, "epoch": epoch}, Explanation)
+            operator: msgspec.convert({**stored, "epoch": epoch, "is_own": operator == "a"}, Explanation)
             for operator, stored in cooperative.expected["explanations"].items()
         }
         assert await cooperative.read_explanations() == expected

@@ -72,3 +72,14 @@ def test_cell_is_not_retuned_without_its_held_constraint():
     result = cooperative.read_latest("n")
     assert (result.held, result.channels) == ({"cells.x": 0, "constraints.b": 0}, {"y": 7})
     cooperative.check_promises()
+
+
+def test_saves_behind_a_first_revision_that_commits_stay_independent():
+    cooperative = Cooperative(create_document("b", [2], "n"))
+    cooperative.add_member(create_document("n", [3]))
+    assert cooperative.run_until(lambda: "n" in cooperative.history.epochs[-1].in_force, 5)
+    assert cooperative.agents["n"].agent.in_force is None
+    cooperative.patch_document("n", CONTRADICTION)
+    cooperative.patch_document("n", NEW_CELL)
+    cooperative.run_for(10)
+    assert cooperative.read_latest("n").channels == {"x": 3, "y": 7}

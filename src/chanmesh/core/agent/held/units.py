@@ -102,7 +102,7 @@ class PendingSaves:
         """The saved revision has just replaced `previous`."""
         committed, revisions = self._committed, self._revisions
         in_force, document = committed.held_revision.completed, revisions.find_document(previous)
-        if previous == in_force or document is None or committed.is_newcomer:
+        if previous == in_force or document is None:
             return
         if (base := revisions.find_document(in_force)) is not None and in_force.number:
             self._add_unrecorded(previous.number, iterate_changed_entries(base, document))
@@ -122,7 +122,7 @@ class PendingSaves:
         if self._saves:
             in_force = self._committed.header.in_force
             variant = self._revisions.find_variant(in_force)
-            held = (variant.held if variant else {}).keys()
+            held = {key for key, number in variant.held.items() if number} if variant else set()
             saves = self._saves.items()
             self._saves.remove(
                 *[each for each, keys in saves if each <= in_force.number and held.isdisjoint(keys)]
