@@ -25,7 +25,6 @@ from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan
 
 if TYPE_CHECKING:
-    from chanmesh.search.hard_regions.local_search.population import Population
     from chanmesh.search.scope import AttemptScope
 
 LATE_FRACTION = 0.15
@@ -103,7 +102,9 @@ class SynchronousRegion:
 
     def get_channels(self, plan: Plan) -> dict[str, dict[str, Any]]:
         return {
-            operator: {cell.name: cell.get_channel(mask) for cell, mask in each.get_lane(plan.sources).items()}
+            operator: {
+                cell.name: cell.get_channel(mask) for cell, mask in each.get_lane(plan.sources).items()
+            }
             for operator, each in self.populations.items()
         }
 
@@ -163,7 +164,9 @@ def main(
     options = parse_search_options(SearchOptions(), ("regions.size_limit=100000", *overrides))
     settings = Settings(options, wave_tick_count, lag_tick_count, max_tick_count)
     jobs, results = [(path, seed) for path in paths for seed in range(seed_count)], []
-    click.echo("| Scenario | Ticks | Retuned | CPU s | µs a frame | µs a cell and tick |\n" + "| --- " * 6 + "|")
+    click.echo(
+        "| Scenario | Ticks | Retuned | CPU s | µs a frame | µs a cell and tick |\n" + "| --- " * 6 + "|"
+    )
     with ProcessPoolExecutor(process_count) as pool:
         for (path, _), each in zip(jobs, pool.map(partial(run_scenario, settings), jobs), strict=True):
             results.append(each)

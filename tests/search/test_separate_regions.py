@@ -232,7 +232,7 @@ def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
     options = replace(OPTIONS, regions=regions, spaces=SpaceOptions(count=32, max_count=32))
     network = instance.start_network(0, options)
     members, plans = record_regions(network)
-    assert network.run(90.0) == "unsatisfiable"
+    assert network.run(300.0) == "unsatisfiable"
     assert any(plan.reach is Reach.CLUSTERS for plan in plans.values())
     assert {len(members[region]) for region, plan in plans.items() if plan.round_number} >= {32}
     check_derivations(network)

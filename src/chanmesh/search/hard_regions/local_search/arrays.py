@@ -1,6 +1,7 @@
 """The array types of the lanes, and the operations that several modules share."""
 
 from random import Random
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,23 +11,23 @@ Codes = NDArray[np.uint8]
 Channels = NDArray[np.int64]
 Costs = NDArray[np.float32]
 Flags = NDArray[np.bool_]
+_Element = TypeVar("_Element", bound=np.generic)
 
-_POOL_SIZE = 2**18
-_UNIFORM_POOL = np.random.default_rng(0).random(_POOL_SIZE, np.float32)
-_GUMBEL_POOL = np.log(np.random.default_rng(1).standard_exponential(_POOL_SIZE) + 1e-30).astype(np.float32)
+_BYTE_POOL = np.random.default_rng(0).integers(256, size=2**16, dtype=np.uint8)
+_GUMBEL_POOL = np.log(np.random.default_rng(1).standard_exponential(2**17) + 1e-30).astype(np.float32)
 """A slice of a pool at a random offset takes no time, and new numbers would take a third of a step's."""
 
 
-def _draw_slice(pool: Costs, count: int, random: Random) -> Costs:
+def _draw_slice(pool: NDArray[_Element], count: int, random: Random) -> NDArray[_Element]:
     if 2 * count > len(pool):
         return np.resize(pool[random.randrange(len(pool) // 2) :], count)
     start = int(random.random() * (len(pool) - count))
     return pool[start : start + count]
 
 
-def draw_uniform(count: int, random: Random) -> Costs:
-    """Return `count` numbers from 0 to 1, which the caller must not modify."""
-    return _draw_slice(_UNIFORM_POOL, count, random)
+def draw_flags(count: int, probability: float, random: Random) -> Flags:
+    """Return `count` flags, each true with `probability`, rounded up to a multiple of 1/256."""
+    return _draw_slice(_BYTE_POOL, count, random) <= int(255.99 * probability)
 
 
 def draw_gumbel(count: int, random: Random) -> Costs:
@@ -35,9 +36,9 @@ def draw_gumbel(count: int, random: Random) -> Costs:
 
 
 @np.errstate(invalid="ignore")
-def multiply_matrices(left: Costs | Flags, right: Costs | Flags) -> Costs:
+def multiply_matrices(left: Costs, right: Costs) -> Costs:
     """OpenBLAS can set the `invalid` flag from uninitialized vector elements that are not in the result."""
-    product: Costs = np.matmul(left, right, dtype=np.float32)
+    product: Costs = left @ right
     return product
 
 

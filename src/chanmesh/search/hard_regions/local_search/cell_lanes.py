@@ -107,7 +107,7 @@ class CellLanes:
         initial = value.bit_length() - 1 if value else None
         if initial is not None:
             costs[initial] = -retuning_cost * (2 - 1 / max(cell.retune_cost, 1))
-        return MoveRules(costs, initial, self.shown.allow_values)
+        return MoveRules(costs[:, None], initial, self.shown.allow_values)
 
     # Values
 
@@ -118,7 +118,7 @@ class CellLanes:
     def resample(self, sources: Indices) -> None:
         """The table and the joint rules are resampled by their owner."""
         self._resample_values(sources)
-        self._member_edges.resample(sources)
+        self._member_edges.invalidate_values()
         self._fixed_edges.lane_count = len(sources)
         self.lanes.has_work |= bool(self._foreign_edges)
 
@@ -134,11 +134,9 @@ class CellLanes:
         self.lanes.has_work = True
 
     def scale_weights(self, factor: float) -> None:
-        """Multiply the excess of the shared weights by `factor`. 0 resets those of the lanes too."""
+        """Multiply the excess of the shared weights by `factor`."""
         for group in self.lanes.groups:
             group.scale_weights(factor)
-        if not factor:
-            self._member_edges.reset_lane_weights()
 
     # Edges
 
@@ -204,7 +202,7 @@ class CellLanes:
         """`other` has the lanes of the partner in `pair`, if that is a member."""
         partner = None
         if other is not None and self.pair is not None:
-            partner = Partner(other.lanes, np.array(self.pair.supports))
+            partner = Partner(other.lanes, np.array(self.pair.supports).T)
             for each in (self, other):
                 each._member_edges.ignored_index = [edge.rule for edge in each.edges].index(self.pair.rule)
         choice = self.lanes.step(self._find_restorable_lanes() if is_restoring else None, partner)
@@ -229,14 +227,16 @@ class CellLanes:
         )
 
     def _store_moves(self, moves: Moves) -> None:
-        self._table.codes[self.slot.row][moves.lanes] = self.shown.codes.take(moves.chosen)
+        self._table.codes[self.slot.row][moves.moved_lanes] = self.shown.codes.take(moves.moved_values)
         for joint_edge in self.joint_edges.values():
             if joint_edge.is_ignored:
-                joint_edge.set_values(moves.chosen, moves.lanes)
+                joint_edge.set_values(moves.moved_values, moves.moved_lanes)
 
     def take_blocking_cells(self, choice: Choice, min_violation_rate: float) -> list[CellId]:
         """Count the frozen edges that `choice` violates. Return the cells of those that reach the minimum."""
         moves, is_near, rates = choice.moves, choice.is_blocked, self._violation_rates
+        if not (self._fixed_edges.masks or self._foreign_edges or self.joint_edges):
+            return []
         if self.has_blocker_limit:
             is_near = is_near & (
                 sum(each.count_blockers(moves) for each in self.lanes.groups) <= _MAX_BLOCKER_COUNT
@@ -247,10 +247,10 @@ class CellLanes:
         for index, joint_edge in self.joint_edges.items():
             if joint_edge.is_frozen and not joint_edge.is_ignored:
                 rates[index] += np.add.reduce(joint_edge.count_blockers(moves), where=is_near) / lane_count
-        for index in self._foreign_edges:
-            rates[index] += (
-                np.count_nonzero(self._member_edges.get_chosen_weights(index) * is_near) / lane_count
-            )
+        if self._foreign_edges:
+            positions = [self._member_edges.entries[index].position for index in self._foreign_edges]
+            is_violated = self._member_edges.find_chosen_violations(moves)[positions] & is_near
+            rates[self._foreign_edges] += np.count_nonzero(is_violated, axis=1) / lane_count
         indices = (rates >= min_violation_rate).nonzero()[0].tolist()
         rates[indices] = 0
         return [

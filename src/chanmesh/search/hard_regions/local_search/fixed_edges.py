@@ -60,21 +60,21 @@ class FixedEdges:
 
     def compute_costs(self, lanes: Indices) -> Costs:
         if self._costs is None:
-            self._costs = multiply_matrices(self._edge_weights, self.tuple_weights)
+            self._costs = multiply_matrices(self._edge_weights, self.tuple_weights)[:, None]
         return self._costs
 
-    def record_moves(self, moves: Moves) -> Costs:
-        costs = self.compute_costs(moves.lanes).take(moves.chosen)
-        values = np.concatenate((moves.chosen, moves.previous.take(moves.moved)))
-        counts = np.bincount(values, minlength=len(self._is_blocked)) * self._is_blocked
-        if counts.any():
-            options, counts = self._options, np.sign(self.tuple_weights) * counts
+    def record_moves(self, moves: Moves) -> None:
+        """These edges have no state for each lane."""
+
+    def raise_weights(self, moves: Moves, values: Indices, counts: Costs) -> None:
+        value_counts = np.bincount(values, counts, len(self._is_blocked)) * self._is_blocked
+        if value_counts.any():
+            options, counts = self._options, np.sign(self.tuple_weights) * value_counts.astype(np.float32)
             self._edge_weights = grow_edge_weights(
                 self._edge_weights, np.add.reduce(counts, axis=1), self.lane_count, options
             )
             self.tuple_weights = grow_tuple_weights(self.tuple_weights, counts, self.lane_count, options)
             self._costs = None
-        return costs
 
     def count_blockers(self, moves: Moves) -> Costs:
         return self.blocker_counts.take(moves.chosen)

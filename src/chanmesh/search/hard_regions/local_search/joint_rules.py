@@ -17,7 +17,6 @@ from chanmesh.search.hard_regions.local_search.weights import (
     grow_edge_weights,
     grow_tuple_weights,
     scale_excess,
-    update_lane_weights,
 )
 from chanmesh.search.options import LaneOptions
 
@@ -31,7 +30,6 @@ class JointRule:
         """By position in the rule and lane."""
         self.is_suspect = np.ones((len(rule.cells), lane_count), np.bool_)
         """By position and lane. If it is false, that cell takes part in no violation there."""
-        self.lane_weights: Costs = np.ones(lane_count, np.float32)
 
     def set_channels(self, position: int, channels: Indices | int) -> None:
         self.is_suspect |= self.channels[position] != channels
@@ -40,7 +38,6 @@ class JointRule:
     def resample(self, sources: Indices) -> None:
         self.channels = self.channels.take(sources, axis=1)
         self.is_suspect = self.is_suspect.take(sources, axis=1)
-        self.lane_weights = self.lane_weights.take(sources)
 
 
 class JointEdge:
@@ -92,29 +89,25 @@ class JointEdge:
 
     def compute_costs(self, lanes: Indices) -> Costs:
         self._penalties = self._evaluate_lanes(lanes)
-        costs: Costs = self._penalties * (self.tuple_weights * self._edge_weight)
-        costs *= self.shared.lane_weights.take(lanes)[:, None]
+        costs: Costs = self._penalties.T.astype(np.float32, order="C")
+        costs *= (self.tuple_weights * self._edge_weight)[:, None]
         return costs
 
-    def record_moves(self, moves: Moves) -> Costs:
-        lanes, previous, chosen, moved = moves
-        shared, options, lane_count = self.shared, self._options, len(self.shared.lane_weights)
-        penalties = self._penalties[np.arange(len(lanes)), chosen]
-        is_violated = self._is_violated = penalties > 0
-        costs: Costs = penalties * (self.tuple_weights * self._edge_weight).take(chosen)
-        weights = shared.lane_weights.take(lanes)
-        update_lane_weights(weights, is_violated, options)
-        shared.lane_weights[lanes] = weights
-        shared.channels[self._position, lanes] = self._channels.take(chosen)
-        shared.is_suspect[:, lanes if self.has_partner else lanes[is_violated]] = True
-        left = previous.take(moved)
-        if len(values := np.concatenate((chosen[is_violated], left[self._penalties[moved, left] > 0]))):
-            counts = np.bincount(values, minlength=len(self._channels))
-            self.tuple_weights = grow_tuple_weights(self.tuple_weights, counts, lane_count, options)
+    def record_moves(self, moves: Moves) -> None:
+        shared, lanes = self.shared, moves.lanes
+        self._is_violated = self._penalties[np.arange(len(lanes)), moves.chosen] > 0
+        shared.channels[self._position][moves.moved_lanes] = self._channels.take(moves.moved_values)
+        shared.is_suspect[:, lanes if self.has_partner else lanes[self._is_violated]] = True
+
+    def raise_weights(self, moves: Moves, values: Indices, counts: Costs) -> None:
+        is_violated = self._penalties[np.concatenate((np.arange(len(moves.lanes)), moves.moved)), values] > 0
+        if np.count_nonzero(is_violated):
+            options, lane_count = self._options, self.shared.channels.shape[1]
+            totals = np.bincount(values, counts * is_violated, len(self._channels))
+            self.tuple_weights = grow_tuple_weights(self.tuple_weights, totals, lane_count, options)
             self._edge_weight = grow_edge_weights(
-                self._edge_weight, counts.sum(keepdims=True), lane_count, options
+                self._edge_weight, totals.sum(keepdims=True), lane_count, options
             )
-        return costs
 
     def count_blockers(self, moves: Moves) -> Costs:
         return self._is_violated.astype(np.float32)

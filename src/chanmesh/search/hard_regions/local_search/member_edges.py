@@ -26,7 +26,6 @@ from chanmesh.search.hard_regions.local_search.weights import (
     grow_edge_weights,
     grow_tuple_weights,
     scale_excess,
-    update_lane_weights,
 )
 from chanmesh.search.options import LaneOptions
 from chanmesh.search.problem import Cell
@@ -34,8 +33,8 @@ from chanmesh.wire.search.local_search import MAX_PACKED_CHANNEL_COUNT
 
 _MASK_TYPES = {16: np.uint16, 32: np.uint32, 48: np.uint64, 64: np.uint64}
 """By the most rows of an edge. With more, the conflicts are read from the table of weights."""
-_FREE_ROW = 0
-"""No channel violates this row of the table."""
+_MIN_COLUMN_COUNT = 8
+"""NumPy copies rows of exactly 32 bytes three times as fast as shorter ones."""
 
 
 def _count_rows(slot: Slot) -> int:
@@ -65,22 +64,19 @@ class MemberEdges:
         self._table = table
         self._options = options
         self._channel_count = len(cell.channels)
-        self._tuple_weights: Costs = np.zeros((1, self._channel_count), np.float32)
+        self._column_count = max(self._channel_count, _MIN_COLUMN_COUNT)
+        self._tuple_weights: Costs = np.zeros((0, self._column_count), np.float32)
         """By row and channel index. 0 is no violation. An edge has a row for each code of its neighbour."""
         self._offsets: Indices = np.zeros((0, 1), np.intp)
         """By edge: its first row."""
         self._table_rows = np.zeros(0, np.intp)
         self._edge_weights: Costs = np.ones(0, np.float32)
-        self._lane_weights: Costs = np.ones((table.codes.shape[1], 0), np.float32)
-        """By lane and edge."""
         self._masks: NDArray[Any] | None = None
         """By edge and channel index: the neighbour's codes that conflict with it, as bits."""
         self._lane_masks: NDArray[Any] | None = None
         """By edge and lane: the entry of `_masks` for the cell's value, or None if that is outdated."""
-        self._rows = np.zeros((0, 0), np.intp)
-        self._chosen_weights: Costs = np.zeros((0, 0), np.float32)
-        self._evaluated_weights: Costs = np.zeros((0, 0), np.float32)
-        """These three are of the lanes of the last `compute_costs`."""
+        self._evaluated_codes: Codes = np.zeros((0, 0), np.uint8)
+        """By edge and lane of the last `compute_costs`."""
 
     def set_slots(self, slots: Mapping[int, Slot]) -> None:
         """Make the edges those of `slots`, by edge index, with their present channels."""
@@ -103,19 +99,17 @@ class MemberEdges:
             max(_count_rows(slot), len(kept[index].weights) if index in kept else 0)
             for index, slot in slots.items()
         ]
-        offsets = np.cumsum([_FREE_ROW + 1, *counts])
-        self._tuple_weights = np.zeros((offsets[-1], self._channel_count), np.float32)
+        offsets = np.cumsum([0, *counts])
+        self._tuple_weights = np.zeros((offsets[-1], self._column_count), np.float32)
         self._offsets = offsets[:-1, None]
         self._table_rows = np.array([slot.row for slot in slots.values()], np.intp)
         columns = [kept[index].position if index in kept else -1 for index in slots]
         self._edge_weights = np.append(self._edge_weights, np.float32(1)).take(columns)
-        ones = np.ones((len(self._lane_weights), 1), np.float32)
-        self._lane_weights = np.concatenate((self._lane_weights, ones), axis=1).take(columns, axis=1)
         mask_type = _MASK_TYPES.get(max(counts, default=0))
         self._masks = mask_type and np.zeros((len(slots), self._channel_count), mask_type)
         self._lane_masks, self.entries = None, {}
         for position, (index, slot) in enumerate(slots.items()):
-            weights = self._tuple_weights[offsets[position] : offsets[position + 1]]
+            weights = self._tuple_weights[offsets[position] : offsets[position + 1], : self._channel_count]
             entry = self.entries[index] = _Entry(position, slot, (), weights)
             if (previous := kept.get(index)) is not None:
                 entry.channels, weights[: len(previous.weights)] = previous.channels, previous.weights
@@ -140,13 +134,6 @@ class MemberEdges:
         """The cell's values have changed other than by `record_moves`."""
         self._lane_masks = None
 
-    def resample(self, sources: Indices) -> None:
-        self._lane_weights = self._lane_weights.take(sources, axis=0)
-        self._lane_masks = None
-
-    def reset_lane_weights(self) -> None:
-        self._lane_weights[:] = 1
-
     def scale_weights(self, factor: float) -> None:
         scale_excess(self._tuple_weights, factor)
         scale_excess(self._edge_weights, factor)
@@ -154,10 +141,15 @@ class MemberEdges:
     def _read_codes(self) -> Codes:
         return self._table.codes.take(self._table_rows, axis=0)
 
-    def _find_violations(self, codes: Codes, values: Indices | int) -> Flags:
-        """Return, by edge and column of `codes`, whether `values` violate the edge."""
-        rows: Indices = codes + self._offsets
-        return self._tuple_weights.take(rows * self._channel_count + values) > 0
+    def _find_violations(self, codes: Codes, values: Indices) -> Flags:
+        """Return, by edge and column of `codes`, whether that column's entry of `values` violates it."""
+        if self._masks is None:
+            rows: Indices = codes + self._offsets
+            return self._tuple_weights.take(rows * self._column_count + values) > 0
+        masks = self._masks.take(values, axis=1)
+        masks >>= codes
+        masks &= 1
+        return masks.astype(np.bool_)
 
     def _shift_masks(self, values: Indices) -> NDArray[Any]:
         """Return, by edge and lane, an integer whose lowest bit says whether `values` violate the edge."""
@@ -179,7 +171,7 @@ class MemberEdges:
     def find_blocked_lanes(self, value: int) -> Flags:
         """Return, by lane, whether the channel at index `value` would violate an edge that is not ignored."""
         if self._masks is None:
-            bits = self._find_violations(self._read_codes(), value).view(np.uint8)
+            bits = self._find_violations(self._read_codes(), np.array([value])).view(np.uint8)
         else:
             bits = self._masks[:, value, None] >> self._read_codes()
         if self.ignored_index is not None:
@@ -188,43 +180,46 @@ class MemberEdges:
         return is_blocked
 
     def compute_costs(self, lanes: Indices) -> Costs:
-        rows = self._rows = self._read_codes().take(lanes, axis=1) + self._offsets
+        codes = self._evaluated_codes = self._read_codes().take(lanes, axis=1)
+        rows, edge_weights = codes.astype(np.intp), self._edge_weights
+        rows += self._offsets
         if self.ignored_index is not None:
-            rows[self.entries[self.ignored_index].position] = _FREE_ROW
-        self._evaluated_weights = self._lane_weights.take(lanes, axis=0)
-        weights = (self._evaluated_weights * self._edge_weights)[:, None]
-        return multiply_matrices(weights, self._tuple_weights.take(rows, axis=0).transpose(1, 0, 2))[:, 0]
+            edge_weights = edge_weights.copy()
+            edge_weights[self.entries[self.ignored_index].position] = 0
+        costs = multiply_matrices(edge_weights, self._tuple_weights.take(rows, axis=0).reshape(len(rows), -1))
+        return costs.reshape(len(lanes), -1).T[: self._channel_count].copy()
 
-    def record_moves(self, moves: Moves) -> Costs:
-        lanes, previous, chosen, moved = moves
-        options, lane_count, table = self._options, len(self._lane_weights), self._tuple_weights.reshape(-1)
-        starts = self._rows * self._channel_count
-        tuples = np.concatenate((starts + chosen, starts.take(moved, axis=1) + previous.take(moved)), axis=1)
-        weights = table.take(tuples)
-        is_violated = weights > 0
-        self._chosen_weights = weights[:, : len(lanes)]
-        costs = multiply_matrices(self._edge_weights, self._chosen_weights)
-        update_lane_weights(self._evaluated_weights, is_violated[:, : len(lanes)].T, options)
-        self._lane_weights[lanes] = self._evaluated_weights
-        if self._masks is not None and self._lane_masks is not None:
-            self._lane_masks[:, lanes.take(moved)] = self._masks.take(chosen.take(moved), axis=1)
+    def record_moves(self, moves: Moves) -> None:
+        if self._masks is not None and (lane_masks := self._lane_masks) is not None:
+            indices = np.arange(0, lane_masks.size, lane_masks.shape[1])[:, None] + moves.moved_lanes
+            lane_masks.ravel()[indices] = self._masks.take(moves.moved_values, axis=1)
+
+    def raise_weights(self, moves: Moves, values: Indices, counts: Costs) -> None:
+        codes, lane_count = self._evaluated_codes, self._table.codes.shape[1]
+        codes = np.concatenate((codes, codes.take(moves.moved, axis=1)), axis=1)
+        is_violated = self._find_violations(codes, values)
+        if self.ignored_index is not None:
+            is_violated[self.entries[self.ignored_index].position] = False
         indices = is_violated.ravel().nonzero()[0]
-        counts = np.bincount(indices // tuples.shape[1], minlength=len(tuples))
-        self._edge_weights = grow_edge_weights(self._edge_weights, counts, lane_count, options)
-        tuples = tuples.take(indices)
-        counts = np.bincount(tuples).take(tuples)
-        table[tuples] = grow_tuple_weights(weights.take(indices), counts, lane_count, options)
-        return costs
+        edges, columns = np.divmod(indices, len(values))
+        counts, options, table = counts.take(columns), self._options, self._tuple_weights.ravel()
+        edge_counts = np.bincount(edges, counts, len(codes))
+        self._edge_weights = grow_edge_weights(self._edge_weights, edge_counts, lane_count, options)
+        tuples = self._offsets.take(edges)
+        tuples += codes.take(indices)
+        tuples *= self._column_count
+        tuples += values.take(columns)
+        tuple_counts = np.bincount(tuples, counts).take(tuples)
+        table[tuples] = grow_tuple_weights(table.take(tuples), tuple_counts, lane_count, options)
 
-    def get_chosen_weights(self, edge_index: int) -> Costs:
-        """Return, for each lane of the last `record_moves`, the weight of the edge's violation or 0."""
-        weights: Costs = self._chosen_weights[self.entries[edge_index].position]
-        return weights
+    def find_chosen_violations(self, moves: Moves) -> Flags:
+        """Return, by edge position and lane of the last `record_moves`, whether the edge remains violated."""
+        return self._find_violations(self._evaluated_codes, moves.chosen)
+
+    def count_blockers(self, moves: Moves) -> Costs:
+        counts: Costs = np.add.reduce(self.find_chosen_violations(moves), dtype=np.float32)
+        return counts
 
     def sum_excess_weights(self) -> float:
         """Return the sum over the edges of their shared weight minus 1."""
         return float(self._edge_weights.sum()) - len(self._edge_weights)
-
-    def count_blockers(self, moves: Moves) -> Costs:
-        counts: Costs = np.add.reduce(np.sign(self._chosen_weights))
-        return counts

@@ -96,7 +96,7 @@ class MinConflicts:
         for cell in cells:
             if repair.is_exhausted:
                 break
-            if cell not in self._moved and self._random.random() < options.move_probability:
+            if cell not in self._moved and self._random.random() < options.candidate_move_probability:
                 repair.repair_cells((cell,), _NODE_COUNT)
                 restrictions.record_moves(repair.values)
                 masks = restrictions.list_masks(cell)

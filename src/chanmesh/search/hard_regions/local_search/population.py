@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 
 from chanmesh.model.rules import BaseRule
-from chanmesh.search.hard_regions.local_search.arrays import Indices, draw_uniform
+from chanmesh.search.hard_regions.local_search.arrays import Indices
 from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes
 from chanmesh.search.hard_regions.local_search.code_table import CodeTable, Slot, encode_codes
 from chanmesh.search.hard_regions.local_search.edges import CellId
@@ -205,10 +205,9 @@ class Population:
 
     def restart_lanes(self) -> None:
         """Reset the weights, and give each lane random channels among those that its cells have held."""
+        random = np.random.default_rng(self._random.getrandbits(64))
         for member in self.cells.values():
-            indices = np.array(member.shown.indices)
-            codes = (draw_uniform(self.lane_count, self._random) * len(indices)).astype(np.intp)
-            member.assign_values(indices.take(codes, mode="clip"))
+            member.assign_values(random.choice(member.shown.indices, self.lane_count))
             member.scale_weights(0.0)
             self._record_change(member)
 

@@ -1,8 +1,8 @@
 """The weights of the violations, and the interface of the edges that have them.
 
-A violation costs the product of three weights. That of the edge in the lane ends local minima within seconds.
-Two are shared by all lanes and last for minutes: that of the edge marks the hard part of the region, and that
-of the tuple of channels drives the lanes out of the near-solutions that they have in common.
+A violation costs the product of two weights, which all lanes share and which last for minutes. That of the
+edge marks the hard part of the region. That of the tuple of channels ends local minima, and drives the lanes
+out of the near-solutions that they have in common.
 
 Each end of an edge keeps its own copy of the shared weights, and both must count the same violations. If the
 copies differ, one cell keeps causing a conflict that the other keeps escaping, and the weights diverge. So a
@@ -12,6 +12,7 @@ cell counts the violations that it finds, and at once those that its move causes
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from chanmesh.search.hard_regions.local_search.arrays import Costs, Flags, Indices
 from chanmesh.search.options import LaneOptions
@@ -24,10 +25,13 @@ class Moves(NamedTuple):
     """A cell's choices in some lanes. A value is an index into its channels."""
 
     lanes: Indices
-    previous: Indices
     chosen: Indices
+    """For each of `lanes`."""
     moved: Indices
-    """The indices into the other fields at which `chosen` differs from `previous`."""
+    """The indices into `lanes` at which the value changes."""
+    moved_lanes: Indices
+    moved_values: Indices
+    """For each of `moved`."""
 
 
 class EdgeGroup(Protocol):
@@ -40,12 +44,15 @@ class EdgeGroup(Protocol):
         """Return, by lane, the violated edges. A frozen one counts twice, as its other end counts none."""
 
     def compute_costs(self, lanes: Indices) -> Costs:
-        """Return the weight of the violations by channel index, for each of `lanes` or once for all."""
+        """Return the weight of the violations by channel index and lane of `lanes`, or in one column."""
 
-    def record_moves(self, moves: Moves) -> Costs:
-        """Raise the weights in the lanes of the last `compute_costs`.
+    def record_moves(self, moves: Moves) -> None:
+        """`moves.lanes` are those of the last `compute_costs`."""
 
-        Return, for each of them, the shared weight of the violations that remain.
+    def raise_weights(self, moves: Moves, values: Indices, counts: Costs) -> None:
+        """Count the violations of `values`: the previous one of each of `moves.lanes`, then the new ones.
+
+        Each of `values` stands for its entry of `counts` lanes.
         """
 
     def count_blockers(self, moves: Moves) -> Costs:
@@ -56,16 +63,16 @@ class EdgeGroup(Protocol):
 
 
 def grow_tuple_weights(
-    weights: Costs, counts: Costs | Indices, lane_count: int, options: LaneOptions
+    weights: Costs, counts: NDArray[np.number], lane_count: int, options: LaneOptions
 ) -> Costs:
-    """Return `weights` after a tick in which each was violated in `counts` of `lane_count` lanes."""
+    """Return `weights` after `weight_interval` ticks with violations in `counts` of `lane_count` lanes."""
     return _grow_weights(
         weights, counts, options.tuple_weight_increment / lane_count, _MAX_TUPLE_WEIGHT, options
     )
 
 
 def grow_edge_weights(
-    weights: Costs, counts: Costs | Indices, lane_count: int, options: LaneOptions
+    weights: Costs, counts: NDArray[np.number], lane_count: int, options: LaneOptions
 ) -> Costs:
     """As `grow_tuple_weights`, for the shared weights of edges."""
     return _grow_weights(
@@ -74,21 +81,15 @@ def grow_edge_weights(
 
 
 def _grow_weights(
-    weights: Costs, counts: Costs | Indices, increment: float, max_weight: float, options: LaneOptions
+    weights: Costs, counts: NDArray[np.number], increment: float, max_weight: float, options: LaneOptions
 ) -> Costs:
     grown: Costs = counts.astype(np.float32)
     grown *= increment
     np.minimum(grown, options.max_weight_rate, out=grown)
     grown *= weights**options.weight_exponent
+    grown *= options.weight_interval
     grown += weights
     return np.minimum(grown, max_weight, out=grown)
-
-
-def update_lane_weights(weights: Costs, is_violated: Flags, options: LaneOptions) -> None:
-    """Decay `weights` towards 1, and raise those that `is_violated`."""
-    weights *= 1 - options.weight_decay
-    weights += options.weight_decay
-    weights += is_violated * np.float32(options.weight_increment)
 
 
 def scale_excess(weights: Costs, factor: float) -> None:
