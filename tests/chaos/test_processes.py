@@ -20,7 +20,7 @@ Transaction.require_sync = lambda self, delays_report=False: None
 ANSWER_WITHOUT_READ_INDEX = """
 from chanmesh.agent.reads import establish_read
 
-async def skip_read_index(runner, timeout_s):
+async def skip_read_index(runner, timeout_s, awaits_verdict):
     return runner.get_core()
 
 establish_read.__code__ = skip_read_index.__code__

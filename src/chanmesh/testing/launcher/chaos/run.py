@@ -227,7 +227,9 @@ async def _run_first_night(cluster: ChaosCluster, options: FaultOptions, seed: i
     async def wait_for_verdicts() -> None:
         await cluster.driver.run_first_night(has_started.set)
 
-    operations = [wait_for_verdicts, inject_fault] if set(options.kinds) == set(FAULT_WEIGHTS) else [wait_for_verdicts]
+    operations = (
+        [wait_for_verdicts, inject_fault] if set(options.kinds) == set(FAULT_WEIGHTS) else [wait_for_verdicts]
+    )
     await join_tasks([asyncio.create_task(operation()) for operation in operations])
     await cluster.driver.wait_until_ready()
     await cluster.driver.read_results()
