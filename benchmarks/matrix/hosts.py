@@ -68,12 +68,14 @@ class SourceMachine(Machine):
         self._prefix = ["env", f"PYTHONPATH={source}"] if source else []
         self._reservations = contextlib.ExitStack()
 
-    async def start(self, on_progress: ProgressCallback = ignore_progress) -> None:
+    async def start(
+        self, on_progress: ProgressCallback = ignore_progress, saves_documents: bool = True
+    ) -> None:
         """Reserve every port first, so that no process's connection takes that of a later process."""
         for process in self.processes.values():
             for port in filter(None, (process.port, process.api_port, self.get_replica_port(process))):
                 await wait_for_port(self._reservations, process.host, port)
-        await super().start(on_progress)
+        await super().start(on_progress, saves_documents)
 
     async def stop(self, grace_s: float = STOP_GRACE_S) -> None:
         with self._reservations:
