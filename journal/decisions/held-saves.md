@@ -47,8 +47,9 @@ A first revision is one save, so as one unit it could hold nothing less than its
 
 | Option | Outcome |
 | --- | --- |
-| Hold the cells of the proof, with all their entries | A cell that is on the air loses its other constraints because of one typo. |
-| Hold single entries | Chosen. A first version retuned a cell whose `current` was outside its list without the held constraint, onto the neighbour's channel. Such a cell is now held with the entry. |
+| Hold single entries | Wrong. The variant retuned a cell without its held constraint, onto the neighbour's channel. Holding only the cells whose `current` was outside their lists did not suffice: the independent check moved one through a rule. |
+| Lock those cells on `current` in the variant | A neighbour's change would be refuted by a lock that no document has. |
+| Hold an entry with its cells that are on the air, and their other entries | Chosen. Those cells are as unprotected as before, and the independent ones come into force. A new cell stays in force, because clearance keeps it off. |
 | The same for a replacement, or after a readmission | Rejected. A held entry must keep its version in force, and a lost disk has no such version of a rule. The member would leave its freeze, and neighbours could then move its cells against a rule that the radios still need. |
 
 A variant that holds a newcomer's only acceptance creates no link, so the result could not name the excluded constraint (held seed 42). Naming every held acceptance

@@ -66,11 +66,12 @@ def test_restored_store_resumes_with_the_first_variant(is_backup_older):
     cooperative.check_promises()
 
 
-def test_cell_is_not_retuned_without_its_held_constraint():
-    displaced = {"cells": {"x": {"channels": [2], "current": 5}}}
-    cooperative = add_newcomer(displaced, NEW_CELL)
+@pytest.mark.parametrize("channels", [[2], [1, 2]])
+def test_cell_on_the_air_is_not_retuned_without_its_held_constraint(channels):
+    cells = {"x": {"channels": channels, "current": 1}, "p": {"channels": [1]}}
+    cooperative = add_newcomer({"cells": cells, "rules": {"r": create_separation("x", "p")}}, NEW_CELL)
     result = cooperative.read_latest("n")
-    assert (result.held, result.channels) == ({"cells.x": 0, "constraints.b": 0}, {"y": 7})
+    assert (list(result.held), result.channels) == (["cells.x", "constraints.b", "rules.r"], {"p": 1, "y": 7})
     cooperative.check_promises()
 
 

@@ -29,14 +29,8 @@ class HoldChooser:
         outside_cells: Collection[str],
         protections: Sequence[Protection],
         build_index: IndexBuilder,
-        displaced_cells: Collection[str],
     ) -> None:
-        """`outside_cells` are those whose channels in force the band plan lacks.
-
-        `displaced_cells` are not in force, and may not keep their `current`. Each is held with any entry that
-        names it, because it would otherwise be retuned without that entry.
-        """
-        self._displaced_cells = displaced_cells
+        """`outside_cells` are those whose channels in force the band plan lacks."""
         self._in_force, self._saved, self._build_index = in_force, saved, build_index
         self._protections = protections
         self._units = {key: unit for unit in units for key in unit.keys}
@@ -62,7 +56,8 @@ class HoldChooser:
                     cell_unit = self._units[f"cells.{cell}"]
                     first, second = (cell_unit, unit) if document is self._saved else (unit, cell_unit)
                     self._dependents.setdefault(first, []).append(second)
-                    if cell in self._displaced_cells and unit.number < 0:
+                    # In a first revision, a cell that is on the air would be retuned without its held entry.
+                    if unit.number < 0 and document.cells[cell].current is not None:
                         self._dependents.setdefault(unit, []).append(cell_unit)
 
     def _iterate_keys(self, core: UnsatCore) -> Iterator[EntryKey]:

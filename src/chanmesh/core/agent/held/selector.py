@@ -117,12 +117,7 @@ class VariantSelector:
         protections = list(
             iterate_protections(committed.index, committed.get_index(revisions.saved), committed.links)
         )
-        added = (row for row in saved.cells.items() if row[0] not in base.cells)
-        currents = {name: cell.current for name, cell in added if cell.current is not None}
-        displaced = {name for name, each in currents.items() if each not in saved.cells[name].domain}
-        displaced.update(committed.restrictions.find_withdrawn(currents))
-        build_index = partial(self._build_index, revision)
-        chooser = HoldChooser(base, saved, units, outside, protections, build_index, displaced)
+        chooser = HoldChooser(base, saved, units, outside, protections, partial(self._build_index, revision))
         last, key_count = revisions.find_variant(in_force), sum(len(unit.keys) for unit in units)
 
         def is_progress(keys: list[EntryKey], kept_cells: list[str]) -> bool:

@@ -83,7 +83,7 @@ def _split_acceptances(
 
 
 def _split_first_entries(keys: Iterable[EntryKey]) -> Iterator[Unit]:
-    """A cell is held last, because its other entries protect it only while it is in force."""
+    """A proof holds a cell only if it uses no other entry of the document."""
     for key in keys:
         section, _ = split_entry_key(key)
         if section != "declined":
