@@ -3,7 +3,7 @@
 from msgspec.msgpack import encode
 
 from chanmesh.core.io import AgentOutput
-from chanmesh.core.transaction import MemoryRows, Table, Transaction
+from chanmesh.core.transaction import IndexedRows, MemoryRows, Table, Transaction
 
 
 def test_load_returns_the_pending_state_of_a_row():
@@ -27,3 +27,9 @@ def test_table_loads_its_prefix_and_writes_only_its_changes():
     table.remove(b"\1", b"\5")
     assert table == {b"\2": 2, b"\4": 4}
     assert transaction.take_writes() == {"a/04": encode(4), "a/01": None}
+
+
+def test_indexed_rows_scan_like_plain_ones():
+    rows = dict.fromkeys(("b/2", "a", "b/1", "b", "b0", "c/1", "a/é"), b"")
+    for prefix in ("", "a", "a/", "b/", "b/3", "c/", "d"):
+        assert IndexedRows(rows).scan(prefix) == MemoryRows(rows).scan(prefix)

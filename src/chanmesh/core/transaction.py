@@ -1,6 +1,7 @@
 """The writes that an agent or the leader accumulates during one step, and the tables that make them."""
 
-from collections.abc import Callable, Iterator
+from bisect import bisect_left
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, TypeVar
 
 from msgspec.msgpack import decode, encode
@@ -17,6 +18,23 @@ class MemoryRows(dict[str, bytes]):
 
     def scan(self, prefix: str) -> list[tuple[str, bytes]]:
         return sorted(row for row in self.items() if row[0].startswith(prefix))
+
+
+class IndexedRows(MemoryRows):
+    """Its scans take time only for the rows that they return. Only `clear` may change it."""
+
+    def __init__(self, rows: Mapping[str, bytes]) -> None:
+        super().__init__(rows)
+        self._keys = sorted(self)
+
+    def scan(self, prefix: str) -> list[tuple[str, bytes]]:
+        start = bisect_left(self._keys, prefix)
+        end = bisect_left(self._keys, True, start, key=lambda key: not key.startswith(prefix))
+        return [(key, self[key]) for key in self._keys[start:end]]
+
+    def clear(self) -> None:
+        super().clear()
+        self._keys = []
 
 
 class Transaction:
