@@ -10,7 +10,8 @@ from functools import partial
 from scripts.promise_check.cluster.processes import HOST, Process
 from scripts.promise_check.model.waits import list_stuck_cells
 
-HOOK_SCRIPT = """exec 3<>/dev/tcp/$0/$1 && cat >&3 && read -r outcome <&3 || exit 9
+HOOK_SCRIPT = """read -r event && exec 3<>/dev/tcp/$0/$1 && printf '%s\\n' "$event" >&3 || exit 9
+read -r outcome <&3 || exit 9
 case $outcome in done) exit 0;; crashed) kill -9 $$;; *) exit 1;; esac"""
 """It passes the event to the recorder, which simulates the radios and replies with the outcome."""
 
