@@ -11,24 +11,27 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from importlib import import_module
+from multiprocessing import get_context
 from pathlib import Path
 from random import Random
 from statistics import geometric_mean, median
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import NamedTuple
 
 import click
 
 from chanmesh.cli.simulate import parse_search_options
+from chanmesh.search.hard_regions.local_search.lane_planner import LanePlan, LanePlanner
+from chanmesh.search.hard_regions.local_search.population import Population
+from chanmesh.search.hard_regions.local_search.selection import find_best_lane
+from chanmesh.search.hard_regions.regions.wave import merge_echoes
 from chanmesh.search.options import SearchOptions
+from chanmesh.search.scope import AttemptScope
 from chanmesh.testing.workloads.files import read_scenario
 from chanmesh.wire.search.local_search import LaneValues
-from chanmesh.wire.search.regions import Echo, Phase, Plan
-
-if TYPE_CHECKING:
-    from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.search.regions import Echo
 
 LATE_FRACTION = 0.15
-TICK_S = 0.1
+REGION = 1
 
 
 class Settings(NamedTuple):
@@ -48,25 +51,24 @@ class Result(NamedTuple):
 
 
 class SynchronousRegion:
-    def __init__(self, scopes: list["AttemptScope"], plan: Plan, random: Random) -> None:
-        from chanmesh.search.hard_regions.local_search.population import Population
-
+    def __init__(self, scopes: list[AttemptScope], random: Random) -> None:
         self.frame_count = 0
-        self.populations: dict[str, Population] = {}
+        self._populations: dict[str, Population] = {}
         self._scopes = scopes
         self._random = random
+        self._wave = 0
+        self._plan = LanePlan(bytes(4), 0, is_restoring=True, return_probability=0.0)
         self._late_items: list[tuple[str, str, LaneValues]] = []
         for scope in scopes:
-            population = Population(scope, plan.region, random.getrandbits(64))
+            population = self._populations[scope.operator] = Population(scope, REGION, random.getrandbits(64))
             cells = scope.problem.cells.values()
             for cell in cells:
                 population.add_cell(cell, cell.initial_value or 1 << random.randrange(len(cell.channels)))
             population.set_receivers({cell: {arc.peer: None for arc in cell.arcs} for cell in cells})
-            self.populations[scope.operator] = population
 
-    def run_tick(self, plan: Plan) -> None:
-        for population in self.populations.values():
-            population.run_tick(math.inf, plan.is_restoring)
+    def run_tick(self) -> None:
+        for population in self._populations.values():
+            population.run_tick(math.inf, self._plan.is_restoring)
             population.send_values()
         items, self._late_items = self._late_items, []
         for scope in self._scopes:
@@ -74,63 +76,60 @@ class SynchronousRegion:
                 self.frame_count += len(receivers)
                 for receiver in receivers:
                     queue = self._late_items if self._random.random() < LATE_FRACTION else items
-                    queue += [(receiver, scope.operator, item) for item in datagram]  # type: ignore[misc]
+                    queue += [
+                        (receiver, scope.operator, each) for each in datagram if isinstance(each, LaneValues)
+                    ]
         for receiver, sender, item in items:
-            self.populations[receiver].store_values((sender, item.cell), item)
+            self._populations[receiver].store_values((sender, item.cell), item)
 
-    def enter_wave(self, plan: Plan, is_restart: bool) -> None:
-        for population in self.populations.values():
-            if is_restart:
+    def enter_wave(self, plan: LanePlan) -> None:
+        previous, self._plan, self._wave = self._plan, plan, self._wave + 1
+        for population in self._populations.values():
+            if plan.restart_count > previous.restart_count:
                 population.restart_lanes()
-            population.enter_wave(plan.wave, plan.sources, {})
+            population.enter_wave(self._wave, plan.sources, {})
+            if plan.return_probability:
+                population.perturb_lanes(plan.return_probability)
 
-    def take_echo(self, plan: Plan) -> Echo:
-        from chanmesh.search.hard_regions.regions.wave import merge_echoes
-
+    def take_echo(self) -> Echo:
         echoes = [
             Echo(
-                plan.region,
-                plan.wave,
+                REGION,
+                self._wave,
                 *each.take_totals(is_exact=False),
                 each.compute_max_lane_count(),
                 cell_count=len(each.cells),
-                edge_count=sum(len(member.edges) for member in each.cells.values()),
             )
-            for each in self.populations.values()
+            for each in self._populations.values()
         ]
         return merge_echoes(echoes)
 
-    def get_channels(self, plan: Plan) -> dict[str, dict[str, Any]]:
+    def get_channels(self, sources: bytes) -> dict[str, dict[str, int | None]]:
         return {
-            operator: {
-                cell.name: cell.get_channel(mask) for cell, mask in each.get_lane(plan.sources).items()
-            }
-            for operator, each in self.populations.items()
+            operator: {cell.name: cell.get_channel(mask) for cell, mask in each.get_lane(sources).items()}
+            for operator, each in self._populations.items()
         }
 
 
 def run_scenario(settings: Settings, job: tuple[Path, int]) -> Result:
-    from chanmesh.search.hard_regions.regions.planner import Planner
-
     (path, seed), support = job, import_module("tests.support.search_network")
-    documents, random = read_scenario(path), Random(seed)
+    documents, planner = read_scenario(path), LanePlanner(settings.options.lanes)
     engines = support.SearchNetwork(documents, settings.options).start().engines
-    scopes = [engine._attempt.scope for engine in engines.values()]
-    planner = Planner(scopes[0], random, 0.0)
-    plan = planner.plan_first_wave()
-    region, started_s, tick = SynchronousRegion(scopes, plan, random), time.process_time(), 0
-    while plan.phase is not Phase.ADOPT and tick < settings.max_tick_count:
+    region = SynchronousRegion([engine._attempt.scope for engine in engines.values()], Random(seed))
+    started_s, tick, is_solved = time.process_time(), 0, False
+    while not is_solved and tick < settings.max_tick_count:
         for index in range(settings.wave_tick_count):
             if index == settings.wave_tick_count - settings.lag_tick_count:
-                echo = region.take_echo(plan)
-            region.run_tick(plan)
+                echo = region.take_echo()
+            region.run_tick()
         tick += settings.wave_tick_count
-        previous, plan = plan, planner.plan_wave(plan, echo, settings.wave_tick_count * TICK_S, tick * TICK_S)
-        if plan.phase is not Phase.ADOPT:
-            region.enter_wave(plan, plan.restart_count > previous.restart_count)
+        best = find_best_lane(echo.costs, echo.retunings)
+        planner.record_wave(echo, best.cost == 0, may_improve=True, is_dense=True)
+        if not (is_solved := best.cost == 0 and not planner.is_improving):
+            region.enter_wave(planner.plan_lanes(echo, is_chosen=False))
     cpu_s, retuned_count = time.process_time() - started_s, 0
-    if is_solved := plan.phase is Phase.ADOPT:
-        channels = region.get_channels(plan)
+    if is_solved:
+        channels = region.get_channels(best.sources)
         import_module("tests.support.search_scenarios").assert_solution(documents, channels)
         retuned_count = sum(
             cell.current not in (None, channels[document.operator][name])
@@ -144,7 +143,7 @@ def run_scenario(settings: Settings, job: tuple[Path, int]) -> Result:
 @click.command(help=__doc__)
 @click.argument("paths", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
 @click.option("--seeds", "seed_count", default=1, type=click.IntRange(1), help="Runs of each scenario.")
-@click.option("--wave-ticks", "wave_tick_count", default=10, type=click.IntRange(1))
+@click.option("--wave-ticks", "wave_tick_count", default=8, type=click.IntRange(1))
 @click.option("--lag-ticks", "lag_tick_count", default=7, type=click.IntRange(1))
 @click.option("--max-ticks", "max_tick_count", default=3_000, type=click.IntRange(1))
 @click.option("--search-option", "overrides", multiple=True, metavar="NAME=VALUE")
@@ -161,13 +160,13 @@ def main(
     if lag_tick_count > wave_tick_count:
         raise click.BadParameter(f"--lag-ticks is {lag_tick_count}; expected at most {wave_tick_count}")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    options = parse_search_options(SearchOptions(), ("regions.size_limit=100000", *overrides))
+    options = parse_search_options(SearchOptions(), overrides)
     settings = Settings(options, wave_tick_count, lag_tick_count, max_tick_count)
     jobs, results = [(path, seed) for path in paths for seed in range(seed_count)], []
     click.echo(
         "| Scenario | Ticks | Retuned | CPU s | µs a frame | µs a cell and tick |\n" + "| --- " * 6 + "|"
     )
-    with ProcessPoolExecutor(process_count) as pool:
+    with ProcessPoolExecutor(process_count, get_context("spawn")) as pool:
         for (path, _), each in zip(jobs, pool.map(partial(run_scenario, settings), jobs), strict=True):
             results.append(each)
             click.echo(

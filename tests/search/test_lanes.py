@@ -34,7 +34,7 @@ def encode_row(*integers):
 
 
 def test_the_cheapest_lane_that_retunes_least_is_the_best():
-    assert find_best_lane(encode_row(0, 1, 0, 0), encode_row(3, 0, 2, 3)) == (encode_row(2), 0)
+    assert find_best_lane(encode_row(0, 1, 0, 0), encode_row(3, 0, 2, 3)) == (encode_row(2), 0, 2)
 
 
 def test_copies_of_the_best_lanes_replace_the_worst_except_among_the_imported_lanes():

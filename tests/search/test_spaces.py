@@ -121,7 +121,9 @@ def test_a_solved_space_reaches_the_candidate_through_lanes_that_cannot_move():
         space_period_s=600,
         invitation_violation_rate=0.0,
     )
-    options = replace(EAGER_SPACES, regions=regions, lanes=LaneOptions(count=8, move_probability=0.02))
+    options = replace(
+        EAGER_SPACES, regions=regions, lanes=LaneOptions(count=8, max_count=8, move_probability=0.02)
+    )
     network = SearchNetwork(documents, options).start()
     assert network.run(25) == "solved"
     values = network.get_values()

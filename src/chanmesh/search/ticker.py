@@ -8,7 +8,7 @@ from math import inf
 
 from chanmesh.search.options import WAVE_TIMEOUT_S
 
-_INTERVAL_STEP_S = 0.025
+_INTERVAL_STEP_S = 0.0125
 
 
 def round_interval(interval_s: float) -> float:

@@ -26,8 +26,8 @@ def _draw_slice(pool: NDArray[_Element], count: int, random: Random) -> NDArray[
 
 
 def draw_flags(count: int, probability: float, random: Random) -> Flags:
-    """Return `count` flags, each true with `probability`, rounded up to a multiple of 1/256."""
-    return _draw_slice(_BYTE_POOL, count, random) <= int(255.99 * probability)
+    """Return `count` flags, each true with `probability`, rounded to a multiple of 1/256."""
+    return _draw_slice(_BYTE_POOL, count, random) < round(256 * probability)
 
 
 def draw_gumbel(count: int, random: Random) -> Costs:

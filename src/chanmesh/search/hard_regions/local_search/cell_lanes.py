@@ -133,6 +133,17 @@ class CellLanes:
             joint_edge.set_values(self.lanes.values)
         self.lanes.has_work = True
 
+    def return_to_initial(self, is_returning: Flags) -> bool:
+        """Take the initial channel in the lanes that `is_returning`. Return whether a value changed."""
+        initial, values = self.lanes.rules.initial, self.lanes.values
+        if initial is None or initial not in self.shown.indices or self._fixed_edges.blocker_counts[initial]:
+            return False
+        is_returning = is_returning & (values != initial)
+        if has_change := bool(is_returning.any()):
+            self.assign_values(np.where(is_returning, initial, values))
+            self.lanes.is_waiting |= is_returning
+        return has_change
+
     def scale_weights(self, factor: float) -> None:
         """Multiply the excess of the shared weights by `factor`."""
         for group in self.lanes.groups:

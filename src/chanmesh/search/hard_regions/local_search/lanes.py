@@ -58,7 +58,7 @@ class Lanes:
         """By lane: the sum over the steps. It is positive if any had a conflict or a channel to restore."""
         self.has_work = True
         """False if the next step would find no conflict and make no move."""
-        self._is_waiting = np.zeros(1, np.bool_)
+        self.is_waiting = np.zeros(1, np.bool_)
         """By lane: whether the cell just caused a conflict, which the neighbour gets for one tick."""
         self._choice_count = 0
         self._options = options
@@ -69,7 +69,7 @@ class Lanes:
     def resample(self, sources: Indices) -> None:
         """Replace the lanes by copies of the lanes at `sources`."""
         self.values = self.values.take(sources)
-        self._is_waiting = self._is_waiting.take(sources)
+        self.is_waiting = self.is_waiting.take(sources)
         self.costs = self.costs.take(sources)
 
     def step(self, may_restore: Flags | None, partner: Partner | None) -> Choice | None:
@@ -80,9 +80,9 @@ class Lanes:
         is_conflicted, options = self._find_conflicts(), self._options
         self.has_work = bool(np.count_nonzero(is_conflicted))
         is_drawn = draw_flags(len(is_conflicted), options.move_probability, self._random)
-        is_due = is_conflicted > self._is_waiting
+        is_due = is_conflicted > self.is_waiting
         is_due &= is_drawn
-        self._is_waiting.fill(False)
+        self.is_waiting.fill(False)
         self.costs += is_conflicted
         if not len(lanes := (is_due if may_restore is None else is_due | may_restore).nonzero()[0]):
             return None
@@ -176,5 +176,5 @@ class Lanes:
         for group in self.groups:
             group.record_moves(moves)
         self.values[moves.moved_lanes] = moves.moved_values
-        self._is_waiting[moves.moved_lanes] = is_violated.take(moved)
+        self.is_waiting[moves.moved_lanes] = is_violated.take(moved)
         return moves

@@ -7,13 +7,14 @@ from random import Random
 import numpy as np
 
 from chanmesh.model.rules import BaseRule
-from chanmesh.search.hard_regions.local_search.arrays import Indices
+from chanmesh.search.hard_regions.local_search.arrays import Indices, draw_flags
 from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes
 from chanmesh.search.hard_regions.local_search.code_table import CodeTable, Slot, encode_codes
 from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.local_search.joint_rules import JointRule
 from chanmesh.search.hard_regions.local_search.pairs import find_pair
 from chanmesh.search.hard_regions.local_search.selection import (
+    IMPROVEMENT_WAVE_COUNT,
     count_imported_lanes,
     decode_integers,
     encode_integers,
@@ -30,7 +31,7 @@ class Population:
         self._scope = scope
         self._region = region
         self._random = Random(seed)
-        self._wave = 0
+        self._wave = self._improvement_end_wave = 0
         self._has_imported = False
         self._is_restoring = True
         self._sources = np.zeros(1, np.intp)
@@ -211,12 +212,23 @@ class Population:
             member.scale_weights(0.0)
             self._record_change(member)
 
+    def perturb_lanes(self, return_probability: float) -> None:
+        """Start an improvement (see `lane_planner`). Its conflicts are by choice, so they earn no channel."""
+        self._improvement_end_wave = self._wave + IMPROVEMENT_WAVE_COUNT
+        for member in self.cells.values():
+            member.shown.is_earning = False
+            is_returning = draw_flags(self.lane_count, return_probability, self._random)
+            is_returning[0] = False
+            if member.return_to_initial(is_returning):
+                self._record_change(member)
+
     def enter_wave(self, wave: int, sources: bytes, imported: Mapping[Cell, int]) -> None:
         """Replace the lanes by copies of those at `sources`, and the first ones by the `imported` masks."""
         self._wave, self._has_imported = wave, bool(imported)
         previous = self._table.codes
         self._resample(decode_integers(sources)[: self.compute_max_lane_count()])
         for cell, member in self.cells.items():
+            member.shown.is_earning = wave >= self._improvement_end_wave
             member.scale_weights(1 - self._scope.options.lanes.shared_weight_decay)
             if value := imported.get(cell):
                 member.assign_values(np.full(count_imported_lanes(self.lane_count), value.bit_length() - 1))

@@ -1,11 +1,22 @@
 """The totals of the lanes, and the choice of the lanes that survive a wave."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from chanmesh.search.hard_regions.local_search.arrays import Indices
 from chanmesh.search.options import LaneOptions
+
+IMPROVEMENT_WAVE_COUNT = 3
+"""One to perturb the copies of a solution, one to repair them, and one whose echoes find them at rest."""
+
+
+class BestLane(NamedTuple):
+    sources: bytes
+    """Its index, encoded."""
+    cost: int
+    retuning_count: int
 
 
 def encode_integers(integers: Indices) -> bytes:
@@ -28,11 +39,12 @@ def count_imported_lanes(lane_count: int) -> int:
     return (lane_count + 7) // 8
 
 
-def find_best_lane(costs: bytes, retunings: bytes) -> tuple[bytes, int]:
-    """Return the index, encoded, and the cost of the cheapest lane. Fewer retunings break a tie."""
-    decoded = decode_integers(costs)
-    indices = np.lexsort((decode_integers(retunings), decoded))[:1]
-    return encode_integers(indices), int(decoded[indices[0]])
+def find_best_lane(costs: bytes, retunings: bytes) -> BestLane:
+    """Return the cheapest lane. Fewer retunings break a tie."""
+    lane_costs, counts = decode_integers(costs), decode_integers(retunings)
+    cheapest = (lane_costs == lane_costs.min()).nonzero()[0]
+    index = cheapest[counts.take(cheapest).argmin()]
+    return BestLane(encode_integers(np.array([index])), int(lane_costs[index]), int(counts[index]))
 
 
 def select_lanes(costs: bytes, retunings: bytes, lane_count: int, options: LaneOptions) -> bytes:

@@ -30,6 +30,8 @@ class ShownChannels:
         self.codes: Codes = np.zeros(len(cell.channels), np.uint8)
         """By channel index. It is 0 for a channel that is not shown."""
         self.lane_count = 1
+        self.is_earning = True
+        """Whether conflicts earn further channels."""
         self._budget = scope.disclosure
         self._cell = cell
         self._is_shown = np.zeros(len(cell.channels), np.bool_)
@@ -57,6 +59,8 @@ class ShownChannels:
         is_shown = self._is_shown.take(values)
         if not (hidden_count := len(values) - np.count_nonzero(is_shown)):
             return True
+        if not self.is_earning:
+            return is_shown
         self._budget.record_cell_nogoods(
             self._cell, min(1.0, hidden_count / self.lane_count / _DEAD_END_FRACTION)
         )

@@ -4,7 +4,8 @@ from random import Random
 
 from msgspec.structs import replace
 
-from chanmesh.search.hard_regions.local_search.selection import find_best_lane, select_lanes
+from chanmesh.search.hard_regions.local_search.lane_planner import LanePlanner
+from chanmesh.search.hard_regions.local_search.selection import find_best_lane
 from chanmesh.search.hard_regions.regions.coupling import CouplingPlanner
 from chanmesh.search.hard_regions.spaces.schedule import SpaceSchedule
 from chanmesh.search.scope import AttemptScope
@@ -13,8 +14,6 @@ from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan, Reac
 
 _LATE_FRACTION = 0.25
 """Of the frames, which miss their receiver's next tick. At 0.4 a town takes 1.6 times the ticks."""
-_REPAIR_FRACTION = 1 / 3
-"""Of `restart_wave_count`: the search near the initial channels. By then the weights outweigh retunings."""
 _MIN_PROBE_COUNT = 200
 """Fewer probes measure the delay only if no cell joined, because the two ends of a new link differ."""
 _HANDOVER_FACTOR = 4
@@ -31,8 +30,7 @@ class Planner:
         """It grows with each failure."""
         self._contested_at = self._had_room_at = now
         self._spaces = SpaceSchedule(scope, random, now)
-        self._restart_wave = 0
-        """The wave of the last restart, or of a later solution."""
+        self._lanes = LanePlanner(options.lanes)
         self._growth_wave = self._grown_cell_count = 1
         """The last wave in which the region counted as growing, and its cell count then."""
         self._coupling = CouplingPlanner(scope)
@@ -64,12 +62,13 @@ class Planner:
             tick_s=tick_s,
             round_number=0,
             is_flooding=True,
+            return_probability=0.0,
         )
 
     def plan_wave(self, plan: Plan, total: Echo, duration_s: float, now: float) -> Plan:
         """Return the plan that follows `plan`, whose wave took `duration_s` and had the echo `total`."""
         options, cell_count = self._options.regions, max(total.cell_count, 1)
-        best_lane, best_cost = find_best_lane(total.costs, total.retunings)
+        best_lane, best_cost, _ = find_best_lane(total.costs, total.retunings)
         phase = self._choose_phase(plan, total, best_cost, now)
         is_growing = phase is Phase.SEARCH and best_cost > 0 and total.is_contested
         is_dense = plan.is_dense or (
@@ -78,28 +77,18 @@ class Planner:
         )
         is_connected = total.edge_count >= options.dense_degree * cell_count
         cluster = plan.cluster or (is_dense and is_connected) * plan.region
-        tick_s = self._adapt_tick(plan.tick_s, total)
+        tick_s = self._adapt_tick(plan.tick_s, total, is_dense)
         round_number = self._spaces.advance_round(plan, is_dense, best_cost == 0, now)
         # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
         is_overloaded = tick_s > 2 * options.max_tick_s
-        is_restart = is_growing and is_dense and self._take_restart(plan.wave + 1, total)
-        restart_count, is_restoring = plan.restart_count + is_restart, plan.is_restoring and not is_restart
-        lane_count = min(self._options.lanes.count << restart_count, total.max_lane_count)
-        is_solved = best_cost == 0 and phase >= Phase.ADOPT
-        # Copies of a solution undo its needless retunings, each in another order.
-        is_copied = is_solved and phase is Phase.ADOPT and not is_restoring and any(total.retunings)
-        coupling = self._coupling
-        coupling.record_wave(total, is_solved)
-        if is_solved:
-            self._restart_wave, is_restoring = plan.wave, True
-            if is_copied or coupling.rest_level < RestLevel.ENDED:
-                phase = Phase.SEARCH
-        if phase is Phase.ADOPT:
-            sources = best_lane
-        elif is_copied or coupling.rest_level >= RestLevel.CHOSEN:
-            sources = best_lane * lane_count
-        else:
-            sources = select_lanes(total.costs, total.retunings, lane_count, self._options.lanes)
+        is_solved, coupling = best_cost == 0 and phase >= Phase.ADOPT, self._coupling
+        self._lanes.record_wave(total, is_solved, phase is Phase.ADOPT and not plan.is_isolated, is_dense)
+        if not self._lanes.is_improving:
+            coupling.record_wave(total, is_solved)
+        if is_solved and (self._lanes.is_improving or coupling.rest_level < RestLevel.ENDED):
+            phase = Phase.SEARCH
+        lanes = self._lanes.plan_lanes(total, coupling.rest_level >= RestLevel.CHOSEN)
+        sources = best_lane if phase is Phase.ADOPT else lanes.sources
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -112,8 +101,8 @@ class Planner:
             self._spaces.select_space(total.solved_spaces, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
-            restart_count,
-            is_restoring,
+            lanes.restart_count,
+            lanes.is_restoring,
             cluster,
             self._choose_reach(plan.wave, cell_count, bool(cluster) or is_solved),
             len(sources) // 4,
@@ -121,6 +110,7 @@ class Planner:
             min(coupling.rest_level, RestLevel.CHOSEN),
             coupling.is_isolated,
             plan.is_tentative and not is_connected,
+            lanes.return_probability,
         )
 
     def _choose_reach(self, wave: int, cell_count: int, is_complete: bool) -> Reach:
@@ -132,17 +122,7 @@ class Planner:
         level = (wave - self._growth_wave) // self._options.regions.waves_per_reach
         return Reach(min(max(level, Reach.FREE if cell_count == 1 else Reach.SUPPORTED), Reach.BLOCKERS))
 
-    def _take_restart(self, wave: int, total: Echo) -> bool:
-        """Return whether the lanes restart in `wave`. Those of a city need longer to converge."""
-        options = self._options
-        is_repair = not self._restart_wave and any(total.retunings)
-        wave_count = options.lanes.restart_wave_count * (_REPAIR_FRACTION if is_repair else 1)
-        if wave < self._restart_wave + wave_count or 2 * total.cell_count >= options.regions.size_limit:
-            return False
-        self._restart_wave = wave
-        return True
-
-    def _adapt_tick(self, tick_s: float, total: Echo) -> float:
+    def _adapt_tick(self, tick_s: float, total: Echo, is_dense: bool) -> float:
         """Return the tick at which about `_LATE_FRACTION` of the frames are late.
 
         A frame is read at a tick, so the measured delay is the tick times 1 plus the late fraction.
@@ -151,7 +131,8 @@ class Planner:
             return tick_s
         max_tick_s = max(tick_s, self._options.regions.max_tick_s)
         timely_tick_s = min(total.delay_s / (1 + _LATE_FRACTION), max_tick_s)
-        return round_interval(max(timely_tick_s, self._options.scheduler.tick_s))
+        min_tick_s = self._options.lanes.min_tick_s if is_dense else self._options.scheduler.tick_s
+        return round_interval(max(timely_tick_s, min_tick_s))
 
     def _choose_phase(self, plan: Plan, total: Echo, best_cost: int, now: float) -> Phase:
         options, phase = self._options.regions, plan.phase

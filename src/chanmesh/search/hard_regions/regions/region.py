@@ -81,7 +81,7 @@ class Region:
 
     def request_tick(self, now: float) -> float:
         """Return the time of the next tick."""
-        return self._ticker.request_tick(max(self.plan.tick_s, self._scope.options.scheduler.tick_s), now)
+        return self._ticker.request_tick(self.plan.tick_s or self._scope.options.scheduler.tick_s, now)
 
     def take_tick(self, now: float) -> bool:
         return self._ticker.take_tick(now) and not self.is_over
@@ -284,6 +284,8 @@ class Region:
             self._update_links()
         imported = {} if plan.solved_space is None else self.spaces.get_solution(plan.solved_space)
         self.lanes.enter_wave(plan.wave, plan.sources, imported)
+        if plan.return_probability:
+            self.lanes.perturb_lanes(plan.return_probability)
         self._update_boundary(previous)
 
     def _update_boundary(self, previous: Plan) -> None:

@@ -126,7 +126,9 @@ class Wave:
         ]
 
     def is_echo_due(self, now: float) -> bool:
-        if self._has_echoed or now < self.entered_at + self._options.min_wave_s:
+        # The selection gains from every tick by which the totals of a dense region are fresher.
+        is_immediate = self.plan.is_dense and self.plan.phase is Phase.SEARCH and not self._is_root
+        if self._has_echoed or not (is_immediate or now >= self.entered_at + self._options.min_wave_s):
             return False
         for peer in self.active_peers:
             probe = self.links[peer]
