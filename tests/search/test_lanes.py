@@ -66,7 +66,7 @@ def run_lanes(masks, initial=None):
     """Return the values that the cell takes in 30 steps."""
     lanes, values = create_lanes(masks, initial)[0], set()
     for _ in range(30):
-        lanes.step(None if initial is None else lanes.values != initial, None)
+        lanes.step(None if initial is None else lanes.values != initial, ())
         values.update(lanes.values.tolist())
     return values
 
@@ -79,7 +79,7 @@ def test_weights_move_a_cell_out_of_a_local_minimum():
 def test_violations_of_one_tuple_raise_the_cost_of_the_other_tuples_of_their_edge():
     lanes, edges = create_lanes([0b01, 0], allow_values=lambda values: values == 0, channel_count=2)
     for _ in range(100):
-        lanes.step(None, None)
+        lanes.step(None, ())
     edges.set_mask(0, 0b10)
     edges.set_mask(1, 0b01)
     costs = edges.compute_costs(np.zeros(1, np.intp))
@@ -94,7 +94,7 @@ def test_a_cell_without_a_conflict_moves_only_to_its_free_initial_channel():
 def test_a_lane_that_restores_a_channel_is_not_reported_as_solved():
     lanes, _ = create_lanes([0], initial=2)
     lanes.resample(np.zeros(100, np.intp))
-    lanes.step(lanes.values != 2, None)
+    lanes.step(lanes.values != 2, ())
     assert set(lanes.values.tolist()) == {0, 2}
     assert lanes.has_work and lanes.costs.all()
 

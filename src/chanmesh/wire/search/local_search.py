@@ -11,6 +11,7 @@ MAX_LANE_CHANNEL_COUNT = 256
 """The distinct channels of one cell in one item, so that a code is at most one byte."""
 MAX_PACKED_CHANNEL_COUNT = 16
 """Up to this many channels, a byte holds the codes of two lanes, the first in its low bits."""
+MAX_ANSWER_BYTES = 64 * MAX_LANE_COUNT // 8
 
 
 class LaneValues(Struct, frozen=True, array_like=True, tag=20, gc=False):
@@ -24,3 +25,6 @@ class LaneValues(Struct, frozen=True, array_like=True, tag=20, gc=False):
     """They are repeated if there are more lanes."""
     wave: Counter = 0
     """The wave that numbers the lanes."""
+    answers: Annotated[bytes, Meta(max_length=MAX_ANSWER_BYTES)] = b""
+    """Only for the other end of a tie. For each of `channels`, a row of one bit for each lane, the first in
+    the highest bit: whether that value would cause a conflict on the sender's side of the tie."""

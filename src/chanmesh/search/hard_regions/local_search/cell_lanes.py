@@ -1,6 +1,6 @@
 """One cell's lanes, connected to the lane values of the members and the candidate of the frozen cells."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Mapping
 from random import Random
 
 import numpy as np
@@ -13,9 +13,10 @@ from chanmesh.search.hard_regions.local_search.fixed_edges import FixedEdges
 from chanmesh.search.hard_regions.local_search.joint_rules import JointEdge, JointRule
 from chanmesh.search.hard_regions.local_search.lanes import Choice, Lanes, MoveRules, Partner
 from chanmesh.search.hard_regions.local_search.member_edges import MemberEdges
-from chanmesh.search.hard_regions.local_search.pairs import find_pair
+from chanmesh.search.hard_regions.local_search.pairs import Pair, list_pairs
 from chanmesh.search.hard_regions.local_search.penalties import estimate_penalty_work
 from chanmesh.search.hard_regions.local_search.shown_channels import ShownChannels
+from chanmesh.search.hard_regions.local_search.ties import Ties, list_ties
 from chanmesh.search.hard_regions.local_search.weights import EdgeGroup, Moves
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
@@ -24,6 +25,9 @@ _EDGE_WORK = 8
 """The overhead of an edge, in array elements for each lane."""
 _MAX_BLOCKER_COUNT = 2
 """A channel that more cells block is no reason to invite them. A hub's cell would invite hundreds."""
+
+Followers = Mapping[Cell, tuple[Pair, "CellLanes"]]
+"""The lanes of those partners in `CellLanes.pairs` that are members, as are their parents."""
 
 
 def estimate_lane_work(cell: Cell, member_edge_count: int = 0) -> int:
@@ -43,6 +47,7 @@ class CellLanes:
         value: int,
         table: CodeTable,
         get_joint_rule: Callable[[BaseRule], JointRule],
+        own_ties: Mapping[CellId, Ties],
         random: Random,
     ) -> None:
         """Start with the mask `value` in all lanes of `table`. `cell` has had that as its candidate."""
@@ -86,7 +91,11 @@ class CellLanes:
         """Whether only the lanes that violate at most `_MAX_BLOCKER_COUNT` edges cause invitations."""
         self._violation_rates = np.zeros(len(self.edges), np.float32)
         """By frozen edge: over all steps, the fraction of the lanes with no free channel that violated it."""
-        self.pair = find_pair(cell)
+        self.pairs = list_pairs(cell)
+        if partners := {index: self.edges[index].neighbours[0] for index in list_ties(cell, self.edges)}:
+            self.lanes.ties = Ties(
+                partners, self._member_edges, self.shown, own_ties, self._find_blocked_channels, options
+            )
         self.idle_tick_count = 2
         """A new member does not move for one round trip, in which the other members answer."""
 
@@ -141,7 +150,7 @@ class CellLanes:
         is_returning = is_returning & (values != initial)
         if has_change := bool(is_returning.any()):
             self.assign_values(np.where(is_returning, initial, values))
-            self.lanes.is_waiting |= is_returning
+            self.lanes.waits |= is_returning
         return has_change
 
     def scale_weights(self, factor: float) -> None:
@@ -186,7 +195,7 @@ class CellLanes:
                 is_ignored |= channel is None
                 joint_edge.shared.set_channels(position + (position >= edge.position), channel or 0)
         joint_edge.is_frozen, joint_edge.is_ignored = index in self.frozen_edges, is_ignored
-        joint_edge.has_partner = self.pair is not None and self.pair.partner.name in edge.rule.cells
+        joint_edge.has_partner = any(pair.partner.name in edge.rule.cells for pair in self.pairs)
 
     def _read_candidate(self, neighbour: CellId) -> int | None:
         (operator, name), problem = neighbour, self._scope.problem
@@ -209,21 +218,19 @@ class CellLanes:
 
     # Moves
 
-    def step(self, is_restoring: bool, other: "CellLanes | None") -> Choice | None:
-        """`other` has the lanes of the partner in `pair`, if that is a member."""
-        partner = None
-        if other is not None and self.pair is not None:
-            partner = Partner(other.lanes, np.array(self.pair.supports).T)
-            for each in (self, other):
-                each._member_edges.ignored_index = [edge.rule for edge in each.edges].index(self.pair.rule)
-        choice = self.lanes.step(self._find_restorable_lanes() if is_restoring else None, partner)
-        self._member_edges.ignored_index = None
+    def step(self, is_restoring: bool, followers: Followers) -> Choice | None:
+        partners = []
+        for pair, other in followers.values():
+            partners.append(Partner(other.lanes, np.array(pair.supports).T, pair.is_covered))
+            for each in (self if pair.parent is self.cell else followers[pair.parent][1], other):
+                each._member_edges.ignored_indices.append([edge.rule for edge in each.edges].index(pair.rule))
+        choice = self.lanes.step(self._find_restorable_lanes() if is_restoring else None, partners)
+        movers = [self, *[other for _, other in followers.values()]]
+        for each in movers:
+            each._member_edges.ignored_indices = []
         if choice is not None:
-            self._store_moves(choice.moves)
-        if other is not None:
-            other._member_edges.ignored_index = None
-            if choice is not None and choice.partner_moves is not None:
-                other._store_moves(choice.partner_moves)
+            for each, moves in zip(movers, (choice.moves, *choice.partner_moves), strict=True):
+                each._store_moves(moves)
         return choice
 
     def _find_restorable_lanes(self) -> Flags | None:
@@ -236,6 +243,16 @@ class CellLanes:
         return (
             is_retuned > self._member_edges.find_blocked_lanes(initial) if self._member_slots else is_retuned
         )
+
+    def _find_blocked_channels(self, excluded_indices: Collection[int]) -> Flags:
+        """Return, by channel index and lane, whether an edge outside `excluded_indices` would be violated."""
+        is_blocked = self._member_edges.find_blocked_channels(excluded_indices)
+        if self._fixed_edges.masks:
+            is_blocked |= self._fixed_edges.blocker_counts[:, None] > 0
+        for joint_edge in self.joint_edges.values():
+            if not joint_edge.is_ignored:
+                is_blocked |= joint_edge.find_blocked_channels()
+        return is_blocked
 
     def _store_moves(self, moves: Moves) -> None:
         self._table.codes[self.slot.row][moves.moved_lanes] = self.shown.codes.take(moves.moved_values)

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from chanmesh.search.hard_regions.local_search.arrays import Codes, Indices
+from chanmesh.search.hard_regions.local_search.arrays import Codes, Flags, Indices
 from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.wire.search.local_search import MAX_PACKED_CHANNEL_COUNT, LaneValues
 
@@ -48,6 +48,8 @@ class Slot:
     """That of the cell's last item."""
     is_foreign: bool = False
     """Whether the cell is a member of another region, whose lanes are read under the same indices."""
+    answers: Flags | None = None
+    """By code and lane: `LaneValues.answers` of the cell's last item."""
 
 
 class CodeTable:
@@ -74,11 +76,16 @@ class CodeTable:
         for slot in self.slots.values():
             if slot.is_foreign:
                 self.codes[slot.row] = np.resize(previous[slot.row], len(sources))
+            elif slot.answers is not None:
+                slot.answers = slot.answers.take(sources, axis=1)
 
     def store_items(self, entries: list[tuple[Slot, LaneValues]], sources: Indices | None) -> None:
         """Write the codes of the items, resampled by `sources` if that is not None."""
         batches: dict[tuple[int, bool], tuple[list[int], list[LaneValues]]] = defaultdict(lambda: ([], []))
         for slot, item in entries:
+            slot.answers = (
+                self._decode_answers(item, sources) if item.answers and not slot.is_foreign else None
+            )
             rows, items = batches[len(item.codes), len(item.channels) > MAX_PACKED_CHANNEL_COUNT]
             rows.append(slot.row)
             items.append(item)
@@ -92,3 +99,14 @@ class CodeTable:
             elif codes.shape[1] != lane_count:
                 codes = codes.take(np.arange(lane_count) % codes.shape[1], axis=1)
             self.codes[rows] = codes
+
+    def _decode_answers(self, item: LaneValues, sources: Indices | None) -> Flags | None:
+        if len(item.answers) % len(item.channels):
+            return None
+        rows = np.frombuffer(item.answers, np.uint8).reshape(len(item.channels), -1)
+        answers = np.unpackbits(rows, axis=1).view(np.bool_)
+        if sources is None and answers.shape[1] == self.codes.shape[1]:
+            return answers
+        return answers.take(
+            np.arange(self.codes.shape[1]) if sources is None else sources, axis=1, mode="wrap"
+        )

@@ -84,6 +84,10 @@ class JointEdge:
             is_suspect[lanes] = self._evaluate_lanes(lanes)[np.arange(len(lanes)), values.take(lanes)] > 0
         return is_suspect.copy()
 
+    def find_blocked_channels(self) -> Flags:
+        """Return, by channel index and lane, whether the rule would be violated."""
+        return self._compute_penalties(self.shared.channels.take(self._others, axis=0)).T > 0
+
     def count_violations(self, values: Indices) -> Costs:
         return self.find_conflicts(values) * np.float32(1 + self.is_frozen)
 

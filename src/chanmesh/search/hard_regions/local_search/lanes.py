@@ -5,7 +5,9 @@ Gumbel noise is least, and raises the `weights` of what it violates. The arrays 
 lane, because NumPy is fast only along a long last axis.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
+from functools import reduce
+from operator import or_
 from random import Random
 from typing import NamedTuple
 
@@ -18,6 +20,7 @@ from chanmesh.search.hard_regions.local_search.arrays import (
     draw_flags,
     draw_gumbel,
 )
+from chanmesh.search.hard_regions.local_search.ties import Ties
 from chanmesh.search.hard_regions.local_search.weights import EdgeGroup, Moves
 from chanmesh.search.options import LaneOptions
 
@@ -39,13 +42,15 @@ class Partner(NamedTuple):
     lanes: "Lanes"
     supports: Indices
     """Two rows, by channel index of the leading cell: the partner's channel indices that fit it."""
+    is_covered: bool
+    """Whether the leading cell also moves for the partner's conflicts, in place of the partner's own step."""
 
 
 class Choice(NamedTuple):
     moves: Moves
     is_blocked: Flags
     """For each of `moves.lanes`: whether no channel was free."""
-    partner_moves: Moves | None
+    partner_moves: list[Moves]
 
 
 class Lanes:
@@ -53,13 +58,14 @@ class Lanes:
         """Start with one lane, in which the cell has the channel at index `value`."""
         self.rules = rules
         self.groups: list[EdgeGroup] = []
+        self.ties: Ties | None = None
         self.values: Indices = np.full(1, value, np.intp)
         self.costs: Costs = np.zeros(1, np.float32)
         """By lane: the sum over the steps. It is positive if any had a conflict or a channel to restore."""
         self.has_work = True
         """False if the next step would find no conflict and make no move."""
-        self.is_waiting = np.zeros(1, np.bool_)
-        """By lane: whether the cell just caused a conflict, which the neighbour gets for one tick."""
+        self.waits = np.zeros(1, np.uint8)
+        """By lane: a bit for each tick in which the cell leaves its last conflict to the neighbour."""
         self._choice_count = 0
         self._options = options
         self._random = random
@@ -69,27 +75,37 @@ class Lanes:
     def resample(self, sources: Indices) -> None:
         """Replace the lanes by copies of the lanes at `sources`."""
         self.values = self.values.take(sources)
-        self.is_waiting = self.is_waiting.take(sources)
+        self.waits = self.waits.take(sources)
         self.costs = self.costs.take(sources)
 
-    def step(self, may_restore: Flags | None, partner: Partner | None) -> Choice | None:
+    def step(self, may_restore: Flags | None, partners: Sequence[Partner]) -> Choice | None:
         """Move in the lanes with a conflict, and return to the initial channel in those that `may_restore`.
 
         Return None if there was nothing to choose. Afterwards `has_work` says whether to step again.
         """
         is_conflicted, options = self._find_conflicts(), self._options
+        for partner in partners:
+            if partner.is_covered:
+                is_conflicted |= partner.lanes._find_conflicts()
         self.has_work = bool(np.count_nonzero(is_conflicted))
-        is_drawn = draw_flags(len(is_conflicted), options.move_probability, self._random)
-        is_due = is_conflicted > self.is_waiting
+        movers = [self, *[partner.lanes for partner in partners]]
+        is_broken = _find_broken_lanes(movers) if self.has_work else None
+        probability = options.move_probability if is_broken is None else options.tie_move_probability
+        is_drawn = draw_flags(len(is_conflicted), probability, self._random)
+        if is_broken is not None:
+            is_drawn |= is_broken
+        is_due = is_conflicted > self.waits
         is_due &= is_drawn
-        self.is_waiting.fill(False)
+        self.waits >>= 1
         self.costs += is_conflicted
         if not len(lanes := (is_due if may_restore is None else is_due | may_restore).nonzero()[0]):
             return None
         costs, previous = self._compute_costs(lanes), self.values.take(lanes)
         channel_costs, positions = self.rules.channel_costs, np.arange(len(lanes))
-        if partner is not None:
+        answer_tables = []
+        for partner in partners:
             answers, partner_costs = partner.lanes._choose_answers(lanes, partner.supports)
+            answer_tables.append((partner.lanes, answers))
             costs += partner_costs
             channel_costs = channel_costs + partner.lanes.rules.channel_costs.take(answers)
         is_blocked = np.minimum.reduce(costs) > 0
@@ -102,9 +118,10 @@ class Lanes:
         chosen = np.maximum.reduce(is_least * self._indices).astype(np.intp)
         if may_restore is not None and (initial := self.rules.initial) is not None:
             is_restored = may_restore.take(lanes) & (costs[initial] == 0)
-            if partner is not None and (partner_initial := partner.lanes.rules.initial) is not None:
-                is_lost = answers[initial] != partner_initial
-                is_restored &= ~is_lost | (partner.lanes.values.take(lanes) != partner_initial)
+            for other, answers in answer_tables:
+                if (other_initial := other.rules.initial) is not None:
+                    is_kept = answers[initial] == other_initial
+                    is_restored &= is_kept | (other.values.take(lanes) != other_initial)
             self.costs[lanes] += is_restored
             self.has_work |= bool(np.count_nonzero(is_restored))
             is_restored &= is_drawn.take(lanes)
@@ -114,16 +131,25 @@ class Lanes:
         is_violated = chosen_costs > 0
         if (is_allowed := self.rules.allow_values(chosen)) is not True:
             chosen = np.where(is_allowed, chosen, previous)
-        partner_moves = None
-        if partner is not None:
-            held = partner.lanes.values.take(lanes)
-            answers = np.where(is_due.take(lanes) | (chosen != previous), answers[chosen, positions], held)
-            is_allowed &= partner.lanes.rules.allow_values(answers)
-            partner_moves = partner.lanes._apply_moves(
-                lanes, held, np.where(is_allowed, answers, held), is_violated
-            )
+        partner_moves = []
+        if partners:
+            is_followed = is_due.take(lanes) | (chosen != previous)
+            choices = []
+            for other, answers in answer_tables:
+                held = other.values.take(lanes)
+                choices.append((other, held, np.where(is_followed, answers[chosen, positions], held)))
+                is_allowed &= other.rules.allow_values(choices[-1][2])
             chosen = np.where(is_allowed, chosen, previous)
-        return Choice(self._apply_moves(lanes, previous, chosen, is_violated), is_blocked, partner_moves)
+            partner_moves = [
+                other._apply_moves(lanes, held, np.where(is_allowed, values, held), is_violated)
+                for other, held, values in choices
+            ]
+        moves = self._apply_moves(lanes, previous, chosen, is_violated)
+        if is_broken is not None and (is_broken := _find_broken_lanes(movers)) is not None:
+            moved_lanes = lanes.take(moves.moved)
+            for each in movers:  # The other end follows in its next tick, and that takes one more to arrive.
+                each.waits[moved_lanes[is_broken.take(moved_lanes)]] = 0b11
+        return Choice(moves, is_blocked, partner_moves)
 
     def _find_conflicts(self) -> Flags:
         if not self.groups:
@@ -135,12 +161,14 @@ class Lanes:
 
     def _compute_costs(self, lanes: Indices) -> Costs:
         """Return the weight of the violations by channel index and lane of `lanes`, in a new array."""
-        if len(lanes) > 1 and len(self.groups) == 1:
-            costs = self.groups[0].compute_costs(lanes)
-            return costs if costs.shape[1] > 1 else costs.repeat(len(lanes), axis=1)
-        costs = np.zeros((len(self._indices), len(lanes)), np.float32)
-        for group in self.groups:
+        costs = self.groups[0].compute_costs(lanes) if self.groups else None
+        if costs is None or costs.shape[1] == 1:
+            column, costs = costs, np.zeros((len(self._indices), len(lanes)), np.float32)
+            costs += 0 if column is None else column
+        for group in self.groups[1:]:
             costs += group.compute_costs(lanes)
+        if self.ties is not None:
+            self.ties.adjust_costs(costs, lanes, self.values.take(lanes))
         return costs
 
     def _choose_answers(self, lanes: Indices, supports: Indices) -> tuple[Indices, Costs]:
@@ -176,5 +204,12 @@ class Lanes:
         for group in self.groups:
             group.record_moves(moves)
         self.values[moves.moved_lanes] = moves.moved_values
-        self.is_waiting[moves.moved_lanes] = is_violated.take(moved)
+        self.waits[moves.moved_lanes] = is_violated.take(moved)
         return moves
+
+
+def _find_broken_lanes(movers: Iterable[Lanes]) -> Flags | None:
+    """Return the lanes in which one of `movers` violates a tie, or None if they have none."""
+    rows = [each.ties.find_broken_lanes(each.values) for each in movers if each.ties is not None]
+    present = [row for row in rows if row is not None]
+    return reduce(or_, present) if present else None

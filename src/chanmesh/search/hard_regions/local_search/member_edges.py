@@ -4,7 +4,7 @@ A step reads all lanes only to find the conflicts, with one shift of a bit mask 
 reads the weights only in the lanes that have a conflict, which are about a tenth.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -57,8 +57,8 @@ class MemberEdges:
     def __init__(self, cell: Cell, edges: Sequence[LaneEdge], table: CodeTable, options: LaneOptions) -> None:
         self.entries: dict[int, _Entry] = {}
         """By edge index."""
-        self.ignored_index: int | None = None
-        """The index of an edge that the costs omit, because the other cell follows each move."""
+        self.ignored_indices: list[int] = []
+        """The indices of the edges that the costs omit, because their other cell follows each move."""
         self._cell = cell
         self._edges = edges
         self._table = table
@@ -138,6 +138,9 @@ class MemberEdges:
         scale_excess(self._tuple_weights, factor)
         scale_excess(self._edge_weights, factor)
 
+    def _list_positions(self, edge_indices: Collection[int]) -> list[int]:
+        return [self.entries[index].position for index in edge_indices]
+
     def _read_codes(self) -> Codes:
         return self._table.codes.take(self._table_rows, axis=0)
 
@@ -174,18 +177,41 @@ class MemberEdges:
             bits = self._find_violations(self._read_codes(), np.array([value])).view(np.uint8)
         else:
             bits = self._masks[:, value, None] >> self._read_codes()
-        if self.ignored_index is not None:
-            bits[self.entries[self.ignored_index].position] = 0
+        if self.ignored_indices:
+            bits[self._list_positions(self.ignored_indices)] = 0
         is_blocked: Flags = (np.bitwise_or.reduce(bits) & 1).astype(np.bool_)
         return is_blocked
+
+    def find_violated_lanes(self, edge_indices: Collection[int], values: Indices) -> Flags:
+        """Return, by lane, whether `values` violate one of the edges at `edge_indices`."""
+        bits = self._shift_masks(values)[self._list_positions(edge_indices)]
+        is_violated: Flags = (np.bitwise_or.reduce(bits) & 1).astype(np.bool_)
+        return is_violated
+
+    def find_blocked_channels(self, excluded_indices: Collection[int]) -> Flags:
+        """Return, by channel index and lane, whether an edge outside `excluded_indices` would be violated."""
+        positions = [each.position for index, each in self.entries.items() if index not in excluded_indices]
+        masks = np.packbits(self._tuple_weights > 0, axis=1, bitorder="little")
+        words = np.zeros((len(masks), -(-masks.shape[1] // 8) * 8), np.uint8)
+        words[:, : masks.shape[1]] = masks
+        rows = self._table.codes.take(self._table_rows[positions], axis=0) + self._offsets[positions]
+        blocked = np.bitwise_or.reduce(words.view(np.uint64).take(rows, axis=0)).view(np.uint8)
+        return np.unpackbits(blocked, axis=1, count=self._channel_count, bitorder="little").view(np.bool_).T
+
+    def compute_edge_costs(self, edge_index: int) -> Costs:
+        """Return one edge's part of the last `compute_costs`."""
+        entry = self.entries[edge_index]
+        weights = entry.weights * self._edge_weights[entry.position]
+        costs: Costs = weights.T.take(self._evaluated_codes[entry.position], axis=1)
+        return costs
 
     def compute_costs(self, lanes: Indices) -> Costs:
         codes = self._evaluated_codes = self._read_codes().take(lanes, axis=1)
         rows, edge_weights = codes.astype(np.intp), self._edge_weights
         rows += self._offsets
-        if self.ignored_index is not None:
+        if self.ignored_indices:
             edge_weights = edge_weights.copy()
-            edge_weights[self.entries[self.ignored_index].position] = 0
+            edge_weights[self._list_positions(self.ignored_indices)] = 0
         costs = multiply_matrices(edge_weights, self._tuple_weights.take(rows, axis=0).reshape(len(rows), -1))
         return costs.reshape(len(lanes), -1).T[: self._channel_count].copy()
 
@@ -198,8 +224,8 @@ class MemberEdges:
         codes, lane_count = self._evaluated_codes, self._table.codes.shape[1]
         codes = np.concatenate((codes, codes.take(moves.moved, axis=1)), axis=1)
         is_violated = self._find_violations(codes, values)
-        if self.ignored_index is not None:
-            is_violated[self.entries[self.ignored_index].position] = False
+        if self.ignored_indices:
+            is_violated[self._list_positions(self.ignored_indices)] = False
         indices = is_violated.ravel().nonzero()[0]
         edges, columns = np.divmod(indices, len(values))
         counts, options, table = counts.take(columns), self._options, self._tuple_weights.ravel()

@@ -8,17 +8,18 @@ import numpy as np
 
 from chanmesh.model.rules import BaseRule
 from chanmesh.search.hard_regions.local_search.arrays import Indices, draw_flags
-from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes
+from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes, Followers
 from chanmesh.search.hard_regions.local_search.code_table import CodeTable, Slot, encode_codes
 from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.local_search.joint_rules import JointRule
-from chanmesh.search.hard_regions.local_search.pairs import find_pair
+from chanmesh.search.hard_regions.local_search.pairs import Pair, list_pairs
 from chanmesh.search.hard_regions.local_search.selection import (
     IMPROVEMENT_WAVE_COUNT,
     count_imported_lanes,
     decode_integers,
     encode_integers,
 )
+from chanmesh.search.hard_regions.local_search.tied_members import TiedMembers
 from chanmesh.search.options import MAX_STEP_WORK
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
@@ -40,6 +41,7 @@ class Population:
         """It has the own members, and the other members next to them."""
         self._joint_rules: dict[int, JointRule] = {}
         """By the identity of the rule."""
+        self._tied = TiedMembers(scope.operator)
         self._readers: dict[CellId, list[tuple[CellLanes, list[int]]]] = {}
         """For each cell, the own members next to it with the indices of those edges."""
         self._inbox: dict[CellId, LaneValues] = {}
@@ -64,8 +66,11 @@ class Population:
     # Members
 
     def add_cell(self, cell: Cell, value: int) -> CellLanes:
-        member = CellLanes(self._scope, cell, value, self._table, self._get_joint_rule, self._random)
+        member = CellLanes(
+            self._scope, cell, value, self._table, self._get_joint_rule, self._tied.by_cell, self._random
+        )
         self.cells[cell] = member
+        self._tied.add_member(member)
         for neighbour, indices in member.edge_indices.items():
             self._readers.setdefault(neighbour, []).append((member, indices))
         self._invalidate_readers((self._scope.operator, cell.name))
@@ -85,6 +90,7 @@ class Population:
         for neighbour in member.edge_indices:
             self._readers[neighbour] = [each for each in self._readers[neighbour] if each[0] is not member]
         self._unsent.pop(member, None)
+        self._tied.remove_member(member)
         del self._change_waves[member]
         if member.joint_edges:
             edges = (edge for each in self.cells.values() for edge in each.joint_edges.values())
@@ -94,7 +100,7 @@ class Population:
     def update_cell(self, cell: Cell) -> bool:
         """Take the initial channel, rules and constraints of `cell`. Return whether its edges changed."""
         member = self.cells[cell]
-        member.lanes.rules, member.pair = member.build_rules(), find_pair(cell)
+        member.lanes.rules, member.pairs = member.build_rules(), list_pairs(cell)
         member.lanes.has_work = True
         member.outdated_edges.update(member.frozen_edges, member.joint_edges)
         if is_outdated := member.is_outdated():
@@ -179,12 +185,13 @@ class Population:
 
     def send_values(self) -> None:
         """Send each neighbour one datagram with the members that have changed since the last call."""
-        members, self._unsent = self._unsent, {}
+        moved, self._unsent = self._unsent, {}
+        members = moved | self._tied.take_changed_members()
         groups: list[tuple[tuple[str, ...], LaneValues]] = []
         for member in members:
             codes = self._table.codes[member.slot.row]
             items, is_withheld = member.shown.build_items(self._region, codes, self._wave)
-            groups += items
+            groups += self._tied.add_answers(member, items, member in moved)
             if is_withheld is not None:  # Such a lane may have a conflict that neither end sees.
                 member.lanes.costs += is_withheld
                 self._unsent[member] = None
@@ -246,21 +253,31 @@ class Population:
             rule.resample(sources)
         for member in self.cells.values():
             member.resample(sources)
+        self._tied.reset_answers()
 
     # Ticks
 
     def run_tick(self, min_violation_rate: float, is_restoring: bool) -> list[CellId]:
         """Move each member in the lanes in which it has a conflict. Return the frozen cells that block."""
         self._read_inbox()
+        self._tied.record_work()
         blocking_cells = []
+        covered: set[CellLanes] = set()
         for member in self.cells.values():
             member.refresh_edges()
             member.lanes.has_work |= is_restoring > self._is_restoring
             if member.idle_tick_count:
                 member.idle_tick_count -= 1
-            elif member.lanes.has_work and not (self._has_imported and self._has_late_neighbour(member)):
-                blocking_cells += self._move_cell(member, min_violation_rate, is_restoring)
+            elif member not in covered:
+                followers = self._find_followers(member) if member.pairs else {}
+                for pair, other in followers.values():
+                    if pair.is_covered:
+                        covered.add(other)
+                        member.lanes.has_work |= other.lanes.has_work
+                if member.lanes.has_work and not (self._has_imported and self._has_late_neighbour(member)):
+                    blocking_cells += self._move_cell(member, followers, min_violation_rate, is_restoring)
         self._is_restoring = is_restoring
+        self._tied.update_answers()
         return blocking_cells
 
     def _has_late_neighbour(self, member: CellLanes) -> bool:
@@ -272,18 +289,32 @@ class Population:
             if each in slots and each[0] != operator and not slots[each].is_foreign
         )
 
-    def _move_cell(self, member: CellLanes, min_violation_rate: float, is_restoring: bool) -> list[CellId]:
-        other = self.cells.get(member.pair.partner) if member.pair is not None else None
-        if other is not None:
-            other.refresh_edges()
-        if (choice := member.step(is_restoring, other)) is None:
+    def _find_followers(self, member: CellLanes) -> Followers:
+        followers: dict[Cell, tuple[Pair, CellLanes]] = {}
+        for pair in member.pairs:
+            if pair.partner in self.cells and (pair.parent is member.cell or pair.parent in followers):
+                followers[pair.partner] = pair, self.cells[pair.partner]
+                self.cells[pair.partner].refresh_edges()
+        return followers
+
+    def _move_cell(
+        self, member: CellLanes, followers: Followers, min_violation_rate: float, is_restoring: bool
+    ) -> list[CellId]:
+        choice = member.step(is_restoring, followers)
+        for pair, other in followers.values():
+            if pair.is_covered:
+                other.lanes.has_work = member.lanes.has_work
+        if choice is None:
             return []
-        if len(choice.moves.moved):
-            self._record_change(member)
-        if other is not None and choice.partner_moves is not None and len(choice.partner_moves.moved):
-            other.lanes.has_work = True
-            self._record_change(other)
-        return member.take_blocking_cells(choice, min_violation_rate) if member.frozen_edges else []
+        blocking_cells = []
+        movers = (member, *[other for _, other in followers.values()])
+        for each, moves in zip(movers, (choice.moves, *choice.partner_moves), strict=True):
+            if len(moves.moved):
+                each.lanes.has_work = True
+                self._record_change(each)
+            if each.frozen_edges:
+                blocking_cells += each.take_blocking_cells(choice._replace(moves=moves), min_violation_rate)
+        return blocking_cells
 
     def take_totals(self, is_exact: bool) -> tuple[bytes, bytes]:
         """Return the costs and the retuned cells of each lane.

@@ -10,7 +10,7 @@ finds a solution. The reach of a cluster stays at `Reach.SUPPORTED` until it mer
 
 from collections.abc import Mapping
 
-from chanmesh.search.hard_regions.local_search.pairs import find_pair
+from chanmesh.search.hard_regions.local_search.pairs import is_tie, list_pairs
 from chanmesh.search.hard_regions.regions.neighbours import NeighbourRegions
 from chanmesh.search.hard_regions.regions.region import Region
 from chanmesh.search.options import SPARSE_ARC_COUNT
@@ -79,8 +79,10 @@ class Admission:
 
     def _has_partner(self, cell: Cell, number: int) -> bool:
         """Return whether `cell` can only move together with a member of the region with `number`."""
-        pair = find_pair(cell)
-        return pair is not None and self._is_member(pair.partner, number)
+        return any(self._is_member(pair.partner, number) for pair in list_pairs(cell)) or any(
+            self._neighbours.find_region(arc) == number and is_tie(cell, arc.constraint, arc.index)
+            for arc in cell.arcs
+        )
 
     def _count_support(self, cell: Cell, number: int) -> int:
         """Return the relations of `cell` that have another member of the region with `number`."""
