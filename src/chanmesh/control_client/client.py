@@ -320,7 +320,11 @@ class ControlClient:
                 with contextlib.suppress(OSError):
                     successor = await self._dialler.connect_next_replica(self.replica_address)
                     if self._is_asked_to_move or silence.is_silent or connection.is_closed:
-                        self._silence_count += silence.is_silent
+                        if silence.is_silent:
+                            self._silence_count += 1
+                            logger.warning(
+                                "leaving a silent replica", extra={"replica": self.replica_address}
+                            )
                         self._send_frame(wire.Moving())
                         return successor
                     successor.close("the previous replica has answered")
