@@ -60,9 +60,9 @@ def _split_first_entries(first: SavedRevision, saved: JsonObject) -> list[set[st
 def _list_pending_saves(history: History, operator: str, saved: SavedRevision) -> list[set[str]]:
     """Return the entries of each save since the last whole one in force. A first state's count one by one."""
     revisions = [each for epoch in history.epochs if (each := epoch.in_force.get(operator))]
-    # An epoch that a registry has lost may have had a later save in force than the last epoch has.
-    last_index = revisions[-1].save_index if revisions else -1
-    indexes = {each.save_index for each in revisions if not each.variant and each.save_index <= last_index}
+    whole_indexes = [each.save_index for each in revisions if not each.variant]
+    # An epoch that a registry has lost may have had a later save in force than the last such epoch has.
+    indexes = {each for each in whole_indexes if each <= whole_indexes[-1]}
     later = (each for each in revisions if each.save_index > max(indexes, default=-1))
     first = next((each for each in later if -1 in each.held.values()), None)
     first_keys = _split_first_entries(first, saved.document) if first else []
