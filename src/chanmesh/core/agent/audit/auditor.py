@@ -7,6 +7,7 @@ from weakref import WeakKeyDictionary
 
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.audit.derived import DerivedValues
 from chanmesh.core.agent.audit.exclusions import ExclusionSealer
 from chanmesh.core.agent.audit.retraction import Retraction
 from chanmesh.core.agent.audit.trace import Trace
@@ -25,6 +26,8 @@ from chanmesh.wire.peer import (
 )
 
 REPORT_INTERVAL_S = 0.1
+REPORT_INTERVAL_PER_PROOF_S = 0.000_2
+"""A sync and its answer list every proof, for about 10 µs each. So they take 5% of the time at most."""
 MAX_SNAPSHOT_COUNT = 32
 
 
@@ -43,6 +46,10 @@ class Proof:
     snapshots: dict[bytes, tuple[UnsatCore, bytes | None]] = field(default_factory=dict)
     """By reported digest. The audit of a second empty nogood can add entries that the verdict lacks."""
     containment: WeakKeyDictionary[DeclarationIndex, bool] = field(default_factory=WeakKeyDictionary)
+
+    @property
+    def is_reported(self) -> bool:
+        return bool(self.notice or self.result)
 
     def report_result(self, result: AuditResult | None) -> None:
         self.result = result
@@ -69,10 +76,18 @@ class Auditor:
         self._retraction: Retraction | None = None
         self.sealer = ExclusionSealer(context)
         self.proofs: dict[int, Proof] = {}
+        self._reports = DerivedValues[ProofReport]()
+        self._proofs_beyond_base = DerivedValues[Proof]()
+        """The reported proofs that do not hold on the revision in force."""
         self._rows = Table(context.transaction, "proof/", int, tuple[AttemptId, UnsatCore, bytes | None])
         for number, row in self._rows.items():
             self.proofs[number] = Proof(*row, notice=ProofNotice(number, 0, ()))
+            self._invalidate_proof(number)
             attempts.dormant.pop(number, None)
+
+    def _invalidate_proof(self, number: int) -> None:
+        self._reports.invalidate(number)
+        self._proofs_beyond_base.invalidate(number)
 
     def apply_notices(self, notices: Iterable[ProofNotice]) -> None:
         """Take the leader's list of this agent's proofs, after leaving the attempts that are over."""
@@ -83,6 +98,8 @@ class Auditor:
             elif proof.notice or not (number in self._attempts.open or number in self._attempts.witnessed):
                 del self.proofs[number]
                 self._rows.remove(number)
+                self._reports.remove(number)
+                self._proofs_beyond_base.remove(number)
 
     def _apply_notice(self, proof: Proof, notice: ProofNotice) -> None:
         previous, proof.notice = proof.notice, notice
@@ -92,6 +109,7 @@ class Auditor:
                 proof.core, proof.empty_nogood_id = proof.snapshots[notice.digest]
             proof.snapshots.clear()
             proof.containment.clear()
+            self._invalidate_proof(notice.attempt)
             self._rows.put(notice.attempt, (proof.attempt, proof.core, proof.empty_nogood_id))
             self._context.transaction.require_sync()
         # A peer's request can start a round before the leader's notice of it arrives.
@@ -182,8 +200,9 @@ class Auditor:
             if trace.result != proof.result and not is_report_due:
                 wake_at = min(wake_at, self._report_at)
             elif trace.result != proof.result:
-                self._report_at = now + REPORT_INTERVAL_S
+                self._report_at = now + max(REPORT_INTERVAL_S, REPORT_INTERVAL_PER_PROOF_S * len(self.proofs))
                 proof.report_result(trace.result)
+                self._invalidate_proof(number)
         owned = [each.core for each in self._list_owned() if each.attempt.kind is not AttemptKind.WHAT_IF]
         # A member of a batch leaves it once it fails alone. Until then, no refutation needs its exclusions.
         return min(wake_at, self.sealer.step([] if self._attempts.batches.notice else owned, now))
@@ -194,31 +213,37 @@ class Auditor:
         committed, candidates = self._context.committed, self._context.committed.candidates.values()
         pending = (*(each.revision for each in candidates), *self._attempts.list_revisions())
         revisions = dict.fromkeys((self._base_revision, *pending, self._context.revisions.saved))
-        reported = self._list_reported()
-        indexes = {each: self._find_index(each) for each in revisions} if reported else {}
-        return tuple(
-            ProofReport(
-                proof.attempt.number,
-                tuple(each for each, index in indexes.items() if _is_in_index(proof, index)),
-                proof.empty_nogood_id is not None,
-                proof.result,
-                committed.restrictions.plan is not None,  # The rules of the core may be about a private cell.
-            )
-            for proof in reported
-        )
+        indexes = [(each, self._find_index(each)) for each in revisions] if self._reports else []
+        uses_band_plan = (
+            committed.restrictions.plan is not None
+        )  # A core's rules may be about a private cell.
 
-    def _list_reported(self) -> list[Proof]:
-        return [proof for proof in self.proofs.values() if proof.notice or proof.result]
+        def build_report(number: int) -> ProofReport | None:
+            proof = self.proofs[number]
+            if not proof.is_reported:
+                return None
+            containing = tuple(each for each, index in indexes if _is_in_index(proof, index))
+            return ProofReport(
+                number, containing, proof.empty_nogood_id is not None, proof.result, uses_band_plan
+            )
+
+        return self._reports.list_values((indexes, uses_band_plan), build_report)
 
     def _list_owned(self) -> list[Proof]:
         return self._list_proofs_against(self._context.revisions.saved)
 
     def _list_proofs_against(self, revision: Revision) -> list[Proof]:
-        if not (reported := self._list_reported()):
+        if not self._proofs_beyond_base:
             return []
         base = self._find_index(self._base_revision) if self._context.committed.header.state_epoch else None
         index = self._find_index(revision)
-        return [proof for proof in reported if not _is_in_index(proof, base) and _is_in_index(proof, index)]
+
+        def select_proof(number: int) -> Proof | None:
+            proof = self.proofs[number]
+            return proof if proof.is_reported and not _is_in_index(proof, base) else None
+
+        proofs = self._proofs_beyond_base.list_values(base, select_proof)
+        return [proof for proof in proofs if _is_in_index(proof, index)]
 
     def is_owned(self, proof: Proof) -> bool:
         return proof in self._list_owned()
@@ -236,7 +261,8 @@ class Auditor:
 
     @property
     def has_proof_against_state(self) -> bool:
-        return not all(self._is_contained(proof, self._base_revision) for proof in self.proofs.values())
+        base = self._find_index(self._base_revision) if self.proofs else None
+        return not all(_is_in_index(proof, base) for proof in self.proofs.values())
 
     def _find_index(self, revision: Revision) -> DeclarationIndex | None:
         committed = self._context.committed

@@ -17,6 +17,9 @@ class DerivedValues(Generic[T]):
         self._values: dict[int, T | None] = {}
         self._tuple: tuple[T, ...] | None = ()
 
+    def __len__(self) -> int:
+        return len(self._values)
+
     def invalidate(self, number: int) -> None:
         """The proof of attempt `number` is new or has changed."""
         self._outdated[number] = self._values[number] = None
