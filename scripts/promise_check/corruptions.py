@@ -7,7 +7,7 @@ import sys
 from scripts.promise_check.checks.checker import HistoryChecker
 from scripts.promise_check.checks.run import run_checks
 from scripts.promise_check.model.answers import get_state
-from scripts.promise_check.model.documents import satisfies_relation, split_reference
+from scripts.promise_check.model.documents import remove_peers, satisfies_relation, split_reference
 
 
 def find_answer(checker, predicate):
@@ -320,6 +320,20 @@ def retune_in_nightly_run(checker):
     return "P9 nightly run retunes"
 
 
+def move_cell_after_withdrawal(checker):
+    """A save withdraws all consent, and is acknowledged before a neighbour moves a cell."""
+    for operator, retunings in checker.history["checkpoints"][-1]["/retunings"].items():
+        for retuning in (each for each in retunings if "/" in "".join(each["causes"])):
+            write = checker.get_write(operator, retuning["epoch"], is_saved=True)
+            document = remove_peers(write["document"], set(checker.writes))
+            checker.history["writes"].append(
+                write | {"revision": 10**6, "document": document, "invoked_s": 0}
+            )
+            for each in checker.history["writes"]:
+                each["completed_s"] = 0
+    return "P11 withdrawn consent moves a cell"
+
+
 def violate_rule(checker):
     for write in itertools.chain(*checker.writes.values()):
         for rule in write["document"]["rules"].values():
@@ -416,6 +430,7 @@ CORRUPTIONS = (
     withhold_verdicts,
     retune_in_nightly_run,
     violate_rule,
+    move_cell_after_withdrawal,
 )
 
 

@@ -84,7 +84,7 @@ def list_verified_pairs(checker, start, peer, epochs):
 
 
 def iterate_protections(checker, start, other):
-    """Yield (name, terms, whether the cell of `start` is first) for what protects the use `other`."""
+    """Yield (name, terms, whether the cell of `start` is first, is_deferred) for what protects `other`."""
     operator, peer, epoch = start["operator"], other["operator"], start["epoch"]
     if not (peer_epoch := find_known_epoch(checker, peer, epoch)):
         return
@@ -102,8 +102,8 @@ def iterate_protections(checker, start, other):
     documents = (checker.get_document(operator, epochs[0]), checker.get_document(peer, epochs[1]))
     verified = list_verified_pairs(checker, start, peer, epochs)
     for name, terms, cell, is_own in iterate_bound_pairs(*documents, start["cell"]):
-        if cell == other["cell"] and (name, terms, cell, is_own) in verified:
-            yield name, terms, is_own
+        if cell == other["cell"]:
+            yield name, terms, is_own, (name, terms, cell, is_own) not in verified
 
 
 def check_conflicts(checker, start, uses_by_operator):
@@ -114,12 +114,18 @@ def check_conflicts(checker, start, uses_by_operator):
             overlaps = other["told_s"] < start.get("end_s", inf) and start["told_s"] < other.get("end_s", inf)
             if not overlaps or other["epoch"] > start["epoch"] or not is_use_stated(checker, other):
                 continue
-            for name, terms, is_own in iterate_protections(checker, start, other):
+            for name, terms, is_own, is_deferred in iterate_protections(checker, start, other):
                 checker.counts["checked_channel_pairs"] += 1
                 if not satisfies_relation(
                     terms, (start["channel"], other["channel"])[:: 1 if is_own else -1]
                 ):
-                    checker.report("P13 start into a conflict", f"{name} {terms}: {start} beside {other}")
+                    message = f"{name} {terms}: {start} beside {other}"
+                    if is_deferred:
+                        checker.known_violations["P13 start into a conflict on a deferred link"].append(
+                            message
+                        )
+                    else:
+                        checker.report("P13 start into a conflict", message)
 
 
 def list_possible_documents(checker, start):

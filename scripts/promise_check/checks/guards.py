@@ -64,3 +64,27 @@ def check_guards(checker, operator):
                 if names := set.intersection(*unbound):
                     checker.report("V11 unconfirmed write unbinds", f"{names} of {peer} by {context}")
         withdrawn = (withdrawn - list_grants(new)) | dropped
+
+
+def is_withdrawn(checker, operator, retuning, cause):
+    """Return whether `cause` binds in the epoch of `retuning`, and under no document that was saved then."""
+    epoch, (peer, name) = retuning["epoch"], cause.partition("/")[::2]
+    declarer = checker.get_document(peer, epoch)
+    if name not in list_bound_terms(declarer, checker.get_document(operator, epoch)):
+        return False
+    checker.counts["retunings_by_consent"] += 1
+    saved = [each["document"] for each in checker.list_possible(checker.writes[operator], epoch)]
+    return bool(saved) and all(
+        retuning["cell"] in each["cells"] and name not in list_bound_terms(declarer, each, False)
+        for each in saved
+    )
+
+
+def check_withdrawals(checker):
+    """From the reply to a withdrawal on, that consent moves no cell."""
+    checkpoints = checker.history["checkpoints"]
+    for operator, retunings in checkpoints[-1]["/retunings"].items() if checkpoints else ():
+        for retuning in retunings:
+            causes = retuning["causes"] if retuning["cause"] == "constraint" else ()
+            if causes and all(is_withdrawn(checker, operator, retuning, each) for each in causes):
+                checker.report("P11 withdrawn consent moves a cell", f"{operator}: {retuning}")

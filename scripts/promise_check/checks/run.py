@@ -7,6 +7,7 @@ from scripts.promise_check.checks.checker import HistoryChecker
 from scripts.promise_check.checks.checkpoints import check_checkpoints, check_outages
 from scripts.promise_check.checks.earlier_terms import derive_earlier_terms
 from scripts.promise_check.checks.epochs import check_epochs
+from scripts.promise_check.checks.guards import check_withdrawals
 from scripts.promise_check.checks.protections import check_protections
 from scripts.promise_check.checks.reads import check_gaps, check_reads
 from scripts.promise_check.checks.recovery import check_backups
@@ -34,6 +35,7 @@ def run_checks(checker):
     check_checkpoints(checker)
     check_outages(checker)
     check_air(checker)
+    check_withdrawals(checker)
     return checker
 
 
