@@ -5,10 +5,15 @@ import dataclasses
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from chanmesh.core.agent.attempt import stream
 from chanmesh.core.agent.storage import disclosure
-from chanmesh.wire.control import Closure, Outcome
-from chanmesh.wire.peer import AttemptId
-from tests.support.cooperative import create_pair, create_star
+from chanmesh.core.leader import detachment
+from chanmesh.search.engine import SearchEngine
+from chanmesh.wire.control import Closure, Outcome, Update
+from chanmesh.wire.peer import AttemptId, Frame
+from chanmesh.wire.search.abt import PriorityUpdate
+from tests.support.cold_solves import NAMES, create_ring
+from tests.support.cooperative import create_pair, create_star, wrap_method
 
 
 def test_logs_of_offline_members_are_bounded_together():
@@ -60,3 +65,37 @@ def test_disclosure_counts_are_kept_only_for_the_latest_removed_cells(monkeypatc
     cooperative.patch_document("b", {"cells": {"site50": {"channels": [5]}}})
     assert cooperative.wait_for_commit("b", 1)
     assert driver.agent.get_disclosure() == {"x": {"a": 2}, "site50": {"a": 1}, "site59": {"a": 1}}
+
+
+def test_member_is_told_only_of_the_detached_members_that_concern_it(monkeypatch):
+    monkeypatch.setattr(detachment, "MAX_BROADCAST_COUNT", 2)
+    cooperative = create_ring(monkeypatch)
+    for name in NAMES[::5]:
+        cooperative.hold_messages(name, None, Frame)
+    epoch = cooperative.get_leader_status().epoch
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    assert cooperative.run_until(lambda: cooperative.cluster.leader.leader.epoch > epoch, 60)
+    assert cooperative.sum_counters()["detached_count"] >= len(NAMES[::5])
+    assert 2 < max(len(update.detached) for update in cooperative.list_messages(Update)) <= 5
+
+
+def test_search_gives_up_on_a_silent_peer_whose_queue_overflows(monkeypatch):
+    """The search is consistent, so it would otherwise not need the peer."""
+    monkeypatch.setattr(stream, "MAX_QUEUED_COUNT", 50)
+    cooperative = create_ring(monkeypatch, duration_s=100)
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(20)
+    cooperative.hold_messages("m01", "m00", Frame)
+
+    def send_item(step, engine, now):
+        output = step(engine, now)
+        if engine._operator == "m00":
+            output.items.append(("m01", now, PriorityUpdate()))
+            output.wake_at = now + 0.1
+        return output
+
+    wrap_method(SearchEngine, "step", send_item)(monkeypatch)
+    (state,) = cooperative.agents["m00"].agent.attempts.open.values()
+    state.wake_at = state._run.wake_at = 0
+    cooperative.agents["m00"].request_step()
+    assert cooperative.run_until(lambda: "m01" in state._overlay.fixed, 30)

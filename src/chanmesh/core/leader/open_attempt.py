@@ -41,6 +41,8 @@ class OpenAttempt:
     """The members without which a large attempt goes on."""
     busy_until: dict[str, float] = field(default_factory=dict)
     """Until when each member that has reported a backlog is not detached for its silence."""
+    waiting_for: dict[str, tuple[str, ...]] = field(default_factory=dict)
+    """The peers that each agent has last asked to detach."""
     detach_requests: list[str] = field(default_factory=list)
     lost_race_count: int = 0
     reservation_s: float = 0.0

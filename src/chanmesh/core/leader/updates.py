@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER
 from chanmesh.core.leader.batch.table import BatchTable
+from chanmesh.core.leader.detachment import list_detached_for
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.wire.control import Update
@@ -16,7 +17,6 @@ def iterate_updates(
     registry, sessions, attempts, proofs, changes, options, _ = tables
     header, version = registry.header, (registry.header.term, sessions.take_number())
     global_attempt = attempts.global_attempt
-    detached = tuple(global_attempt.detached) if global_attempt else ()
     for operator in sessions.take_recipients(options.max_step_update_count):
         if (session := sessions.sessions.get(operator)) is None:
             continue
@@ -53,7 +53,7 @@ def iterate_updates(
             proofs.list_notices(operator) if proofs.proofs else (),
             nightly.number if nightly is not None and operator not in nightly.answered else 0,
             record.stamp,
-            detached,
+            list_detached_for(operator, global_attempt, registry) if global_attempt else (),
             vote.vote_id if vote is not None and vote.number == KEPT_VOTE_NUMBER else b"",
             recovery_state=registry.get_recovery_state(operator),
             is_diverged=not registry.has_decided(previous),

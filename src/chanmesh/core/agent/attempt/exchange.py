@@ -163,7 +163,7 @@ class Exchange:
                 else:
                     deadline = min(deadline, due_at)
             deadline = min(deadline, expires_at := self._get_peer_deadline(peer, session, started_at))
-            if now >= expires_at:
+            if now >= expires_at or (session.retransmit_count and session.is_overflowing):
                 silent.append(peer)
         return silent, deadline
 

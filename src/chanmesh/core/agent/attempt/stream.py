@@ -15,6 +15,8 @@ from chanmesh.wire.peer import MAX_WINDOW_FRAMES, Frame
 
 ACK_WINDOW_FRACTION = 0.75
 """Frames are acknowledged at once when they fill this fraction of `granted_window`."""
+MAX_QUEUED_COUNT = 50_000
+"""Nogoods do not replace each other. A peer for which this many entries wait counts as timed out."""
 PACE_BURST_FRAMES = 2
 """Frames that a paced link may send at once after a pause, beyond the first."""
 
@@ -54,6 +56,12 @@ class ReliableStream(Struct, eq=False, gc=False):
     @property
     def owes_ack(self) -> bool:
         return self._reported < self.received
+
+    @property
+    def is_overflowing(self) -> bool:
+        """Whether the peer lacks more than `MAX_QUEUED_COUNT` entries. A retransmission merges them all."""
+        merged_count = len(self.unacknowledged[0][1]) if self.unacknowledged else 0
+        return len(self.queued) + merged_count > MAX_QUEUED_COUNT
 
     def enqueue(self, key: Hashable, entry: object) -> None:
         self.queued.pop(key, None)

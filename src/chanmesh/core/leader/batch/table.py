@@ -6,6 +6,7 @@ from math import inf
 from chanmesh.core.leader.batch.arrivals import ArrivalTable
 from chanmesh.core.leader.batch.attempt import BatchAttempt
 from chanmesh.core.leader.batch.phases import Batch
+from chanmesh.core.leader.detachment import list_detached_for
 from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome, Sync
@@ -151,7 +152,7 @@ class BatchTable:
         dropped = {}
         for batch in self._batches.values():
             if (search := batch.search) is not None and search.detached and operator in search.listeners:
-                dropped[search.id.number] = tuple(search.detached)
+                dropped[search.id.number] = list_detached_for(operator, search, self._registry)
             if (checkpoint := batch.checkpoint) is not None and operator in checkpoint.dropped:
                 dropped[checkpoint.id.number] = tuple(sorted(checkpoint.dropped[operator]))
         return dropped
