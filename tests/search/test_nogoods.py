@@ -3,6 +3,7 @@ from random import Random
 
 import pytest
 
+from chanmesh.search.abt import exchange
 from chanmesh.search.abt.nogood_rows import decode_nogood_row
 from chanmesh.search.abt.store import Literal
 from chanmesh.search.abt.subscriptions import Subscriber
@@ -30,7 +31,9 @@ def test_nogoods_are_implied_and_give_the_central_verdict(build_instance, option
     assert min(totals["solved"], totals["unsatisfiable"]) >= 5
 
 
-def test_eviction_bounds_the_stored_nogoods_and_keeps_completeness():
+@pytest.mark.parametrize("portion_size", [1, exchange.MAX_EVICTION_ITEM_COUNT])
+def test_eviction_bounds_the_stored_nogoods_and_keeps_completeness(monkeypatch, portion_size):
+    monkeypatch.setattr(exchange, "MAX_EVICTION_ITEM_COUNT", portion_size)
     options = SearchOptions(
         max_unpinned_nogoods=4, scheduler=SearchOptions.textbook().scheduler, has_counting=False
     )

@@ -4,6 +4,8 @@ It is created when an agent first meets a nogood or a subscription, which most a
 """
 
 from collections.abc import Hashable, Iterable, Mapping
+from itertools import islice
+from math import inf
 from typing import cast
 
 from chanmesh import limits
@@ -20,6 +22,9 @@ from chanmesh.wire.fields import TOKEN_BYTES, Nogood, SealedTerm
 from chanmesh.wire.search.abt import Backtrack, Eviction, LiteralValues, Subscribe
 
 NOGOOD_PEER_PREFIX = "contact/"
+MAX_EVICTION_ITEM_COUNT = 64
+EVICTION_ITEM_INTERVAL_S = 0.02
+"""A hub tells its peers of an eviction in such portions, or their frames would hold up its own input."""
 
 
 def has_exchange_rows(context: AttemptContext) -> bool:
@@ -51,6 +56,9 @@ class NogoodExchange:
         """Whether cells or links have changed since the tokens about this agent were opened."""
         self._pinned_count = 0
         """The nogoods that the last eviction had to keep."""
+        self._uninformed_peers: dict[Peer, None] = {}
+        """The nogood peers that have yet to be told of an eviction, longest waiting first."""
+        self._inform_at = -inf
         self._sent: dict[Peer, set[Hashable]] = {}
         self._forwarded: dict[Peer, set[Hashable]] = {}
         self._has_forgotten = False
@@ -160,11 +168,13 @@ class NogoodExchange:
     def send_nogood(self, target: Peer, nogood: Nogood, owners: Iterable[Peer]) -> None:
         self._outbox.send_item(target, nogood.id, self._build_backtrack(nogood, owners))
 
-    def finish_step(self) -> None:
+    def finish_step(self, now: float) -> None:
         self._rows.write_row()
         self.refresh_store()
         self.forward_nogoods()
         self._evict_nogoods()
+        if self._uninformed_peers:
+            self._send_evictions(now)
         self._send_subscriptions()
 
     def forward_nogoods(self) -> None:
@@ -203,11 +213,20 @@ class NogoodExchange:
         self._pinned_count = max(0, len(store.nogoods) - quota // 2)
         self._scope.counters["evicted_nogood_count"] += len(evicted_ids)
         self._remove_rows(evicted_ids)
-        for peer in self._nogood_peers if evicted_ids else ():
-            self._send_eviction(peer)
+        if evicted_ids:
+            self._uninformed_peers.update(self._nogood_peers)
         for owner, literals in store.literals.items():
             if 2 * len(literals) < self._subscriber.get_count(owner):
                 self.resubscribe(owner)
+
+    def _send_evictions(self, now: float) -> None:
+        if now >= self._inform_at:
+            for peer in list(islice(self._uninformed_peers, MAX_EVICTION_ITEM_COUNT)):
+                del self._uninformed_peers[peer]
+                self._send_eviction(peer)
+            self._inform_at = now + EVICTION_ITEM_INTERVAL_S if self._uninformed_peers else -inf
+        if self._uninformed_peers:
+            self._outbox.request_step(self._inform_at)
 
     def _send_subscriptions(self) -> None:
         for owner, subscribe in self._subscriber.take_items():
