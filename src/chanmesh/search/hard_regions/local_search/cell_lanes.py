@@ -93,6 +93,7 @@ class CellLanes:
         """By frozen edge: over all steps, the fraction of the lanes with no free channel that violated it."""
         self.pairs = list_pairs(cell)
         if partners := {index: self.edges[index].neighbours[0] for index in list_ties(cell, self.edges)}:
+            self._member_edges.tie_indices = partners
             self.lanes.ties = Ties(
                 partners, self._member_edges, self.shown, own_ties, self._find_blocked_channels, options
             )

@@ -90,8 +90,7 @@ class Lanes:
         self.has_work = bool(np.count_nonzero(is_conflicted))
         movers = [self, *[partner.lanes for partner in partners]]
         is_broken = _find_broken_lanes(movers) if self.has_work else None
-        probability = options.move_probability if is_broken is None else options.tie_move_probability
-        is_drawn = draw_flags(len(is_conflicted), probability, self._random)
+        is_drawn = draw_flags(len(is_conflicted), options.move_probability, self._random)
         if is_broken is not None:
             is_drawn |= is_broken
         is_due = is_conflicted > self.waits
@@ -109,7 +108,8 @@ class Lanes:
             costs += partner_costs
             channel_costs = channel_costs + partner.lanes.rules.channel_costs.take(answers)
         is_blocked = np.minimum.reduce(costs) > 0
-        noisy_costs = self._draw_noise(costs, is_blocked)
+        temperature = options.relative_temperature if is_broken is None else options.tie_temperature
+        noisy_costs = self._draw_noise(costs, is_blocked, temperature)
         noisy_costs += costs
         noisy_costs += channel_costs
         held = previous * len(lanes) + positions
@@ -181,12 +181,12 @@ class Lanes:
             is_second, second_costs, first_costs
         )
 
-    def _draw_noise(self, costs: Costs, is_blocked: Flags) -> Costs:
+    def _draw_noise(self, costs: Costs, is_blocked: Flags, relative_temperature: float) -> Costs:
         """A lane with a free channel gets little noise, or it would spread conflicts over light edges."""
         options = self._options
         scales: Costs = np.add.reduce(costs)
         scales *= is_blocked
-        scales *= options.relative_temperature / len(costs)
+        scales *= relative_temperature / len(costs)
         scales += options.temperature
         return draw_gumbel(costs.size, self._random).reshape(costs.shape) * scales
 

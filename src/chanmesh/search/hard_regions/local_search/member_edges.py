@@ -59,6 +59,7 @@ class MemberEdges:
         """By edge index."""
         self.ignored_indices: list[int] = []
         """The indices of the edges that the costs omit, because their other cell follows each move."""
+        self.tie_indices: Collection[int] = ()
         self._cell = cell
         self._edges = edges
         self._table = table
@@ -230,6 +231,10 @@ class MemberEdges:
         edges, columns = np.divmod(indices, len(values))
         counts, options, table = counts.take(columns), self._options, self._tuple_weights.ravel()
         edge_counts = np.bincount(edges, counts, len(codes))
+        if self.tie_indices:  # Every move breaks a tie, so its weight would soon freeze its cells.
+            ties = [index for index in self.tie_indices if index in self.entries]
+            edge_counts = edge_counts.astype(np.float32)
+            edge_counts[self._list_positions(ties)] *= options.tie_weight_factor
         self._edge_weights = grow_edge_weights(self._edge_weights, edge_counts, lane_count, options)
         tuples = self._offsets.take(edges)
         tuples += codes.take(indices)
