@@ -60,7 +60,7 @@ P13 grants these through the limits in [the clearance page](../../docs/clearance
 | The constraint of a removed cell, if either operator has lost a store or been revoked since the removal. | A lost store forgets removed cells. |
 | Any start after an undetectable rollback of either operator's store. In a history, that is any silent rollback in a run that also loses the registry. | E2 |
 | A cell stays off if it declares an unbound constraint or is named by a rule or acceptance that is only saved, and was not confirmed on the air since its last loss or confirmed removal. The `current` of a renamed cell is no confirmation. | The second sentence of P13 |
-| A cell misses its target if that is withdrawn, or its operator or a neighbour is frozen. So do the late cells that a rule or a constraint ties to them or to an unconfirmed cell among them. | P12, and a frozen member reports nothing. |
+| A cell misses its target if that is withdrawn, if it is shared on a deferred link, or if its operator or a neighbour is frozen. So do the late cells that a rule or a constraint ties to them or to an unconfirmed cell among them. | P12, and a frozen member reports nothing. |
 | A cell that goes off is checked for a cycle only in runs without failures and restarts. | A failed run leaves claims that no radio has used. |
 
 ## What is not checked exactly

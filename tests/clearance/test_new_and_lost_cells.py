@@ -117,3 +117,25 @@ def test_new_cell_with_a_withdrawn_target_releases_an_earlier_one_by_going_off()
     cooperative.set_client("a", "per_cell")
     cooperative.run_for(10)
     assert cooperative.get_air() == {"a": None, "b": 1}
+
+
+@pytest.mark.parametrize("mover", ["deferrer", "deferred"])
+def test_cell_on_a_deferred_link_is_not_retuned_until_that_link_is_in_force(mover):
+    cooperative = RadioCooperative(create_cell_document("a", [1]), create_cell_document("b", [2]))
+    cooperative.stop_agent("b")
+    cooperative.patch_document("a", {"constraints": {"k": create_separation("x", "b/x")}})
+    cooperative.run_for(10)
+    operator, peer = "ab" if mover == "deferrer" else "ba"
+    if mover == "deferred":
+        cooperative.stop_agent("a")
+        cooperative.start_agent("b")
+    cell = {"channels": [3 - cooperative.get_air()[operator], 9], "shared_with": [peer]}
+    cooperative.patch_document(operator, {"cells": {"x": cell}})
+    cooperative.run_for(10)
+    assert cooperative.get_air() == {"a": 1, "b": 2}
+    assert Blocker(peer, "", "", "no_link") in cooperative.get_cell(operator).waiting_for
+    cooperative.patch_document(operator, {"cells": {"x": {"channels": [9]}}})
+    cooperative.start_agent(peer)
+    cooperative.run_for(30)
+    assert cooperative.get_air()[operator] == 9
+    assert cooperative.list_air_violations() == []

@@ -228,6 +228,7 @@ def test_cell_retunes_only_in_its_window_and_its_neighbour_waits(operators, radi
 
 def test_cell_that_waits_for_a_neighbour_delays_no_other_cell_of_its_operator(operators, radios, start_watch):
     pair = Pair(operators, radios, start_watch, b_channels=(1, 2))
+    pair.alder.run_command("add cell A --channels 1,3 --replace --wait")
     radios.set_fault(pair.a, "broken")
     pair.birch.run_command("set B --locked 1 --wait")
     wait_for_state(pair.alder, "A", "failed")
@@ -236,7 +237,7 @@ def test_cell_that_waits_for_a_neighbour_delays_no_other_cell_of_its_operator(op
     event = radios.wait_for_event(pair.birch, changes={"C": [7, 8]})
     assert (event["assignment"], event["transmit"]) == ({"C": 8}, {"B": 2, "C": 8})
     radios.set_fault(pair.a, "broken", is_present=False)
-    radios.wait_for_channels({pair.a: 2, pair.b: 1})
+    radios.wait_for_channels({pair.a: 3, pair.b: 1})
     radios.check_separation(pair.a, pair.b)
 
 

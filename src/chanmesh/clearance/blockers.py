@@ -26,7 +26,7 @@ class BlockerTable:
 
     def waits_for_report(self, peer: str) -> bool:
         blockers = self._by_peer.get(peer, {}).values()
-        return any(each.cause != "consent" for of_cell in blockers for each in of_cell)
+        return any(each.cause in ("channel", "no_report") for of_cell in blockers for each in of_cell)
 
     def update_peer(self, peer: str, link: LinkView | None) -> bool:
         """Return whether the blockers that belong to `peer` have changed."""
@@ -48,6 +48,9 @@ class BlockerTable:
         for name, constraint in self._view.iterate_unbound(peer, link):
             if (cell := constraint.cells[0]) in rows and rows[cell].is_new:
                 yield cell, Blocker(peer, split_reference(constraint.cells[1])[1], name, "consent")
+        for cell in self._view.list_unlinked_cells(peer):
+            if cell in rows and rows[cell].confirmed != targets.get(cell):
+                yield cell, Blocker(peer, "", "", "no_link")
         if link is None:
             return
         if not link.is_verified:

@@ -93,7 +93,11 @@ class OwnCells:
             self.rows.remove(cell)
         else:
             self.rows.put(cell, row)
-        if old_row is None or cell not in self.rows or old_row.is_new != row.is_new:
+        if (
+            old_row is None
+            or cell not in self.rows
+            or (old_row.is_new, old_row.confirmed) != (row.is_new, row.confirmed)
+        ):
             self.retargeted_cells[cell] = None
         self.change_count += 1
         self._transaction.require_sync()

@@ -14,7 +14,7 @@ CellState = Literal[
     "on_air", "retune_due", "failed", "waiting", "scheduled", "needs_consent", "off", "unknown"
 ]
 BlockerCause = Literal[
-    "channel", "no_report", "consent", "no_room", "saved_entry", "removal", "own_cell", "band_plan"
+    "channel", "no_report", "no_link", "consent", "no_room", "saved_entry", "removal", "own_cell", "band_plan"
 ]
 RunOutcome = Literal["done", "failed", "delivered"]
 """`delivered` means that a person was told, and confirms later. The agent repeats only a `failed` run."""
@@ -30,6 +30,7 @@ class Blocker(Struct, frozen=True, order=True):
     cause: BlockerCause = "channel"
     """channel: `cell` may still be on a conflicting channel.
     no_report: `operator` has not said which channels `cell` may be on.
+    no_link: the waiting cell is shared with `operator`, and one of the two has deferred their link.
     consent: `constraint` is unbound, and the waiting cell has never been on the air.
     no_room: as `consent`, but `operator` has consented, and a refutation holds `constraint` or that consent.
     saved_entry: `constraint` is a saved entry that is not in force, and names the waiting cell, which has

@@ -23,6 +23,7 @@ STATE_HEADER = ("on air", "state", "may transmit", "waiting for")
 _BLOCKER_FORMATS = {
     "channel": "{0.operator}/{0.cell}",
     "no_report": "a report from {0.operator}",
+    "no_link": "the link with {0.operator} to come into force",
     "consent": "consent of {0.operator} to {0.constraint}",
     "no_room": "room for {0.constraint}, to which {0.operator} has consented",
     "removal": "its removal to come into force",

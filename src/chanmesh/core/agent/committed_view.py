@@ -1,6 +1,6 @@
 """All that `chanmesh.clearance` sees of an agent. Nothing here changes an epoch, a vote or a result."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
 from typing import NamedTuple
 
@@ -70,6 +70,9 @@ class CommittedView:
         self._session = session
         self._taken = (self._committed.header.values, self._committed.index)
         self._compared: tuple[DeclarationIndex, DeclarationIndex] | None = None
+        self._deferral_lists: tuple[tuple[str, ...], tuple[str, ...]] = ((), ())
+        self._unlinked: set[str] = set()
+        """The peers that the revision in force defers, and those that defer this member."""
         self._compared_revision, self._compared_index = context.revisions.saved, self._committed.index
 
     @property
@@ -151,7 +154,24 @@ class CommittedView:
         return in_force, committed.get_index(self._context.revisions.saved)
 
     def take_redeclared_peers(self) -> list[str]:
-        """Return the peers whose declarations have changed since the last call."""
+        """Return the peers whose declarations or deferrals have changed since the last call."""
+        return [*self._take_changed_declarations(), *self._take_changed_deferrals()]
+
+    def _take_changed_deferrals(self) -> list[str]:
+        lists = (self._committed.header.in_force.deferred, self._committed.listing.deferrers)
+        if lists[0] is self._deferral_lists[0] and lists[1] is self._deferral_lists[1]:
+            return []
+        previous, self._deferral_lists, self._unlinked = self._unlinked, lists, {*lists[0], *lists[1]}
+        return sorted(previous ^ self._unlinked)
+
+    def list_unlinked_cells(self, peer: str) -> Collection[str]:
+        """Return the cells that both documents share with `peer`, if either end has deferred the link."""
+        if peer not in self._unlinked:
+            return ()
+        in_force, saved = (index.get_declaration(peer).cells for index in self._get_indexes())
+        return sorted(set(in_force).intersection(saved))
+
+    def _take_changed_declarations(self) -> list[str]:
         previous, saved = self._compared, self._context.revisions.saved
         if previous and self._compared_index is self._committed.index and saved == self._compared_revision:
             return []

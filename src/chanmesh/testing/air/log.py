@@ -18,6 +18,8 @@ class AirEpoch(NamedTuple):
     documents: dict[str, JsonObject]
     """Those in force."""
     targets: dict[Cell, int]
+    deferred: frozenset[tuple[str, str]] = frozenset()
+    """(operator, peer) for each link that the revision in force of `operator` defers."""
 
 
 class Order(Struct, frozen=True, tag="order", gc=False):

@@ -181,6 +181,14 @@ def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> lis
         or any(is_shared(epoch.documents[operator], name, each) for each in log.frozen_operators)
     ]
     excused += [cell for cell in unsettled if epoch.targets.get(cell) in log.withdrawn_channels]
+    excused += [
+        (operator, name)
+        for link in epoch.deferred
+        for operator, peer in (link, link[::-1])
+        for _, saved in log.saves.get(operator, [])[-1:]
+        for name in saved["cells"]
+        if (operator, name) in unsettled and is_shared(saved, name, peer)
+    ]
     for cell in excused:
         related = {other for each in constraints if cell in each.cells for other in each.cells}
         related.update(

@@ -40,7 +40,9 @@ def _list_epochs(history: HistoryIndex) -> Iterator[air.AirEpoch]:
         channels |= seen.get(number, {})
         documents = {name: found for name in history.logs if (found := _find_document(history, name, number))}
         targets = {(name, cell): each[cell] for name, each in channels.items() for cell in each}
-        yield air.AirEpoch(number, times[number], documents, targets)
+        decided = ((name, history.decisions.find_in_force(name, number)) for name in history.logs)
+        deferred = frozenset((name, peer) for name, each in decided if each for peer in each.deferred)
+        yield air.AirEpoch(number, times[number], documents, targets, deferred)
 
 
 def check_radios(history: HistoryIndex) -> Iterator[Violation]:

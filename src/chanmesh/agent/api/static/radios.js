@@ -11,6 +11,7 @@ const STATE_CLASSES = { on_air: "success", failed: "failure", unknown: "failure"
 const BLOCKER_TEXTS = {
   channel: ({ operator, cell }) => `${operator}/${cell}`,
   no_report: ({ operator }) => `a report from ${operator}`,
+  no_link: ({ operator }) => `the link with ${operator} to come into force`,
   consent: ({ operator, constraint }) => `consent of ${operator} to ${constraint}`,
   no_room: ({ operator, constraint }) => `room for ${constraint}, to which ${operator} has consented`,
   removal: () => "its removal to come into force",

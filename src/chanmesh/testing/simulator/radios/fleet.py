@@ -109,6 +109,9 @@ class Fleet:
         drivers, log.has_save_times = self._cluster.agents.items(), True
         for name, driver in drivers:  # After a loss, the present document may be an earlier one.
             saves = [(each.time, each.revision.document) for each in history.saves.get(name, ())]
+            # A crash takes back the saves that were not synced.
+            starts = [(each.time, each.document) for each in history.restarts if each.operator == name]
+            saves = sorted([*starts, *saves], key=lambda each: each[0])
             log.saves[name] = [*saves, (self._cluster.scheduler.now, convert_document(driver.agent.document))]
         log.frozen_operators = {
             name
@@ -125,4 +128,5 @@ class Fleet:
             if (state := next(self._history.iterate_states(operator, epoch), None)) is not None:
                 targets |= {(operator, name): channel for name, channel in state.channels.items()}
         documents = {operator: revision.document for operator, revision in epoch.in_force.items()}
-        return AirEpoch(epoch.number, epoch.time, documents, targets)
+        deferred = frozenset((name, peer) for name, each in epoch.in_force.items() for peer in each.deferred)
+        return AirEpoch(epoch.number, epoch.time, documents, targets, deferred)
