@@ -99,6 +99,7 @@ def list_cases() -> list[Case]:
         *list_family(private, "private", spans=(12,)),
         *list_family(private, "private", "change", spans=(20,)),
         *list_family(Row("excess", 600, 60), "excess", "change"),
+        *list_family(Row("excess", 600, 60), "excess"),
         Case(planted, "loose"),
         *(Case(planted, kind) for kind in CONTRADICTION_KINDS),
         *(Case(public, each.name, is_alone=True) for each in easy),

@@ -230,10 +230,9 @@ class MemberEdges:
         indices = is_violated.ravel().nonzero()[0]
         edges, columns = np.divmod(indices, len(values))
         counts, options, table = counts.take(columns), self._options, self._tuple_weights.ravel()
-        edge_counts = np.bincount(edges, counts, len(codes))
+        edge_counts = np.bincount(edges, counts, len(codes)).astype(np.float32)
         if self.tie_indices:  # Every move breaks a tie, so its weight would soon freeze its cells.
             ties = [index for index in self.tie_indices if index in self.entries]
-            edge_counts = edge_counts.astype(np.float32)
             edge_counts[self._list_positions(ties)] *= options.tie_weight_factor
         self._edge_weights = grow_edge_weights(self._edge_weights, edge_counts, lane_count, options)
         tuples = self._offsets.take(edges)
