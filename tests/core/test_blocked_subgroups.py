@@ -6,7 +6,7 @@ from itertools import combinations
 import pytest
 
 from chanmesh.core.leader.joint import find_cycles, iterate_rotations
-from chanmesh.core.leader.subgroups import SubgroupScheduler, iterate_subgroups
+from chanmesh.core.leader.subgroups import SubgroupScheduler, iterate_consecutive, iterate_subgroups
 from tests.support.cooperative import Cooperative, create_document, create_separation
 
 HUB_CHANNEL = 100
@@ -75,11 +75,6 @@ def test_rotation_waits_for_no_turn_beside_many_blocked_neighbours(ring, adjacen
     assert rotate_beside_blocked_neighbours(ring, ring[:adjacent_count], channels)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the leader cannot tell the members of the rotation from those neighbours",
-)
 @pytest.mark.slow
 def test_rotation_commits_beside_blocked_searches_that_reach_two_of_its_members():
     assert rotate_beside_blocked_neighbours("xyz", "xy", [70, HUB_CHANNEL])
@@ -110,6 +105,12 @@ def test_each_connected_subgroup_is_listed_once(seed):
     subsets = (group for size in range(3, len(names)) for group in combinations(names, size))
     expected = [group for group in subsets if find_cycles(build_edges(group)) == [group]]
     assert sorted(iterate_subgroups(names, build_edges(names))) == sorted(expected)
+
+
+def test_consecutive_changes_are_listed_if_they_are_connected_and_the_latest_first():
+    edges = {"d": "c", "a": "be", "c": "de", "b": "a", "e": "ac"}
+    groups = ["".join(group) for group in iterate_consecutive(tuple("dcbae"), edges)]
+    assert groups == ["abe", "abce"]
 
 
 @pytest.mark.parametrize("interval_s", [1, 10])

@@ -13,8 +13,11 @@ The joint attempts reach everybody, so the component becomes a clique, and all i
 A cycle in that graph gets a joint attempt at once, with and without the trees that hang on it. In the simulator, a rotation of three took 2 s instead of 229 s, and one of four 2 s instead of over 600 s.
 That costs up to two more joint attempts for each cycle, with the usual backoff.
 
-**Open.** The leader sees who takes part in a search, and not whose channels it conflicts with. So a rotation still waits for its turn if over eight blocked searches reach each other
-in cycles with it: 229 s for three beside 12, and over 400 s for four. Participants could report their conflicts, which needs a new message and was not tried.
+**Save order.** The leader sees who takes part in a search, and not whose channels it conflicts with. So a rotation still waited for its turn if over eight blocked searches reached each other
+in cycles with it: 229 s for three beside 12, and over 400 s for four. The members of a planned rotation save at about the same time, so the subgroups whose saves are consecutive now get
+their turns first, the latest first. The rotation of three then commits within the test's 60 s.
+
+**Open.** A rotation whose saves alternate with other blocked changes of its component still waits for its turn. Participants could report their conflicts, which needs a new message and was not tried.
 A rotation of more than eight is tried only through its proofs.
 
-**Tests.** `tests/core/test_blocked_subgroups.py`. `test_rotation_commits_beside_blocked_searches_that_reach_two_of_its_members` is an expected failure.
+**Tests.** `tests/core/test_blocked_subgroups.py`.

@@ -1,12 +1,13 @@
 """Lists the parts of a group of blocked neighbours, of which one may commit without the rest.
 
 No proof shows which blocked changes need each other. The parts can be too many to try at once, so they take
-turns, the smallest first.
+turns: first those whose changes were saved one after the other, as a planned rotation's are, and then the
+smallest.
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from itertools import filterfalse, islice, takewhile
+from itertools import chain, filterfalse, islice, takewhile
 
 Group = tuple[str, ...]
 
@@ -39,6 +40,15 @@ def iterate_subgroups(component: Group, edges: Mapping[str, Collection[str]]) ->
             yield from _iterate_connected(edges, (), [name], set(component[: index + 1]), size)
 
 
+def iterate_consecutive(ordered: Group, edges: Mapping[str, Collection[str]]) -> Iterator[Group]:
+    """Yield the connected proper subsets that are consecutive in `ordered`, the last ones first."""
+    for stop in range(len(ordered), 2, -1):
+        for size in range(3, min(stop, len(ordered) - 1, MAX_GROUP_SIZE) + 1):
+            names = ordered[stop - size : stop]
+            inner = {name: set(names).intersection(edges[name]) for name in names}
+            yield from islice(_iterate_connected(inner, (), [names[0]], {names[0]}, size), 1)
+
+
 @dataclass(slots=True)
 class _Turns:
     remaining: Iterator[Group]
@@ -62,6 +72,7 @@ class SubgroupScheduler:
         edges: Mapping[str, Collection[str]],
         may_help: Callable[[Group], bool],
         now: float,
+        get_save_time: Callable[[str], float] | None = None,
     ) -> list[Group]:
         """Return the subgroups whose turn it is. Each is returned until it is removed, or cannot help."""
         previous, self._turns = self._turns, {}
@@ -73,11 +84,13 @@ class SubgroupScheduler:
             if (turns := previous.get(component)) is None:
                 names = set(component)
                 due_times = (each.due_at for key, each in previous.items() if not names.isdisjoint(key))
-                untried = filterfalse(self._tried_at.__contains__, iterate_subgroups(component, edges))
+                ordered = tuple(sorted(component, key=get_save_time)) if get_save_time else ()
+                groups = chain(iterate_consecutive(ordered, edges), iterate_subgroups(component, edges))
+                untried = filterfalse(self._tried_at.__contains__, groups)
                 turns = _Turns(untried, min(due_times, default=now + BATCH_INTERVAL_S))
             self._turns[component] = turns
             if not turns.batch and now >= turns.due_at:
-                if not (batch := list(islice(turns.remaining, BATCH_SIZE))):
+                if not (batch := list(dict.fromkeys(islice(turns.remaining, BATCH_SIZE)))):
                     turns.remaining = self._restart_turns(component, edges)
                     batch = list(islice(turns.remaining, BATCH_SIZE))
                 turns.batch, turns.due_at = batch, now + BATCH_INTERVAL_S
