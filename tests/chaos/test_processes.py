@@ -34,7 +34,7 @@ def select_initiators(self):
 
 find_closed_set = OpenAttempt.find_closed_set
 OpenAttempt.find_closed_set = lambda self: (find_closed_set if self.id.is_global else select_initiators)(self)
-CommitRule.is_balanced = lambda self, votes: True
+CommitRule.is_balanced = lambda self, votes, compared: True
 """
 REFUTE_EVERY_CHANGE = """
 from chanmesh.core.leader.proofs import ProofTable

@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.core.leader import Leader, state_machine
 from chanmesh.wire.control import BatchPhase, Update, Vote
 from chanmesh.wire.peer import Frame
 from tests.support.batches import (
@@ -39,6 +40,21 @@ def test_first_revisions_commit_in_one_epoch_with_one_vote_each():
     assert [each.initiator_count for each in cooperative.get_leader_status().history] == [17]
     assert cooperative.sum_counters()["vote_count"] == 17
     cooperative.check_promises()
+
+
+def test_leader_announces_the_step_that_may_commit_a_large_batch(monkeypatch):
+    monkeypatch.setattr(state_machine, "LARGE_VOTE_COUNT", len(RURAL))
+    step, steps = Leader.step, []
+
+    def record_step(leader, now):
+        is_announced, epoch, output = leader.may_decide_large_attempt, leader.epoch, step(leader, now)
+        steps.append((is_announced, leader.epoch > epoch))
+        return output
+
+    monkeypatch.setattr(Leader, "step", record_step)
+    cooperative = start_first_night(create_country())
+    assert wait_until_solved(cooperative, cooperative.agents, 3)
+    assert [each for each in steps if any(each)] == [(True, True)]
 
 
 def test_lone_joiner_starts_its_own_attempt_at_once():

@@ -1,6 +1,7 @@
 """The cooperative's HTTP API and status page. Any replica answers, by calling the leader."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from types import NoneType
@@ -172,9 +173,10 @@ class CooperativeApi:
         return create_json_response({"status": "ok", "is_leader": self._replica.leadership is not None})
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        return web.Response(
-            body=render_metrics(self._replica), headers={"Content-Type": _METRICS_CONTENT_TYPE}
-        )
+        leadership = self._replica.leadership
+        async with contextlib.nullcontext() if leadership is None else leadership.core_lock:
+            body = render_metrics(self._replica)
+        return web.Response(body=body, headers={"Content-Type": _METRICS_CONTENT_TYPE})
 
 
 async def _parse_body(request: web.Request, body_type: type[Body]) -> Body:

@@ -131,6 +131,8 @@ class Leadership:
         self._trends = TrendTable()
         self._maintenance_at = 0.0
         self._has_unrecorded_writes = False
+        self.core_lock = asyncio.Lock()
+        """Held while a thread steps the core. Another task takes it to call `get_status`."""
 
     def submit(self, link: ReplicaLink, event: uplink.Event | None) -> None:
         """Queue an event from a replica. None means that the link has closed."""
@@ -215,7 +217,7 @@ class Leadership:
         self._handle_events()
         published = self._administration.band_plan
         self._core.set_band_plan(published.plan, published.version)
-        output = self._core.step(now)
+        output = await self._step_core(now)
         self._handle_cold_start()
         self._prepare_publications(output)
         writes = self._writes | {CORE_PREFIX + key: value for key, value in output.writes.items()}
@@ -253,6 +255,13 @@ class Leadership:
                 link.publication = uplink.Publication()
                 link.downlink.publish(publication)
         return min(self._maintenance_at, self._maintenance_at if output.wake_at is None else output.wake_at)
+
+    async def _step_core(self, now: float) -> LeaderOutput:
+        """A commit of 100,000 votes takes seconds, in which the event loop must keep sending heartbeats."""
+        if not self._core.may_decide_large_attempt:
+            return self._core.step(now)
+        async with self.core_lock:
+            return await asyncio.to_thread(self._core.step, now)
 
     def _handle_cold_start(self) -> None:
         """Follow the cold starts and the losses that the core has found since the last call."""

@@ -12,10 +12,11 @@ A set of votes therefore keeps the solution valid if:
    If the other holds no state, its committed end is the one in its shared record, which the vote names.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Container, Iterator, Mapping
+from itertools import filterfalse
 
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.wire.control import UNSEALED_UPDATE, LinkVote, Vote
+from chanmesh.wire.control import UNSEALED_UPDATE, LinkVote, Revision, Vote
 
 STATE_KEY = ""
 """Stands for an operator's own state, beside the neighbours' names that stand for its links."""
@@ -29,11 +30,16 @@ def get_written_keys(vote: Vote) -> Keys:
     return {STATE_KEY, *vote.links} if vote.is_locking else vote.links
 
 
+def list_independent_peers(vote: Vote) -> list[str]:
+    """Return the peers of the links that do not have `LinkVote.needs_peer`, without a call for each."""
+    return [peer for peer, link in vote.links.items() if link.sealed is not None or not link.digest]
+
+
 def iterate_writes(votes: Mapping[str, Vote]) -> Iterator[tuple[str, Keys]]:
-    """Yield (operator, keys) for everything that `votes` write, at both ends of each link."""
+    """Yield (operator, keys) for everything that the balanced `votes` write, at both ends of each link."""
     for operator, vote in votes.items():
         yield operator, get_written_keys(vote)
-        for peer in vote.links:
+        for peer in list_independent_peers(vote):
             yield peer, (operator,)
 
 
@@ -58,7 +64,9 @@ class CommitRule:
     def is_stale(self, operator: str, vote: Vote) -> bool:
         if vote.applied_epoch < max(self._floors.get(operator, 0), self._registry.last_reset_epoch):
             return True
-        versions, keys = self._versions.get(operator, {}), get_written_keys(vote)
+        if not (versions := self._versions.get(operator)):
+            return False
+        keys = get_written_keys(vote)
         return any(versions.get(key, 0) > vote.applied_epoch for key in (versions if keys is None else keys))
 
     def get_link_epoch(self, operator: str, peer: str) -> int:
@@ -73,9 +81,10 @@ class CommitRule:
         self._floors[operator] = epoch
         self._versions.pop(operator, None)
 
-    def is_balanced(self, votes: Mapping[str, Vote]) -> bool:
-        for operator, vote in votes.items():
-            for peer, link in vote.links.items():
+    def is_balanced(self, votes: Mapping[str, Vote], compared: Container[str]) -> bool:
+        """`compared` has the voters whose links are known to be balanced."""
+        for operator in filterfalse(compared.__contains__, votes):
+            for peer, link in votes[operator].links.items():
                 other = votes[peer].links.get(operator) if peer in votes else None
                 if not is_link_balanced(link, other):
                     return False
@@ -91,11 +100,13 @@ class CommitRule:
             bool(record.state_epoch) and record.in_force.number < vote.revision.number < record.refuted.number
         )
         is_outdated = is_overtaken or not vote.revision.is_newer_than(record.in_force)
-        is_kept = vote.revision == record.in_force.include_peers(vote.links.keys() - vote.revision.deferred)
-        is_kept = is_kept or vote.revision.is_suspension_of(record.in_force)
         if summary is not None:
             is_consistent = (summary.in_force, summary.stamp) == (vote.revision, vote.vote_id)
-            if not is_consistent or summary.record is None or (is_outdated and not is_kept):
+            if (
+                not is_consistent
+                or summary.record is None
+                or (is_outdated and not _is_kept(vote, record.in_force))
+            ):
                 return False
         for peer, link in vote.links.items():
             if link.skip_reason and not registry.is_absent(peer):
@@ -112,31 +123,44 @@ class CommitRule:
         return record.is_lost and record.stamp == stamp and self._registry.is_certain(operator)
 
     def commit_votes(self, votes: Mapping[str, Vote]) -> None:
+        """`votes` must be balanced, so that each link that needs its other end is joint."""
         registry = self._registry
         epoch = registry.open_epoch().epoch
+        stamps = {
+            operator: vote.vote_id if vote.is_locking else registry.get_record(operator).stamp
+            for operator, vote in votes.items()
+        }
+        joiners = [name for name, vote in votes.items() if vote.is_locking and not registry.is_in_force(name)]
         for operator, vote in votes.items():
-            stamp = vote.vote_id if vote.is_locking else registry.get_record(operator).stamp
-            joint = []
-            for peer, link in vote.links.items():
-                if is_joint_link(operator, peer, votes):
-                    joint.append(peer)
-                elif link.sealed and registry.is_in_force(peer):
-                    registry.open_entry(peer).link_updates[operator] = link.sealed
-                else:
-                    continue
-                registry.open_entry(peer).stamps[operator] = stamp
-            registry.open_entry(operator).votes[vote.vote_id] = tuple(joint)
+            joint = dict.fromkeys(filter(votes.__contains__, vote.links))
+            for peer in list_independent_peers(vote):
+                if not is_joint_link(operator, peer, votes):
+                    joint.pop(peer, None)
+                    if (sealed := vote.links[peer].sealed) and registry.is_in_force(peer):
+                        registry.open_entry(peer).link_updates[operator] = sealed
+                        registry.open_entry(peer).stamps[operator] = stamps[operator]
+            entry = registry.open_entry(operator)
+            entry.votes[vote.vote_id] = tuple(joint)
+            entry.stamps.update(zip(joint, map(stamps.__getitem__, joint), strict=True))
             if vote.summary is not None:
                 registry.set_in_force(operator, epoch, vote.summary, epoch)
                 # A global vote does not list the links that it writes jointly.
                 for peer in registry.find_neighbours(operator) or () if vote.digest_sum else ():
                     if peer in votes:
-                        registry.open_entry(peer).stamps[operator] = stamp
+                        registry.open_entry(peer).stamps[operator] = stamps[operator]
+        for operator in joiners:  # All other votes of a joiner write its state, and are stale in any case.
+            self.record_state_write(operator, epoch)
         for operator, keys in iterate_writes(votes):
             if keys is None:
                 self.record_state_write(operator, epoch)
-            else:
+            elif self._floors.get(operator) != epoch:
                 self._versions.setdefault(operator, {}).update(dict.fromkeys(keys, epoch))
+
+
+def _is_kept(vote: Vote, in_force: Revision) -> bool:
+    """Return whether `vote` keeps the revision `in_force`, and changes only the peers that it defers."""
+    included = vote.links.keys() - vote.revision.deferred
+    return vote.revision == in_force.include_peers(included) or vote.revision.is_suspension_of(in_force)
 
 
 def is_joint_link(operator: str, peer: str, votes: Mapping[str, Vote]) -> bool:

@@ -218,7 +218,9 @@ class RegistryState:
 
     def open_entry(self, operator: str) -> LogEntry:
         """Return the log entry of `operator` for this step's epoch."""
-        return self._open_entries.setdefault(operator, LogEntry(self.open_epoch().epoch))
+        if (entry := self._open_entries.get(operator)) is None:
+            entry = self._open_entries[operator] = LogEntry(self.open_epoch().epoch)
+        return entry
 
     def set_in_force(self, operator: str, state_epoch: int, summary: StateSummary, stamp_epoch: int) -> None:
         """Make `summary` the certain record of `operator`."""

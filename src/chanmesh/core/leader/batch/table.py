@@ -1,6 +1,7 @@
 """The batches, and which joiner is in which. Only one at a time puts its members into force."""
 
 from collections import OrderedDict
+from collections.abc import Iterator
 from math import inf
 
 from chanmesh.core.leader.batch.arrivals import ArrivalTable
@@ -143,6 +144,9 @@ class BatchTable:
             self._ended.popitem(last=False)
 
     # Updates
+
+    def iterate_attempts(self) -> Iterator[BatchAttempt]:
+        return (attempt for batch in self._batches.values() for attempt in batch.list_attempts())
 
     def find_batch(self, operator: str) -> Batch | None:
         return self._by_member.get(operator)
