@@ -75,3 +75,8 @@ def test_disturbance_is_satisfiable_until_its_trigger(build_disturbance, span, e
     documents = apply_changes(documents, [trigger])
     assert not flatten_documents(documents).unbound
     assert solve_centrally(documents, 2 if expected == "undecided" else None).status == expected
+
+
+def test_first_night_decides_the_healthy_operators_beside_faults():
+    (report,) = run_benchmark("first_night --operators 30 --processes 1 --contradictions 1 --undecidable 0")
+    assert (report["healthy_count"], report["undecided_count"], report["refuted_count"]) == (24, 0, 1)
