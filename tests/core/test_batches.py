@@ -255,11 +255,14 @@ def test_batch_survives_a_change_of_leader(stalled, phase, has_continuity):
     cooperative.check_promises()
 
 
-def test_cancelled_batch_continues_as_ordinary_changes(stalled):
+@pytest.mark.parametrize(
+    "phase", [BatchPhase.SEARCHING, BatchPhase.CHECKPOINTING], ids=lambda each: each.name
+)
+def test_cancelled_batch_continues_as_ordinary_changes(stalled, phase):
     cooperative = start_first_night(create_country("1"))
-    wait_for_phase(cooperative, BatchPhase.SEARCHING)
-    (attempt,) = cooperative.get_leader_status().attempts
-    cooperative.cluster.leader.leader.cancel_attempt(attempt.id)
+    wait_for_phase(cooperative, phase)
+    for attempt in cooperative.get_leader_status().attempts:
+        cooperative.cluster.leader.leader.cancel_attempt(attempt.id)
     stalled.clear()
     assert wait_until_solved(cooperative, cooperative.agents, 20)
     assert cooperative.sum_counters()["batch_count"] == 1

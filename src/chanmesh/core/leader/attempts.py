@@ -36,6 +36,9 @@ class AttemptTable:
     def get_votes(self, operator: str) -> Mapping[OpenAttempt, Vote]:
         return self._voted.get(operator, {})
 
+    def is_open(self, attempt: OpenAttempt) -> bool:
+        return self.open.get(attempt.id.number) is attempt
+
     def list_initiated(self, operator: str) -> list[OpenAttempt]:
         return list(self._initiated.get(operator, ()))
 

@@ -29,6 +29,8 @@ STRAGGLER_INTERVAL_S = 0.5
 """A checkpoint without progress for this long looks for stragglers, and again at this interval."""
 MAX_FAILURE_COUNT = 3
 """This many searches that have ended without a member leaving end the batch."""
+MEMBERS_PER_REFUTATION = 32
+"""A search finds one contradiction. With fewer members than this for each after the first, the batch ends."""
 BROADCAST_INTERVAL_S = 1.0
 
 
@@ -49,7 +51,7 @@ class Batch:
         self._created_at = self._progress_at = now
         self._stragglers: StragglerTable | None = None
         self._stragglers_at = -inf
-        self._voter_count = self._failure_count = 0
+        self._voter_count = self._failure_count = self._refutation_count = 0
         self._failed_search: BatchAttempt | None = None
         self._broadcast_at, self._needs_broadcast = -inf, False
 
@@ -63,7 +65,9 @@ class Batch:
         return self.phase in (BatchPhase.SEARCHING, BatchPhase.CHECKPOINTING)
 
     def list_attempts(self) -> list[BatchAttempt]:
-        return [each for each in (self.search, self.checkpoint) if each is not None]
+        """An attempt that this step has closed stays in its field until `on_attempt_closed`."""
+        is_open = self._attempts.is_open
+        return [each for each in (self.search, self.checkpoint) if each is not None and is_open(each)]
 
     def advance_phase(self, phase: BatchPhase, now: float) -> None:
         if phase > self.phase:
@@ -153,10 +157,10 @@ class Batch:
         return bool(self._registry.get_record(operator).in_force.deferred)
 
     def _end_voting(self) -> None:
-        checkpoint, self.checkpoint = self.checkpoint, None
-        if checkpoint is not None:
+        attempts, checkpoint, self.checkpoint = self.list_attempts(), self.checkpoint, None
+        if checkpoint is not None and checkpoint in attempts:
             self._attempts.close_attempt(checkpoint, Outcome.ABORTED)
-        if self.search is not None:
+        if self.search is not None and self.search in attempts:
             self._attempts.discard_votes(self.search)
             self.search.is_voting, self.search.unmatched = False, {}
 
@@ -287,7 +291,9 @@ class Batch:
             for name in leaving:
                 self.release_member(name)
             self._failure_count += not leaving
-        if self._failure_count >= MAX_FAILURE_COUNT:
+            self._refutation_count += proof is not None
+        is_contradictory = len(self.members) < MEMBERS_PER_REFUTATION * (self._refutation_count - 1)
+        if is_contradictory or self._failure_count >= MAX_FAILURE_COUNT:
             self.release_all(Outcome.ABORTED)
         elif self.members:
             self._counters["batch_retry_count"] += 1
