@@ -29,6 +29,7 @@ from chanmesh.model.document import Document
 from chanmesh.testing.first_night import PERCENTILES
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.polling import Poll, poll_agents
 from chanmesh.testing.launcher.report import Report
 from chanmesh.testing.workloads.changes import apply_changes
 from chanmesh.testing.workloads.generate import generate_workload
@@ -113,9 +114,12 @@ async def measure_refutations(cluster: LocalCluster, options: Options) -> Report
 async def verify_channels(cluster: LocalCluster, scenario: Scenario, operators: Collection[str]) -> None:
     """Raise unless the channels of `operators` satisfy their rules and the constraints between them."""
     documents = msgspec.to_builtins([each for each in scenario.documents if each.operator in operators])
-    epoch = (await cluster.driver.get_leader_status()).epoch
-    results = msgspec.to_builtins(await cluster.driver.read_epoch(epoch, sorted(operators)))
-    if violations := list(check_assignments(build_problem(documents), results)):
+    driver, problem, results = cluster.driver, build_problem(documents), []
+    polls = [Poll(driver.urls[name], name, driver.access.operator_tokens[name], None) for name in operators]
+    await poll_agents(polls, lambda: None, lambda answer: results.append(answer.result))
+    if any(check_assignments(problem, msgspec.to_builtins(results))):  # The answers may be of several epochs.
+        results = await driver.read_epoch(max(each.epoch for each in results), sorted(operators))
+    if violations := list(check_assignments(problem, msgspec.to_builtins(results))):
         raise ChanmeshError(f"{len(violations)} violations, of which the first is: {violations[0]}")
 
 
