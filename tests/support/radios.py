@@ -14,8 +14,8 @@ CLOSED_WINDOW = "00:10-00:20 UTC"
 class RadioCooperative(Cooperative):
     """Each operator has a working hook of the mode `per_cell`, unless `clients` names another client."""
 
-    def __init__(self, *documents, **clients):
-        super().__init__(*documents)
+    def __init__(self, *documents, is_solved=True, **clients):
+        super().__init__(*documents, is_solved=is_solved)
         self.fleet = Fleet(
             self.cluster,
             self.history,
