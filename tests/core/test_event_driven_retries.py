@@ -2,6 +2,8 @@
 
 import pytest
 
+from chanmesh.core.agent.editing import Edit
+from chanmesh.model.parsing import apply_patch
 from chanmesh.wire.control import Presence, Sync
 from chanmesh.wire.peer import Frame, Ping
 from tests.support.cooperative import (
@@ -185,3 +187,19 @@ def test_change_moves_another_neighbour_soon_after_the_first_one_hangs(is_report
         cooperative.misreport_presence("a", asked, Presence.OFFLINE)
     assert cooperative.wait_for_commit("a", timeout_s)
     assert not cooperative.sum_counters()["blocked_count"]
+
+
+@pytest.mark.parametrize(
+    ("patch", "confirmed", "expected"),
+    [
+        ({"constraints": None}, (), True),
+        ({"constraints": None}, ("unbind",), False),
+        ({"cells": {"y": {"shared_with": []}}}, ("unbind",), True),
+    ],
+)
+def test_only_a_forced_removal_of_own_constraints_skips_the_read_of_the_links(patch, confirmed, expected):
+    cooperative = create_pair()
+    cooperative.patch_document("a", {"cells": {"y": {"channels": [9], "shared_with": ["b"]}}})
+    assert cooperative.wait_for_commit("a", PROMPT_S)
+    edit = Edit(lambda saved: apply_patch(saved, patch), confirmed=confirmed)
+    assert cooperative.agents["a"].agent.needs_current_links(edit) == expected

@@ -95,7 +95,8 @@ class DocumentWriter:
             await wait_for_draft(runner)
         if self._mirror is not None and runner.get_core().editor.find_repeat(edit.idempotency) is None:
             await self._sync_mirror("nothing was saved")
-        has_current_links = runner.get_core().needs_current_links(limited) and await refresh_links(runner)
+        needs_links = runner.get_core().needs_current_links(limited)
+        has_current_links = await refresh_links(runner) if needs_links else runner.get_core().is_ready
         core = runner.get_core()
         earlier, is_recovery = core.editor.list_pending_withdrawals(), core.needs_replacement
         reply = core.submit_edit(limited, has_current_links)
@@ -104,14 +105,17 @@ class DocumentWriter:
         await self._sync_mirror(f"revision {reply.revision} is only on the first disk, so repeat the write")
         if self.has_unconfirmed_lock(core) and may_state_lock(edit.apply, core.document):
             await self._confirm_locks(reply.revision)
-        if core.is_ready and set(core.editor.list_pending_withdrawals()).difference(earlier):
+        pending = core.editor.list_pending_withdrawals()
+        if core.is_ready and set(pending).difference(earlier):
             with contextlib.suppress(ChanmeshError, TimeoutError):
                 async with asyncio.timeout(WITHDRAWAL_TIMEOUT_S):
                     await read_result(runner, None, None, reply.revision, None)
-        core = runner.core or core
+        if pending or runner.core is not core:
+            core = runner.core or core
+            pending = core.editor.list_pending_withdrawals()
         if core.has_unconfirmed_lock:
             warnings.append("An earlier lock is not confirmed: its cell may have moved.")
-        warnings += protections.describe_withdrawals(core.editor.list_pending_withdrawals())
+        warnings += protections.describe_withdrawals(pending)
         warnings += protections.describe_pending_locks(core)
         return replace(reply, warning=" ".join(warnings[: protections.MAX_LISTED_COUNT]))
 

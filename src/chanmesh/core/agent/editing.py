@@ -85,7 +85,11 @@ class DocumentEditor:
         if self.find_repeat(edit.idempotency) is not None or agent.needs_replacement:
             return False
         self._check_preconditions(edit)
-        return guards.depends_on_links(self._diff_edit(edit.build_document(agent.document)))
+        diff = self._diff_edit(edit.build_document(agent.document))
+        if "unbind" in edit.confirmed and not edit.is_replacement:
+            # No guard can refuse it. Waiting would limit a client to one removed constraint per round trip.
+            diff = diff._replace(dropped={each for each in diff.dropped if each.kind != "declared"})
+        return guards.depends_on_links(diff)
 
     def submit_edit(self, edit: Edit, has_current_links: bool) -> WriteReply:
         agent = self._agent
