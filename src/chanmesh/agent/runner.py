@@ -483,6 +483,11 @@ class AgentRunner:
     def _is_deletion_due(self) -> bool:
         return self.core is not None and not self._is_committing and self._store.has_pending_deletions
 
+    @property
+    def _is_sync_expected(self) -> bool:
+        """Whether a vote or the first save will probably take the staged writes along."""
+        return self.core is not None and (self.core.is_in_attempt or not self.core.saved_revision)
+
     def _schedule_lazy_commit(self, now: float) -> None:
         delay_s = (
             DELETION_INTERVAL_S if self._is_deletion_due else LAZY_COMMIT_DELAY_S * (1 + random.random())
@@ -495,7 +500,7 @@ class AgentRunner:
             self._start_commit(AgentOutput())
         elif self._is_committing or self._is_closed or not self._store.has_staged_writes:
             self._lazy_commit_deadline = 0.0
-        elif self.core is not None and self.core.is_in_attempt and now < self._lazy_commit_deadline:
+        elif self._is_sync_expected and now < self._lazy_commit_deadline:
             self._schedule_lazy_commit(now)
         else:
             self._start_commit(AgentOutput())

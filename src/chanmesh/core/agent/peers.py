@@ -26,6 +26,8 @@ class PeerDirectory:
         """The directory's advice. A peer without any counts as online."""
         self.unreachable: dict[str, float] = {}
         """The peers that are not online or do not respond, each with the time at which that became known."""
+        self.recovering: set[str] = set()
+        """The peers whose `presence` is `RECOVERING`."""
         self.detached: dict[int, frozenset[str]] = {}
         """The members without which the large attempt with that number goes on."""
         self.pending: dict[str, Presence | None] = {}
@@ -60,6 +62,7 @@ class PeerDirectory:
             previous = self.presence.get(peer, Presence.ONLINE)
             if advice is not None:
                 self.presence[peer] = advice
+                (self.recovering.add if advice is Presence.RECOVERING else self.recovering.discard)(peer)
             if advice is not previous:
                 changed.append(peer)
                 self._unresponsive.pop(peer, None)

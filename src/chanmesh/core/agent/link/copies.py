@@ -110,7 +110,7 @@ class LinkCopier:
 
     def _list_asked(self) -> list[str]:
         committed, peers = self._committed, self._context.peers
-        recovering = set(filter(self._is_recovering, peers.unreachable))
+        recovering = set(filter(self._is_recovering, peers.recovering))
         asked = recovering - peers.recorded_ends.keys()
         if committed.tracker.frozen is not None:
             asked |= committed.links.keys() - self._answered - peers.unreachable.keys()
