@@ -26,6 +26,8 @@ STORE_VERSION = 2
 
 MAX_STATEMENT_ROW_COUNT = 333
 """A row has three parameters, and SQLite before 3.32 allows 999."""
+MAX_SCRIPT_BYTES = 16 * 2**10
+"""Up to this size, a commit's values are literals in a script, which releases the GIL only once."""
 
 MAX_DELETED_ROW_COUNT = 1_000
 MIN_RELEASED_BYTES = 8 * 2**20
@@ -309,18 +311,23 @@ class Store:
             if len(rows) > MAX_STATEMENT_ROW_COUNT:
                 self._connection.execute("BEGIN IMMEDIATE")
             for start in range(0, len(rows), MAX_STATEMENT_ROW_COUNT):
-                batch = rows[start : start + MAX_STATEMENT_ROW_COUNT]
-                source = "VALUES " + ",".join(["(?,?,?)"] * len(batch))
-                if prefixes:
-                    source = (
-                        f"SELECT * FROM ({source}) ORDER BY 1 DESC"  # Prefix deletions must precede puts.
-                    )
-                self._connection.execute(
-                    f"INSERT INTO changes {source}", [item for row in batch for item in row]
-                )
+                self._insert_changes(rows[start : start + MAX_STATEMENT_ROW_COUNT], bool(prefixes))
         self._tombstones = tombstones
         if prefixes and not tombstones:
             self._release_free_pages()
+
+    def _insert_changes(self, rows: list[tuple[int, bytes, bytes]], has_prefixes: bool) -> None:
+        # Prefix deletions must precede puts.
+        statement = "INSERT INTO changes " + (
+            "SELECT * FROM (VALUES {}) ORDER BY 1 DESC" if has_prefixes else "VALUES {}"
+        )
+        # `executescript` would commit an open transaction.
+        if self._connection.in_transaction or sum([len(row[2]) for row in rows]) > MAX_SCRIPT_BYTES:
+            placeholders = ",".join(["(?,?,?)"] * len(rows))
+            self._connection.execute(statement.format(placeholders), [item for row in rows for item in row])
+        else:
+            literals = [f"({action},x'{key.hex()}',x'{value.hex()}')" for action, key, value in rows]
+            self._connection.executescript(statement.format(",".join(literals)))
 
     def _check_file_identity(self) -> None:
         if not self._identity.is_unchanged():
