@@ -7,6 +7,7 @@ decoding of a datagram in a loop.
 
 import asyncio
 import json
+import signal
 import sys
 import tempfile
 import time
@@ -41,8 +42,13 @@ def create_lane_values() -> LaneValues:
 
 
 class TickingSearch(SearchEngine):
-    tick_s, is_reliable = 0.0, False
-    is_consistent = False
+    """It is the real search until SIGUSR1, so that the first night ends."""
+
+    tick_s, is_reliable, is_enabled = 0.0, False, False
+
+    @property
+    def is_consistent(self):
+        return not self.is_enabled and super().is_consistent
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -53,12 +59,15 @@ class TickingSearch(SearchEngine):
         self._peers[peer] = None
 
     def receive(self, peer, priority, items):
-        pass
+        if not self.is_enabled:
+            super().receive(peer, priority, items)
 
     def receive_datagram(self, peer, item):
         self._peers[peer] = item
 
     def step(self, now):
+        if not self.is_enabled:
+            return super().step(now)
         if self.values is None:
             output = super().step(now)
             return SearchOutput(wake_at=now if self.values else output.wake_at)
@@ -144,6 +153,10 @@ async def measure_frames(
         cluster = TickingCluster(documents, Path(directory), options)
         cluster.tick_s, cluster.is_reliable = tick_s, is_reliable
         async with cluster:
+            await cluster.driver.solve("cold")
+            for name in cluster.list_names("agent"):
+                cluster.table.send_signal(name, signal.SIGUSR1)
+            await asyncio.sleep(1)
             await cluster.driver.get_cooperative_client().request_solve("cold")
             await asyncio.sleep(WARM_UP_S)
             before, started_at = await read_totals(cluster), time.monotonic()
@@ -174,5 +187,6 @@ if __name__ == "__main__":
     if sys.argv[1:2] == ["agent"]:
         TickingSearch.tick_s, TickingSearch.is_reliable = json.loads(sys.argv.pop())
         search_pool.SearchEngine = TickingSearch
+        signal.signal(signal.SIGUSR1, lambda *_: setattr(TickingSearch, "is_enabled", True))
         run_chanmesh(prog_name="chanmesh")
     main()
