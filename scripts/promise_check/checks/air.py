@@ -1,6 +1,5 @@
 """P13: what the radios were told, against the constraints that bound in the instruction's epoch."""
 
-import itertools
 from collections import defaultdict
 from math import inf
 
@@ -67,24 +66,15 @@ def find_removal(checker, use, epoch):
     return None
 
 
-def list_verified_pairs(checker, start, peer, epochs):
-    """Return `iterate_bound_pairs` for the last epoch without a listing. Later entries may be deferred."""
-    operator = start["operator"]
-    earlier = ((each, each) for each in reversed(checker.list_epochs(0, min(epochs))))
-    for own_epoch, peer_epoch in itertools.chain([epochs], earlier):
-        own, other = checker.table[own_epoch].get(operator), checker.table[peer_epoch].get(peer)
-        documents = (checker.get_document(operator, own_epoch), checker.get_document(peer, peer_epoch))
-        if (
-            all(documents)
-            and peer not in own.get("unverified", ())
-            and operator not in other.get("unverified", ())
-        ):
-            return list(iterate_bound_pairs(*documents, start["cell"]))
-    return []
+def is_dropped(checker, start, other, pair):
+    """Return whether the link may be deferred, and a save has dropped `pair`, which then never binds."""
+    is_listed = other["operator"] in checker.table[start["epoch"]][start["operator"]].get("unverified", ())
+    saved = list_possible_documents(checker, start) if is_listed else ()
+    return any(pair not in iterate_bound_pairs(each, other, start["cell"]) for each in saved)
 
 
 def iterate_protections(checker, start, other):
-    """Yield (name, terms, whether the cell of `start` is first, is_deferred) for what protects `other`."""
+    """Yield (name, terms, whether `start` is their first cell) for what protects `other`, deferred or not."""
     operator, peer, epoch = start["operator"], other["operator"], start["epoch"]
     if not (peer_epoch := find_known_epoch(checker, peer, epoch)):
         return
@@ -100,10 +90,11 @@ def iterate_protections(checker, start, other):
             if not all(each and start["cell"] in list_shared_cells(each, peer) for each in later):
                 return
     documents = (checker.get_document(operator, epochs[0]), checker.get_document(peer, epochs[1]))
-    verified = list_verified_pairs(checker, start, peer, epochs)
     for name, terms, cell, is_own in iterate_bound_pairs(*documents, start["cell"]):
-        if cell == other["cell"]:
-            yield name, terms, is_own, (name, terms, cell, is_own) not in verified
+        if cell == other["cell"] and not is_dropped(
+            checker, start, documents[1], (name, terms, cell, is_own)
+        ):
+            yield name, terms, is_own
 
 
 def check_conflicts(checker, start, uses_by_operator):
@@ -114,18 +105,12 @@ def check_conflicts(checker, start, uses_by_operator):
             overlaps = other["told_s"] < start.get("end_s", inf) and start["told_s"] < other.get("end_s", inf)
             if not overlaps or other["epoch"] > start["epoch"] or not is_use_stated(checker, other):
                 continue
-            for name, terms, is_own, is_deferred in iterate_protections(checker, start, other):
+            for name, terms, is_own in iterate_protections(checker, start, other):
                 checker.counts["checked_channel_pairs"] += 1
                 if not satisfies_relation(
                     terms, (start["channel"], other["channel"])[:: 1 if is_own else -1]
                 ):
-                    message = f"{name} {terms}: {start} beside {other}"
-                    if is_deferred:
-                        checker.known_violations["P13 start into a conflict on a deferred link"].append(
-                            message
-                        )
-                    else:
-                        checker.report("P13 start into a conflict", message)
+                    checker.report("P13 start into a conflict", f"{name} {terms}: {start} beside {other}")
 
 
 def list_possible_documents(checker, start):
@@ -207,6 +192,8 @@ def check_progress(checker, checkpoint):
             return any("window" in cell for each in documents for cell in each["cells"].values())
         if blocker["cause"] == "band_plan":
             return bool(plans) and cells[operator][name]["target"] in plans[-1]["withdrawn"]
+        if blocker["operator"] in answer.get("unverified", ()):
+            return True
         if blocker["cause"] == "removal":
             return name not in documents[1]["cells"]
         if blocker["cause"] in ("consent", "no_room", "saved_entry"):
@@ -219,8 +206,7 @@ def check_progress(checker, checkpoint):
                 documents[0][each].get(blocker["constraint"]) != documents[1][each].get(blocker["constraint"])
                 for each in sections
             )
-        peer = blocker["operator"]
-        return not has_radios or peer in answer.get("unverified", ()) or not get_state(answers.get(peer))[0]
+        return not has_radios or not get_state(answers.get(blocker["operator"]))[0]
 
     for operator, name in list_stuck_cells(cells, is_cause_valid):
         checker.report("P13 no progress", f"epoch {epoch}: {operator}/{name} is {cells[operator][name]}")

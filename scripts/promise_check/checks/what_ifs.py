@@ -30,6 +30,6 @@ def is_what_if_correct(checker, what_if, epoch):
     for peer, each in checker.table[epoch].items() if answer["status"] == "fits" else ():
         if get_state(each)[0] and peer != operator:
             documents[peer] = fix_channels(checker.get_document(peer, epoch), get_state(each)[1])
-    return not checker.solve_epoch(
-        epoch, documents, is_restricted=False, omitted=checker.list_unlinked(epoch) - {operator}
-    )
+    # Before its first epoch, an agent knows no constraint of a neighbour.
+    omitted = checker.list_unlinked(epoch) if checker.get_document(operator, epoch) else set(checker.writes)
+    return not checker.solve_epoch(epoch, documents, is_restricted=False, omitted=omitted - {operator})

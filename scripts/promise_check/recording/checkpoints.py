@@ -52,7 +52,7 @@ async def record_checkpoint(recorder):
         None,
         recorder.get_time(),
     )
-    relaxed, last_epoch, last_epoch_s = set(), None, healed_s
+    relaxed, last_epoch, last_epoch_s, stalls = set(), None, healed_s, []
     while True:
         answers = await asyncio.gather(*map(recorder.read_assignment, members))
         status = await recorder.record_epochs()
@@ -92,6 +92,9 @@ async def record_checkpoint(recorder):
             epoch, changed_s = status.get("epoch"), recorder.get_time()
         if any(each["state"] == "cancelled" for each in status.get("changes", ())):
             await recorder.cluster.call_coordinator("POST", "/v1/solve", {"kind": "nightly"})
+        if not is_decided and recorder.get_time() - healed_s > LOST_STATE_TIMEOUT_S * (len(stalls) + 1):
+            statuses = await asyncio.gather(*map(recorder.read_status, members))
+            stalls.append({"time_s": recorder.get_time(), "status": status, "/status": statuses})
         is_converged = recorder.get_time() - changed_s > recorder.arguments.quiet_s
         if is_converged or recorder.get_time() - healed_s > recorder.arguments.recovery_timeout_s:
             break
@@ -101,6 +104,7 @@ async def record_checkpoint(recorder):
         "is_converged": is_converged,
         "recovery_s": changed_s - healed_s,
         "status": status,
+        "stalls": stalls,  # Only for the reader of a slow recovery.
         "answers": dict(zip(members, answers, strict=False)),
     }
     for resource in ("status", "neighbour-constraints", "retunings", "explanation", "band-plan"):
