@@ -147,8 +147,8 @@ class Lanes:
         moves = self._apply_moves(lanes, previous, chosen, is_violated)
         if is_broken is not None and (is_broken := _find_broken_lanes(movers)) is not None:
             moved_lanes = lanes.take(moves.moved)
-            for each in movers:  # The other end follows in its next tick, and that takes one more to arrive.
-                each.waits[moved_lanes[is_broken.take(moved_lanes)]] = 0b11
+            for each in movers:  # The other end follows a tick later, and either datagram may be a tick late.
+                each.waits[moved_lanes[is_broken.take(moved_lanes)]] = 0b111
         return Choice(moves, is_blocked, partner_moves)
 
     def _find_conflicts(self) -> Flags:
