@@ -165,3 +165,13 @@ def test_earlier_key_replacement_adds_no_listing_to_a_restart(script):
         script.send_report(operator)
     script.run_for(TIMEOUT_S)
     assert not any(each.unreported or each.differing_links for each in script.entries["b"])
+
+
+def test_link_that_the_second_report_of_a_member_lacks_is_unverified(script):
+    script.start_term(StartKind.COLD)
+    for operator in "abc":
+        script.send_report(operator)
+    script.run_for(TIMEOUT_S)
+    script.send_report("c", digests={})
+    script.run_for(TIMEOUT_S)
+    assert [script.list_unverified(name) for name in "abc"] == [[], ["c"], ["b"]]

@@ -33,7 +33,10 @@ class LinkComparison:
             table.clear()
 
     def forget_member(self, operator: str) -> None:
-        self._reports.pop(operator, None)
+        """The next report of `operator` may be from an old disk, and lack links that its peers hold."""
+        for peer in self._reports.pop(operator, _NO_REPORT).digests:
+            if operator in self._reports.get(peer, _NO_REPORT).digests:
+                self._holders[operator].add(peer)
         self._unverified.pop(operator, None)
 
     def list_holders(self, operator: str) -> list[str]:
