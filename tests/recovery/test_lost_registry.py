@@ -13,7 +13,7 @@ from tests.support.cooperative import (
     create_star,
 )
 from tests.support.held_saves import keep_refuted_newcomers_out
-from tests.support.losses import GRANTS
+from tests.support.losses import GRANTS, start_agents
 
 NEW_CELL = {"cells": {"mast": {"channels": [7], "shared_with": ["b"]}}}
 
@@ -443,3 +443,18 @@ def test_pruned_revision_that_an_old_registry_names_after_a_readmission_is_not_l
     cooperative.run_for(10)
     assert not cooperative.agents["a"].agent.get_status().lost_revisions
     assert cooperative.read_statuses() == {"solved"}
+
+
+def test_frozen_member_without_a_record_drops_its_link_to_a_removed_member():
+    cooperative = create_pair()
+    cooperative.lose_disk("a", has_key=False)
+    start_agents(cooperative, "a")
+    cooperative.stop_agent("a")
+    cooperative.stop_agent("b")
+    cooperative.cluster.revoke_member("b")
+    cooperative.run_for(1)
+    cooperative.lose_registry()
+    start_agents(cooperative, "a")
+    assert "b" not in cooperative.agents["a"].agent.links
+    cooperative.confirm_document("a", cooperative.documents["a"] | {"cells": {"x": {"channels": [2]}}})
+    assert cooperative.wait_for_commit("a", 30)

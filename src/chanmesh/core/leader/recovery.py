@@ -266,6 +266,10 @@ class RegistryRecovery:
             self._sessions.add_recipients((operator,))
         self.links.set_unverified(operator, sync)
         self.links.verify_links(operator)
+        if not registry.is_certain(operator) and sync.applied_epoch >= registry.get_head_epoch(operator):
+            # No digest of an uncertain member is compared, but a link to an absent name needs none.
+            for peer in filter(registry.is_absent, sync.link_digests):
+                registry.open_entry(operator).verified_links[peer] = b""
         self._sessions.republish(sync.link_digests)  # The directory calls a name without an entry absent.
 
     def _accept_report(self, operator: str, sync: Sync, report: Report) -> bool:
