@@ -28,7 +28,7 @@ Simulated seconds and CPU seconds in `tests/support/search_network.py`, on a sha
 
 | Input | With the lanes of 0.6.0 | Cause |
 | --- | --- | --- |
-| One metro | Unsolved at 28 s, after 50 CPU s. A fifth of that went to spaces that found nothing. | CPU alone. With the new arrays it takes 35 s and 59 CPU s, and 21 s and 8 CPU s from an on-air plan. |
+| One metro | Unsolved at 28 s, after 50 CPU s. About a sixth of that went to spaces that found nothing. | CPU alone. With the new arrays it takes 35 s and 59 CPU s, and 21 s and 8 CPU s from an on-air plan. |
 | One port | The best lane's cost rose with every wave, at 2.5 CPU s a second. | [Ties](ties.md). |
 
 ## One town in other forms
