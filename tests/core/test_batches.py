@@ -57,6 +57,22 @@ def test_leader_announces_the_step_that_may_commit_a_large_batch(monkeypatch):
     assert [each for each in steps if any(each)] == [(True, True)]
 
 
+def test_hub_searches_as_in_a_cold_solve_beside_one_early_joiner():
+    documents = [*create_country(later_names=LATER), *map(create_rural, LATER)]
+    cooperative = Cooperative(documents.pop())
+    for document in documents:
+        cooperative.cluster.add_agent(document["operator"])
+    cooperative.run_for(1)
+    for document in documents:
+        cooperative.documents[document["operator"]] = document
+        cooperative.clients.save_document(document)
+    attempts = cooperative.agents["hub"].agent.attempts.open
+    assert cooperative.run_until(lambda: any(each.id.is_batch for each in attempts.values()), 3)
+    assert [each._overlay.is_cold for each in attempts.values()] == [True]
+    assert wait_until_solved(cooperative, cooperative.agents, 3)
+    cooperative.check_promises()
+
+
 def test_lone_joiner_starts_its_own_attempt_at_once():
     cooperative = Cooperative(*create_country(later_names=["n"]))
     cooperative.cluster.add_agent("n")

@@ -1,11 +1,16 @@
 """What the search and the checkpoint of a batch share: their peers may be joiners, inside it or outside."""
 
+from operator import countOf
+
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.wire.control import Presence, Revision
 from chanmesh.wire.peer import AttemptId, Frame
+
+MAX_ONLINE_FRACTION = 0.05
+"""A few joiners commit before their batch forms. A hub beside one still searches as in a cold solve."""
 
 
 class BatchOverlay(LinkOverlay):
@@ -17,8 +22,9 @@ class BatchOverlay(LinkOverlay):
         self.refused: set[str] = set()
         """The joiners that are outside the batch."""
         # Beside a member in force, the search is that of a change, which moves the joiner's cells first.
-        presences = map(context.peers.presence.get, index.declarations)
-        self.is_cold = not context.committed.is_in_force and Presence.ONLINE not in presences
+        online_count = countOf(map(context.peers.presence.get, index.declarations), Presence.ONLINE)
+        is_among_joiners = online_count <= MAX_ONLINE_FRACTION * len(index.declarations)
+        self.is_cold = not context.committed.is_in_force and is_among_joiners
 
     def is_reachable(self, peer: str) -> bool:
         is_outside = peer in self.refused and self.context.peers.presence.get(peer) is Presence.JOINING
