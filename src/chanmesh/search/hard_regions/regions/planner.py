@@ -33,6 +33,7 @@ class Planner:
         self._lanes = LanePlanner(options.lanes)
         self._growth_wave = self._grown_cell_count = 1
         """The last wave in which the region counted as growing, and its cell count then."""
+        self._flooded_cell_count = 0
         self._coupling = CouplingPlanner(scope)
 
     def plan_first_wave(self, cluster: int, is_tentative: bool) -> Plan:
@@ -106,12 +107,18 @@ class Planner:
             cluster,
             self._choose_reach(plan.wave, cell_count, bool(cluster) or is_solved),
             len(sources) // 4,
-            total.is_changing or phase >= Phase.ADOPT,
+            self._take_flood(total) or phase >= Phase.ADOPT,
             min(coupling.rest_level, RestLevel.CHOSEN),
             coupling.is_isolated,
             plan.is_tentative and not is_connected,
             lanes.return_probability,
         )
+
+    def _take_flood(self, total: Echo) -> bool:
+        """Return whether the next wave builds a new tree. One that grew with the region is too deep."""
+        if is_due := total.has_lost_link or total.cell_count >= _GROWTH_FACTOR * self._flooded_cell_count:
+            self._flooded_cell_count = total.cell_count
+        return is_due
 
     def _choose_reach(self, wave: int, cell_count: int, is_complete: bool) -> Reach:
         """Return the reach after `wave`. A root alone gives no support, so it starts at `Reach.FREE`."""

@@ -271,7 +271,11 @@ class Region:
         previous = wave.plan
         wave.enter(plan, parent, now)
         self._invitation_count = plan.growth * len(self.cells)
-        if plan.is_flooding or not plan.is_cluster or plan.wave % _INVITATION_PERIOD == 0:
+        if (
+            plan.cell_count != previous.cell_count
+            or not plan.is_cluster
+            or plan.wave % _INVITATION_PERIOD == 0
+        ):
             self._invited_cells = set()
         for peer in wave.active_peers:
             self._unsent.setdefault(peer, [])

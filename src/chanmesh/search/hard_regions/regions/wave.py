@@ -5,7 +5,7 @@ Each echo covers the time since the agent's previous one, so all cover the start
 sum is 0 had no conflict then.
 
 The next wave runs only over that tree and the new links, which costs three items for each agent instead of
-one for each link. After cells have joined or left, the root floods a wave over all links for a new tree.
+one for each link. After growth or a lost link, the root floods a wave over all links for a new tree.
 
 A wave also measures the delay. If neighbours enter it at times a and b, they receive each other's probes
 after b - a + d and a - b + d, so the mean over the region is the one-way delay d, queueing included.
@@ -44,6 +44,7 @@ def merge_echoes(echoes: Sequence[Echo]) -> Echo:
         min(probe_count, MAX_TOTAL),
         min(total_delay_s / max(probe_count, 1), MAX_DURATION_S),
         min(echo.rest_level for echo in echoes),
+        any(echo.has_lost_link for echo in echoes),
     )
 
 
@@ -59,6 +60,7 @@ class Wave:
         self._is_root = is_root
         self._options = options
         self._has_echoed = not is_root
+        self._has_lost_link = False
         self._delays: list[float] = []
         self.active_peers: dict[Peer, None] = {}
         """The linked agents with which this one exchanges probes in this wave."""
@@ -79,6 +81,7 @@ class Wave:
         """Record the last probe of `peer`, or with None that it is no longer linked."""
         if probe is None:
             self.links.pop(peer, None)
+            self._has_lost_link |= peer in self.active_peers
             self.active_peers.pop(peer, None)
             return
         if peer not in self.links:
@@ -145,5 +148,6 @@ class Wave:
         own = replace(
             own, probe_count=len(delays), delay_s=min(sum(delays) / max(len(delays), 1), MAX_DURATION_S)
         )
+        own, self._has_lost_link = replace(own, has_lost_link=self._has_lost_link), False
         children, self.echoes = [each for each in self.echoes.values() if each.wave == own.wave], {}
         return merge_echoes([own, *children])
