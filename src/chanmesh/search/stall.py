@@ -1,8 +1,8 @@
 """Detects that backtracking has stalled at one agent, from that agent's own moves and dead ends.
 
 It counts work, so a search that is only slow on a busy CPU is not taken for one that diverges. Only an old
-global attempt needs less: where a whole network diverges, each agent gets little CPU. A global attempt needs
-more work than a change, because every cell moves, except at a *crowded* cell, such as that of a town.
+global attempt needs less: where a whole network diverges, each agent gets little CPU. A solve from nothing
+needs more work than a change, because every cell moves, except at a *crowded* cell, such as that of a town.
 """
 
 from collections.abc import Sequence
@@ -94,8 +94,10 @@ class StallDetector:
         scope, options, counts = self._scope, self._scope.options.scheduler, self._dead_end_counts
         was_stalled, self._stall_level = self.is_stalled, 1.0
         self.crowded_cell = None
-        if scope.context.is_cold:  # Every cell moves, and the hubs converge last.
-            level = options.global_stall_level * (1 + scope.weight / _HUB_WEIGHT)
+        if scope.context.is_cold:  # The hubs converge last.
+            has_channels = len(scope.preferred) >= len(scope.problem.cells)
+            level = min(1.0, options.global_stall_level) if has_channels else options.global_stall_level
+            level *= 1 + scope.weight / _HUB_WEIGHT
             age = (now - scope.started_at) / options.global_stall_age_s
             self._stall_level = max(_MIN_LEVEL, level / (1 + age**6))
         arc_count = sum([len(cell.arcs) for cell in (*failed_cells, *moved_cells)])
