@@ -231,7 +231,14 @@ class HardRegions:
             interval_s = options.tick_s + options.lateness_factor * self._ticker.lateness_s
             outbox.request_step(self._ticker.request_tick(interval_s, now))
             outbox.output.is_batching = True
-        return () if self._stall.has_many_conflicts(now) else cells
+        if self._stall.has_many_conflicts(now):
+            return ()
+        return [cell for cell in cells if not self.is_keeping(cell, now)]
+
+    def is_keeping(self, cell: Cell, now: float) -> bool:
+        """Return whether the candidate of `cell` is a cluster's result, which only a region may replace."""
+        is_solved = cell in self._scope.solved_cells and self._find_region(cell) is None
+        return is_solved and now < self._resting_until
 
     def _step_regions(self, now: float) -> Mapping[Cell, int]:
         """Return the values that regions hand over."""

@@ -1,4 +1,4 @@
-"""The edges between the members of two regions, of which at least one is a cluster.
+"""The edges between the members of two regions, of which one is a cluster and the other no part of it.
 
 Such regions are *coupled*: each reads the other's lane i as its own lane i, so both ends avoid the conflict
 and raise its weights. Each region still selects its own lanes. One lane therefore never has to solve several
@@ -74,7 +74,7 @@ class Coupling:
                 each for index in member.frozen_edges for each in member.edges[index].neighbours
             ):
                 other = self._index.find_plan(neighbour)
-                if other is None or other.region == plan.region or not (plan.cluster or other.cluster):
+                if other is None or other.cluster == plan.cluster or other.region == plan.region:
                     continue
                 cells[neighbour] = self.cells.get(neighbour)
                 self.rest_level = min(self.rest_level, other.rest_level)
