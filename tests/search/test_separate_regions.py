@@ -175,20 +175,17 @@ def build_towns_with_one_common_solution(owner_count=24):
     pairs = [[first, second] for first in (18, 19, 20) for second in (48, 49, 50)]
     instance.edges.append((towns[0][0], towns[1][0], {"type": "forbidden", "tuples": pairs[:-1]}))
     instance.owners = {cell: cell % owner_count for cell in range(24)}
-    return instance, towns
+    return instance
 
 
 @pytest.mark.parametrize("owner_count", [24, 12], ids=["a constraint", "an own rule"])
 @pytest.mark.parametrize("seed", range(2))
 def test_coupled_towns_satisfy_their_common_edge_in_one_search_each(seed, owner_count):
-    instance, towns = build_towns_with_one_common_solution(owner_count)
-    network = instance.start_network(seed, has_current=True)
-    members, plans = record_regions(network)
+    network = build_towns_with_one_common_solution(owner_count).start_network(seed, has_current=True)
+    _, plans = record_regions(network)
     assert assert_central_verdict(network, 30.0) == "solved"
-    clusters = [
-        members[region] for region, plan in plans.items() if plan.is_cluster and plan.phase is Phase.ADOPT
-    ]
-    assert sorted(sorted(cells - {0, 12}) for cells in clusters) == [town[1:] for town in towns]
+    results = [plan for plan in plans.values() if plan.is_cluster and plan.phase is Phase.ADOPT]
+    assert [(plan.is_repair, plan.cell_count) for plan in results] == [(False, 12)] * 2
     assert network.get_total("released_edge_count") == 0
 
 
@@ -227,12 +224,12 @@ def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
     first, second = instance.add_partite_graph(4, 4), instance.add_partite_graph(4, 4)
     instance.edges += [(cell, part[0], DIFFERENT) for cell, part in zip(first[0], second, strict=True)]
     regions = replace(
-        OPTIONS.regions, space_delay_s=0.4, space_period_s=90, isolation_wave_count=6, max_isolation_count=1
+        OPTIONS.regions, space_delay_s=0.4, space_period_s=90, isolation_wave_count=6, merge_wave_count=8
     )
     options = replace(OPTIONS, regions=regions, spaces=SpaceOptions(count=32, max_count=32))
     network = instance.start_network(0, options)
     members, plans = record_regions(network)
-    assert network.run(300.0) == "unsatisfiable"
+    assert network.run(90.0) == "unsatisfiable"
     assert any(plan.reach is Reach.CLUSTERS for plan in plans.values())
     assert {len(members[region]) for region, plan in plans.items() if plan.round_number} >= {32}
     check_derivations(network)

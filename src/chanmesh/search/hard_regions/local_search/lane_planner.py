@@ -93,11 +93,11 @@ class LanePlanner:
         is_due = count < _RESTORING_WAVE_COUNT or count % _RESTORING_PERIOD == 0
         self._is_restoring = is_due and not self._is_restarted
 
-    def plan_lanes(self, total: Echo, is_chosen: bool) -> LanePlan:
-        """Return the plan after `record_wave`. If `is_chosen`, all lanes become copies of the best."""
+    def plan_lanes(self, total: Echo) -> LanePlan:
+        """Return the plan after `record_wave`."""
         options = self._options
         lane_count = min(options.count << min(self._doubling_count, 16), total.max_lane_count)
-        if is_chosen or self._improvement_wave == 1:
+        if self._improvement_wave == 1:
             sources = find_best_lane(total.costs, total.retunings).sources * lane_count
         else:
             sources = select_lanes(total.costs, total.retunings, lane_count, options)

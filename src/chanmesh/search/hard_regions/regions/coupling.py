@@ -4,9 +4,10 @@ Such regions are *coupled*: each reads the other's lane i as its own lane i, so 
 and raise its weights. Each region still selects its own lanes. One lane therefore never has to solve several
 towns, and no town is bound by an arbitrary choice of its neighbour.
 
-A solved region *rests* until the regions within two couplings are solved too, since they may need it to move.
+A solved region *rests* until the regions around it are solved too, since they may need it to move.
+All then hand over their first lane, once that has had no conflict in any of them for two waves.
 A region that stays unsolved is *isolated*: it ignores its coupled edges until it has a solution, to which its
-neighbours must then adapt. If that keeps failing, as it does for a contradiction, it merges with them.
+neighbours must then adapt. If its solutions keep failing, as in a contradiction, it merges with them.
 """
 
 from collections import defaultdict
@@ -17,10 +18,10 @@ from chanmesh.search.hard_regions.local_search.population import Population
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search.local_search import LaneValues
-from chanmesh.wire.search.regions import Echo, Plan, RestLevel
+from chanmesh.wire.search.regions import COUPLED_BIT_COUNT, Echo, Plan, RestLevel
 
-_GLOBAL_ISOLATION_FACTOR = 3
-"""A global attempt merges this much later. There, a merge of satisfiable towns would spread to all others."""
+FIRST_LANE = bytes(4)
+"""An entry of `Plan.sources`."""
 
 
 class CouplingIndex:
@@ -48,8 +49,10 @@ class Coupling:
         """The members of other regions that are next to an own member, with their last values."""
         self.receivers: dict[Cell, dict[Peer, None]] = {}
         """For each own member: the other operators that own its neighbours in `cells`."""
-        self.rest_level = RestLevel.ENDED
-        """The lowest among the regions of `cells`."""
+        self.mask = 0
+        """As in `Echo.coupled_mask`."""
+        self._rest_level = RestLevel.ENDED
+        """The lowest among the regions of `cells` at the start of the wave."""
         self._scope = scope
         self._index = index
         self._lanes = lanes
@@ -66,7 +69,8 @@ class Coupling:
 
     def enter_wave(self, plan: Plan) -> None:
         """Find the coupled cells, and give the lanes their values unless `plan` is isolated."""
-        scope, cells, self.rest_level = self._scope, {}, RestLevel.ENDED
+        scope, cells = self._scope, {}
+        self.mask, self._rest_level = 0, RestLevel.ENDED
         receivers: dict[Cell, dict[Peer, None]] = defaultdict(dict)
         self._own_cells = []
         for cell, member in self._lanes.cells.items():
@@ -77,7 +81,8 @@ class Coupling:
                 if other is None or other.cluster == plan.cluster or other.region == plan.region:
                     continue
                 cells[neighbour] = self.cells.get(neighbour)
-                self.rest_level = min(self.rest_level, other.rest_level)
+                self.mask |= 1 << (other.cluster or other.region) % COUPLED_BIT_COUNT
+                self._rest_level = min(self._rest_level, other.rest_level)
                 if neighbour[0] != scope.operator:
                     receivers[cell][scope.problem.peers[neighbour[0]]] = None
                 elif cell not in self._own_cells:
@@ -95,6 +100,11 @@ class Coupling:
                     self._lanes.remove_values(neighbour)
                 elif item is not None:
                     self._lanes.store_values(neighbour, item)
+
+    def find_rest_level(self) -> RestLevel:
+        """Return the lowest level that a coupled region had at the start of the wave, or has now."""
+        plans = filter(None, map(self._index.find_plan, self.cells))
+        return min([self._rest_level, *(plan.rest_level for plan in plans)])
 
     def publish_own_values(self) -> None:
         """Give the other regions of this agent the values that they read, as a datagram would."""
@@ -121,29 +131,46 @@ class CouplingPlanner:
 
     def __init__(self, scope: AttemptScope) -> None:
         self.rest_level = RestLevel.UNSOLVED
+        self.keeps_first_lane = False
+        """Whether the first lane of a solved region stays. Otherwise the best lane replaces it."""
         self.is_isolated = False
         self.is_merging = False
-        self._options = options = scope.options.regions
-        factor = _GLOBAL_ISOLATION_FACTOR if scope.context.is_cold else 1
-        self._remaining_isolation_count = factor * options.max_isolation_count
+        self._options = scope.options.regions
+        self._relapse_wave_count: int | None = None
+        """The waves since the first solution that failed beside a coupled region. None before a solution."""
         self._solved_wave_count = self._unsolved_wave_count = 0
         """Of the consecutive waves up to the last one."""
 
+    def postpone_end(self) -> None:
+        """The lanes are improving their solution, so the first one is about to change."""
+        self.rest_level = min(self.rest_level, RestLevel.SOLVED)
+
     def record_wave(self, total: Echo, is_solved: bool) -> None:
-        options, is_coupled = self._options, total.rest_level < RestLevel.ENDED
-        level, self.rest_level = min(self.rest_level, total.rest_level), RestLevel.UNSOLVED
+        previous, self.rest_level, self.keeps_first_lane = self.rest_level, RestLevel.UNSOLVED, False
         if not is_solved:
-            self._solved_wave_count = 0
+            self._record_failure(total)
             self._unsolved_wave_count += 1
-            if is_coupled and self._unsolved_wave_count >= options.isolation_wave_count:
-                self.is_merging |= not self._remaining_isolation_count
+            if total.coupled_mask and self._unsolved_wave_count >= self._options.isolation_wave_count:
                 self.is_isolated = not self.is_merging
             return
-        self._unsolved_wave_count = 0
+        self._unsolved_wave_count, self._relapse_wave_count = 0, self._relapse_wave_count or 0
+        self._solved_wave_count += 1
+        self.keeps_first_lane = previous >= RestLevel.CHOSEN and not any(total.costs[: len(FIRST_LANE)])
         if self.is_isolated:
             self.is_isolated = False
-            self._remaining_isolation_count -= 1
-            return
-        self._solved_wave_count += 1
-        is_over = not is_coupled or self._solved_wave_count > options.max_rest_wave_count
-        self.rest_level = RestLevel.ENDED if is_over else RestLevel(level + 1)
+        elif not total.coupled_mask or self._solved_wave_count > self._options.max_rest_wave_count:
+            self.rest_level = RestLevel.ENDED
+        elif previous >= RestLevel.CHOSEN and not self.keeps_first_lane:
+            # Two regions can each have a solved lane, while in each lane one of them has a conflict.
+            self._record_failure(total)
+            self.rest_level = RestLevel.SOLVED
+        else:
+            self.rest_level = RestLevel(min(previous, total.rest_level) + 1)
+
+    def _record_failure(self, total: Echo) -> None:
+        self._solved_wave_count = 0
+        if total.coupled_mask and self._relapse_wave_count is not None:
+            self._relapse_wave_count += 1
+            # A merge spreads to all coupled regions, so it waits longer the more there are.
+            if self._relapse_wave_count >= self._options.merge_wave_count * total.coupled_mask.bit_count():
+                self.is_merging, self.is_isolated = True, False

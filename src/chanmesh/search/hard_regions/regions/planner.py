@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from chanmesh.search.hard_regions.local_search.lane_planner import LanePlanner
 from chanmesh.search.hard_regions.local_search.selection import find_best_lane
-from chanmesh.search.hard_regions.regions.coupling import CouplingPlanner
+from chanmesh.search.hard_regions.regions.coupling import FIRST_LANE, CouplingPlanner
 from chanmesh.search.hard_regions.spaces.schedule import SpaceSchedule
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import round_interval
@@ -84,12 +84,16 @@ class Planner:
         is_overloaded = tick_s > 2 * options.max_tick_s
         is_solved, coupling = best_cost == 0 and phase >= Phase.ADOPT, self._coupling
         self._lanes.record_wave(total, is_solved, phase is Phase.ADOPT and not plan.is_isolated, is_dense)
-        if not self._lanes.is_improving:
+        if self._lanes.is_improving:
+            coupling.postpone_end()
+        else:
             coupling.record_wave(total, is_solved)
-        if is_solved and (self._lanes.is_improving or coupling.rest_level < RestLevel.ENDED):
+        if is_solved and coupling.rest_level < RestLevel.ENDED:
             phase = Phase.SEARCH
-        lanes = self._lanes.plan_lanes(total, coupling.rest_level >= RestLevel.CHOSEN)
+        lanes = self._lanes.plan_lanes(total)
         sources = best_lane if phase is Phase.ADOPT else lanes.sources
+        if coupling.rest_level and not self._lanes.is_improving:
+            sources = (FIRST_LANE if coupling.keeps_first_lane else best_lane) + sources[len(FIRST_LANE) :]
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -108,7 +112,7 @@ class Planner:
             self._choose_reach(plan.wave, cell_count, bool(cluster) or is_solved),
             len(sources) // 4,
             self._take_flood(total) or phase >= Phase.ADOPT,
-            min(coupling.rest_level, RestLevel.CHOSEN),
+            min(coupling.rest_level, RestLevel.CONFIRMED),
             coupling.is_isolated,
             plan.is_tentative and not is_connected,
             lanes.return_probability,

@@ -325,7 +325,8 @@ class Region:
             conflict_count,
             self.is_contested or conflict_count > 0 or bool(self.coupling.cells),
             self._is_changing,
-            rest_level=self.coupling.rest_level,
+            rest_level=self.coupling.find_rest_level(),
+            coupled_mask=self.coupling.mask,
         )
         self.is_contested, self._is_changing, self._is_counted = False, False, True
         return echo
