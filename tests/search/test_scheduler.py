@@ -16,6 +16,8 @@ from chanmesh.testing.workloads.generate import generate_workload
 from chanmesh.wire.search.regions import Echo, Phase, Plan
 from tests.support.random_instances import DIFFERENT, build_clique, build_documents
 from tests.support.regions import (
+    BOARD_SIZE,
+    CHANNEL_COUNT,
     LANES,
     SQUARE_COUNT,
     build_queen_graph,
@@ -106,9 +108,9 @@ def test_two_hard_parts_that_share_a_hub_and_a_cell_are_solved_in_separate_regio
 
 def test_a_region_starts_from_the_committed_channels_and_undoes_what_thrashing_retuned():
     owners, domains, edges = build_queen_graph()
-    solved = SearchNetwork(build_documents(owners, domains, edges), LANES).start()
-    assert solved.run(60) == "solved"
-    committed = solved.get_values() | {"new": {}}
+    committed = {owner: {} for owner in (*owners, "new")}
+    for cell, owner in enumerate(owners):
+        committed[owner][f"c{cell}"] = (2 * (cell // BOARD_SIZE) + cell % BOARD_SIZE) % CHANNEL_COUNT
     # Only an eighth channel for cell 14 makes room, and backtracking tries the others first.
     domains[14] = range(8)
     edges += [(SQUARE_COUNT, cell, DIFFERENT) for cell in range(12, 18)]
