@@ -27,8 +27,10 @@ def measure_periods(cell_count=100, tick_s=0.1, is_dense=True, solved_at=None, *
     [
         ({"is_dense": False}, 2),
         ({}, 10),
-        ({"is_cold": True}, 30),
-        ({"cell_count": 480}, 30),
+        ({"is_cold": True}, 20),
+        ({"cell_count": 480}, 90),
+        ({"cell_count": 2_000}, 180),
+        ({"tick_s": 0.0625}, 7),
         ({"tick_s": 0.4}, 40),
         ({"solved_at": 5}, 15),
     ],

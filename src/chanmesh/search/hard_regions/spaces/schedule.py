@@ -9,10 +9,9 @@ from chanmesh.wire.search.regions import Plan
 
 _DENSE_DELAY_FACTOR = 5
 """Of `space_delay_s`. The lanes solve most changes in a town by then, and their weights mark its core."""
-_COLD_DELAY_FACTOR = 3
-"""A further factor in a global attempt, in which the lanes start far from a solution."""
 _TOWN_CELL_COUNT = 160
-"""The delay of a larger region grows with its size, as do the lanes' time and the spaces' cost."""
+"""The delay of a larger region grows with the square of its size, as the lanes' CPU time does."""
+_MAX_DELAY_FACTOR = 18
 _PERIOD_FACTOR = 3
 _MAX_ROUND_FACTOR = 16
 
@@ -21,7 +20,7 @@ class SpaceSchedule:
     """The spaces take about as much CPU as the lanes, and only they can refute.
 
     Nothing tells an overfull town from a hard one in advance (journal/decisions/refuting-full-towns.md). So
-    the spaces of a dense region start late and then stay on. On a busy CPU they pause before each period.
+    the spaces of a dense region start late and then stay on. On a busy CPU they pause between periods.
     """
 
     def __init__(self, scope: AttemptScope, random: Random, now: float) -> None:
@@ -29,7 +28,7 @@ class SpaceSchedule:
         self._random = random
         self._advanced_at = self._import_at = now
         self._age_s = 0.0
-        """The region's ticks so far, each at the length that it has on a spare CPU."""
+        """The region's ticks so far, each as `SchedulerOptions.tick_s` if the region is dense."""
         self._solved_age_s = self._round_age_s = 0.0
         """The ages at the lanes' last solution, and at the next round."""
         self._round_number = 0
@@ -40,7 +39,8 @@ class SpaceSchedule:
     def advance_round(self, plan: Plan, is_dense: bool, is_solved: bool, now: float) -> int:
         """Return the round of the spaces in the wave after `plan`, or 0 if the lanes run alone."""
         options = self._scope.options
-        tick_factor = max(1.0, plan.tick_s / options.scheduler.tick_s) if is_dense else 1.0
+        tick_s = max(plan.tick_s, options.lanes.min_tick_s)
+        tick_factor = tick_s / options.scheduler.tick_s if is_dense else 1.0
         self._age_s += (now - self._advanced_at) / tick_factor
         self._advanced_at = now
         if is_solved and is_dense:
@@ -58,13 +58,15 @@ class SpaceSchedule:
     def _advance_period(self, cell_count: int) -> bool:
         """Return whether the spaces of a dense region run."""
         context, options, age_s = self._scope.context, self._scope.options.regions, self._age_s
-        if self._period_age_s == -inf:
-            factor = max(1.0, cell_count / _TOWN_CELL_COUNT) * (_COLD_DELAY_FACTOR if context.is_cold else 1)
-            if age_s < self._solved_age_s + _DENSE_DELAY_FACTOR * factor * options.space_delay_s:
+        is_busy = context.load is not None and context.load.is_cpu_busy
+        if is_first := self._period_age_s == -inf:
+            # In a cold attempt, the lanes start far from a solution.
+            factor = max(1.0, cell_count / _TOWN_CELL_COUNT) ** 2 * (1 + context.is_cold) * (1 + is_busy)
+            delay_s = _DENSE_DELAY_FACTOR * min(factor, _MAX_DELAY_FACTOR) * options.space_delay_s
+            if age_s < self._solved_age_s + delay_s:
                 return False
         if age_s >= self._period_age_s:
-            is_busy = context.load is not None and context.load.is_cpu_busy
-            self._pause_age_s = age_s + is_busy * options.space_period_s
+            self._pause_age_s = age_s + (is_busy and not is_first) * options.space_period_s
             self._period_age_s = self._pause_age_s + self._period_s
             self._period_s *= _PERIOD_FACTOR
         return age_s >= self._pause_age_s
