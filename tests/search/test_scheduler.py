@@ -10,6 +10,7 @@ import pytest
 from chanmesh.search.hard_regions.regions.planner import Planner
 from chanmesh.search.hard_regions.regions.region import Region
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions
+from chanmesh.search.scheduler import Scheduler
 from chanmesh.search.stall import StallDetector
 from chanmesh.testing.workloads.contradictions import add_contradiction
 from chanmesh.testing.workloads.generate import generate_workload
@@ -162,6 +163,24 @@ def test_a_crowded_cell_starts_a_region_long_before_a_global_attempt_stalls():
     network.start().run(12.0)
     plan = list_plans(records)[-1]
     assert (plan.cell_count, plan.is_tentative, network.get_total("stall_count")) == (18, False, 0)
+
+
+def test_a_busy_cpu_defers_the_counting_in_the_young_regions_of_a_global_attempt(monkeypatch):
+    counted_waves = []
+
+    def record_count(scheduler, cells, now):
+        regions = (
+            filter(None, map(scheduler.hard_regions._find_region, cells)) if scheduler.hard_regions else ()
+        )
+        counted_waves.extend(region.plan.wave for region in regions if region.plan.is_dense and now > 6)
+
+    monkeypatch.setattr(Scheduler, "_start_counting", record_count)
+    options = replace(LANES, regions=ALWAYS_DENSE, lanes=replace(LANES.lanes, count=4, max_count=4))
+    network = SearchNetwork(build_clique(list("abcdefgh"), 7), options)
+    for fields in network.context_fields.values():
+        fields["load"] = SimpleNamespace(is_cpu_busy=True)
+    network.start().run(20.0)
+    assert min(counted_waves) == 20
 
 
 def test_a_tentative_region_takes_no_sparse_cell_and_ends(monkeypatch):

@@ -193,12 +193,12 @@ def test_a_solved_town_rests_beside_an_unsolved_one_for_a_limited_time():
     instance = Instance()
     open_town, town = instance.add_clique(12, range(11)), instance.add_town(20, (31,))
     instance.edges.append((open_town[0], town[0], DIFFERENT))
-    options = replace(OPTIONS, regions=replace(OPTIONS.regions, max_rest_wave_count=12))
+    options = replace(OPTIONS, regions=replace(OPTIONS.regions, max_rest_wave_count=7))
     network = instance.start_network(0, options, has_current=True)
     records = record_items(network)
     assert network.run(25.0) == "timeout"
     plans = list_plans(record for record in records if record[1] == f"op{town[0]}")
-    assert len({plan.wave for plan in plans if plan.rest_level is RestLevel.SOLVED}) == 12
+    assert len({plan.wave for plan in plans if plan.rest_level is RestLevel.SOLVED}) == 7
     assert plans[-1].phase is Phase.ADOPT
     assert len({network.get_values()[f"op{cell}"][f"c{cell}"] for cell in town}) == 12
 

@@ -32,6 +32,7 @@ def measure_periods(cell_count=100, tick_s=0.1, is_dense=True, solved_at=None, *
         ({"cell_count": 2_000}, 180),
         ({"tick_s": 0.0625}, 7),
         ({"tick_s": 0.4}, 40),
+        ({"tick_s": 0.2, "is_cold": True}, 40),
         ({"solved_at": 5}, 15),
     ],
 )
@@ -41,3 +42,8 @@ def test_spaces_start_after_a_delay_and_stay_on(arguments, delay_s):
 
 def test_spaces_of_a_dense_region_pause_between_growing_periods_on_a_busy_cpu():
     assert measure_periods(load=LoadMeter(1_000, is_cpu_busy=True))[:6] == [20, 10, 10, 30, 10, 90]
+
+
+def test_spaces_of_a_global_attempt_wait_for_a_bounded_time_while_the_ticks_are_stretched(monkeypatch):
+    monkeypatch.setattr("chanmesh.search.hard_regions.spaces.schedule._MAX_OVERLOAD_AGE_S", 50)
+    assert measure_periods(tick_s=0.4, is_cold=True) == [200, 100]

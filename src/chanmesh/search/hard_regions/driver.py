@@ -35,6 +35,8 @@ if TYPE_CHECKING:
 
 _DISPLACED_TICK_COUNT = 4
 """The ticks that backtracking has, at most, to move a cell that a cluster's result conflicts with."""
+_COUNTING_WAVE = 20
+"""The lanes have solved about half of the dense towns by then."""
 
 
 class Suggestion(NamedTuple):
@@ -233,7 +235,13 @@ class HardRegions:
             outbox.output.is_batching = True
         if self._stall.has_many_conflicts(now):
             return ()
-        return [cell for cell in cells if not self.is_keeping(cell, now)]
+        return [cell for cell in cells if not (self.is_keeping(cell, now) or self._is_count_deferred(cell))]
+
+    def _is_count_deferred(self, cell: Cell) -> bool:
+        """In a global attempt all towns form their regions at once, and a busy CPU serves those first."""
+        context, region = self._scope.context, self._find_region(cell)
+        is_busy = context.is_cold and context.load is not None and context.load.is_cpu_busy
+        return is_busy and region is not None and region.plan.wave < _COUNTING_WAVE
 
     def is_keeping(self, cell: Cell, now: float) -> bool:
         """Return whether the candidate of `cell` is a cluster's result, which only a region may replace."""

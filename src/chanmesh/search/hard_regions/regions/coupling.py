@@ -22,6 +22,8 @@ from chanmesh.wire.search.regions import COUPLED_BIT_COUNT, Echo, Plan, RestLeve
 
 FIRST_LANE = bytes(4)
 """An entry of `Plan.sources`."""
+_MIN_REST_WAVE_COUNT = 8
+"""Enough for all levels of `RestLevel`, if the coupled regions are solved at about the same time."""
 
 
 class CouplingIndex:
@@ -155,10 +157,14 @@ class CouplingPlanner:
             return
         self._unsolved_wave_count, self._relapse_wave_count = 0, self._relapse_wave_count or 0
         self._solved_wave_count += 1
+        # Across a few edges, a neighbour rarely needs this region to move, and can still wake it.
+        max_wave_count = min(
+            _MIN_REST_WAVE_COUNT + total.coupled_cell_count, self._options.max_rest_wave_count
+        )
         self.keeps_first_lane = previous >= RestLevel.CHOSEN and not any(total.costs[: len(FIRST_LANE)])
         if self.is_isolated:
             self.is_isolated = False
-        elif not total.coupled_mask or self._solved_wave_count > self._options.max_rest_wave_count:
+        elif not total.coupled_mask or self._solved_wave_count > max_wave_count:
             self.rest_level = RestLevel.ENDED
         elif previous >= RestLevel.CHOSEN and not self.keeps_first_lane:
             # Two regions can each have a solved lane, while in each lane one of them has a conflict.

@@ -17,9 +17,11 @@ from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import Ticker
 from chanmesh.wire.search.local_search import LaneValues
-from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe, Reach
+from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe, Reach, RestLevel
 from chanmesh.wire.search.spaces import encode_spaces
 
+_RESTING_PERIOD = 3
+"""In ticks. The neighbours keep disturbing some lanes, so a resting tick costs as much as any other."""
 _INVITATION_PERIOD = 8
 """The waves after which a cluster whose members are constant invites a cell again that has refused."""
 
@@ -45,6 +47,7 @@ class Region:
         """The cells that this agent may still invite in this wave: its share of the room."""
         self._invited_cells: set[CellId] = set()
         """The cells that this agent has invited in this wave, or in a cluster since its members changed."""
+        self._resting_tick_count = 0
         self._has_entered_wave = False
         """False until `coupling` and `boundary` have had a plan, which needs a tick of the lanes."""
         self._ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000)
@@ -187,7 +190,7 @@ class Region:
 
     def run_searches(self) -> list[Cell]:
         """Run a tick of the lanes and the spaces. Return the own cells that are to join."""
-        own_cells = self._run_lanes() if self.plan.phase is Phase.SEARCH else []
+        own_cells = self._run_lanes() if self.plan.phase is Phase.SEARCH and self._take_turn() else []
         if not self._has_entered_wave:
             self._update_boundary(self.plan)
         self.coupling.publish_own_values()
@@ -195,6 +198,14 @@ class Region:
             self.send_probes()
             self.spaces.run_tick(self.plan.round_number)
         return own_cells
+
+    def _take_turn(self) -> bool:
+        """Return whether the lanes move. On a busy CPU, a resting region leaves most ticks to the others."""
+        load = self._scope.context.load
+        if self.plan.rest_level is not RestLevel.SOLVED or load is None or not load.is_cpu_busy:
+            return True
+        self._resting_tick_count += 1
+        return self._resting_tick_count % _RESTING_PERIOD == 0
 
     def _run_lanes(self) -> list[Cell]:
         """Invite the blocking cells that the size limit allows, and return the own ones."""
@@ -327,6 +338,7 @@ class Region:
             self._is_changing,
             rest_level=self.coupling.find_rest_level(),
             coupled_mask=self.coupling.mask,
+            coupled_cell_count=len(self.coupling.cells),
         )
         self.is_contested, self._is_changing, self._is_counted = False, False, True
         return echo

@@ -46,6 +46,7 @@ def merge_echoes(echoes: Sequence[Echo]) -> Echo:
         min(echo.rest_level for echo in echoes),
         any(echo.has_lost_link for echo in echoes),
         reduce(or_, [echo.coupled_mask for echo in echoes]),
+        min(sum(echo.coupled_cell_count for echo in echoes), MAX_TOTAL),
     )
 
 

@@ -12,6 +12,8 @@ _DENSE_DELAY_FACTOR = 5
 _TOWN_CELL_COUNT = 160
 """The delay of a larger region grows with the square of its size, as the lanes' CPU time does."""
 _MAX_DELAY_FACTOR = 18
+_STRETCHED_TICK_S, _MAX_OVERLOAD_AGE_S = 0.25, 120.0
+"""The spaces of 70 towns lengthened their waves from 3 to 20 s (journal/decisions/coupled-regions.md)."""
 _PERIOD_FACTOR = 3
 _MAX_ROUND_FACTOR = 16
 
@@ -47,13 +49,18 @@ class SpaceSchedule:
             self._solved_age_s, self._period_age_s = self._age_s, -inf
         if plan.rest_level or not options.spaces.count or self._age_s < options.regions.space_delay_s:
             return 0
-        if is_dense and not self._advance_period(plan.cell_count):
+        if is_dense and (self._is_overloaded(plan) or not self._advance_period(plan.cell_count)):
             return 0
         if self._age_s >= self._round_age_s:
             self._round_number += 1
             round_factor = min(1 + self._round_number / 10, _MAX_ROUND_FACTOR)
             self._round_age_s = self._age_s + options.spaces.round_s * round_factor
         return self._round_number
+
+    def _is_overloaded(self, plan: Plan) -> bool:
+        """Return whether the lanes of a global attempt lack CPU time, which the spaces would worsen."""
+        is_stretched = self._scope.context.is_cold and plan.tick_s > _STRETCHED_TICK_S
+        return is_stretched and self._age_s < self._solved_age_s + _MAX_OVERLOAD_AGE_S
 
     def _advance_period(self, cell_count: int) -> bool:
         """Return whether the spaces of a dense region run."""
