@@ -39,7 +39,7 @@ CommitRule.is_balanced = lambda self, votes, compared: True
 REFUTE_EVERY_CHANGE = """
 from chanmesh.core.leader.proofs import ProofTable
 
-def find_pending(self):
+def find_pending(self, proofs):
     syncs = {name: session.sync for name, session in self._sessions.sessions.items()}
     in_force = {name: self._registry.get_record(name).in_force.number for name in syncs}
     return {name: sync.saved for name, sync in syncs.items() if sync.saved.number > in_force[name] > 0}
@@ -52,8 +52,8 @@ from chanmesh.core.leader.proofs import ProofTable
 
 find_refuted, update_roles = ProofTable.find_refuted, ProofTable.update_roles
 
-def add_pending(self):
-    refuted = find_refuted(self)
+def add_pending(self, proofs):
+    refuted = find_refuted(self, proofs)
     syncs = {name: session.sync for name, session in self._sessions.sessions.items() if refuted}
     in_force = {name: self._registry.get_record(name).in_force.number for name in syncs}
     pending = {name: sync.saved for name, sync in syncs.items() if sync.saved.number > in_force[name] > 0}

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from math import inf
 
 from msgspec.structs import replace
 
@@ -24,8 +25,23 @@ from chanmesh.wire.control import (
 )
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId
 
+PROOFS_PER_PUBLICATION = 16
+"""A publication covers only the proofs that its changes reach. Often enough to average this many, it covers
+all, which also takes up what starts none by itself, such as an owner's lost session."""
 _NO_AUDIT = (None, b"")
 _CHANGES_BY_OLD_SYNC = {(ProofRole.PENDING_RELAXATION, ProofRole.NEUTRAL), (ProofRole.OWNER, ProofRole.OWNER)}
+
+
+def _derive_refuted(
+    records: Mapping[int, ProofRecord], failing: dict[str, Revision], ignored: Collection[int]
+) -> dict[str, Revision]:
+    """Return the items of `failing` that `records` refute without the proofs in `ignored`."""
+    proofs = [proof for number, proof in records.items() if number not in ignored]
+    if ignored:
+        failing = {name: failing[name] for name in verdicts.find_failing_alone(proofs) if name in failing}
+    refuted = verdicts.find_refuted(proofs, failing)
+    remaining = CombinationFinder(proofs).remove_combinable(refuted)
+    return {name: revision for name, revision in refuted.items() if name in remaining}
 
 
 class ProofTable:
@@ -49,6 +65,10 @@ class ProofTable:
         """The content for `ProofRecord.paused`. A new leader lacks it, so neighbours list `owner/*`."""
         self.audit: RepeatedAudit | None = None
         self.is_changed = True
+        self._changed_operators: set[str] = set()
+        """Those whose roles, proofs or exclusions have changed since the last publication."""
+        self._partial_count = inf
+        """The publications since the last one that covered all proofs. `inf` makes the next one do so."""
         for proof in self.proofs.values():
             self._index_proof(proof)
 
@@ -137,6 +157,8 @@ class ProofTable:
 
         A proof stays while its owners are offline: they cannot commit, and neighbours need the exclusions.
         """
+        if self._unchecked or self._unchecked_offline or self._unconfirmed:
+            self._partial_count = inf
         unchecked_offline = set()
         for number in sorted(self._unchecked):
             if not (names := self._list_outdated_members(self.proofs[number])):
@@ -183,8 +205,11 @@ class ProofTable:
             old, new = proof.members[operator], self._get_role(operator, proof)
             if old != new and (session.is_confirmed or (old[0], new[0]) not in _CHANGES_BY_OLD_SYNC):
                 proof.members[operator] = new
+                self._changed_operators.add(operator)
                 self._save_proof(proof)
-        self.is_changed |= bool(self.proofs) and session.sync.exclusions is not None
+        if self.proofs and session.sync.exclusions is not None:
+            self.is_changed = True
+            self._changed_operators.add(operator)
 
     def remove_proof(self, number: int) -> None:
         self.notices.pop(number, None)
@@ -193,6 +218,7 @@ class ProofTable:
         for operator in self.proofs[number].members:
             del self._by_member[operator][number]
             self._notified[operator] = None
+        self._changed_operators.update(verdicts.list_dependents(self.proofs[number]))
         self.proofs.remove(number)
         self.is_changed = True
 
@@ -206,25 +232,48 @@ class ProofTable:
         """Return False, and remove it, if it is void."""
         self.proofs.put(proof.attempt.number, proof)
         self.is_changed = True
+        self._changed_operators.update(verdicts.list_dependents(proof))
         if is_void := verdicts.is_void(proof):
             self.remove_proof(proof.attempt.number)
         return not is_void
 
     def publish_refuted(self) -> list[str]:
         """Give the registry the revisions that are refuted now. Return the members whose proofs changed."""
-        registry, refuted, self.is_changed = self._registry, self.find_refuted(), False
-        for operator in [name for name in registry.refuted if name not in refuted]:
+        operators, proofs = self._take_changed_proofs()
+        registry, refuted, self.is_changed = self._registry, self.find_refuted(proofs), False
+        for operator in [name for name in operators if name in registry.refuted and name not in refuted]:
             self._pause_refutation(operator)
             registry.set_refuted(operator, NO_REVISION, {})
         for operator, revision in refuted.items():
             self._publish_exclusions(operator, revision)
         confirmed = refuted.keys() - self._unconfirmed
-        for number, proof in self.proofs.items():
+        for number, proof in proofs.items():
             if self.notices.get(number) != (notice := verdicts.derive_notice(proof, refuted, confirmed)):
                 self.notices[number] = notice
                 self._notified.update(dict.fromkeys(proof.members))
         notified, self._notified = self._notified, {}
         return list(notified)
+
+    def _take_changed_proofs(self) -> tuple[Collection[str], Mapping[int, ProofRecord]]:
+        """Return the operators and the proofs that the changed operators reach, except as neutral members.
+
+        No verdict depends on a proof beyond those, so a hub's refuted neighbours are derived one by one.
+        """
+        operators, self._changed_operators = self._changed_operators, set()
+        self._partial_count += 1
+        if self._partial_count * PROOFS_PER_PUBLICATION >= len(self.proofs):
+            self._partial_count = 0
+            return self._registry.refuted, self.proofs
+        pending, numbers = list(operators), set[int]()
+        for operator in pending:
+            for number in self._by_member.get(operator, {}).keys() - numbers:
+                if operator in (dependents := verdicts.list_dependents(self.proofs[number])):
+                    numbers.add(number)
+                    pending += set(dependents) - operators
+                    operators.update(dependents)
+        return sorted(operators), {
+            each: self.proofs[each] for each in filter(numbers.__contains__, self.proofs)
+        }
 
     def _list_failed_alone(self, owner: str) -> list[int]:
         return [
@@ -251,7 +300,7 @@ class ProofTable:
         if is_new or merged != published:
             self._registry.set_refuted(owner, revision, merged)
 
-    def find_refuted(self) -> dict[str, Revision]:
+    def find_refuted(self, proofs: Mapping[int, ProofRecord]) -> dict[str, Revision]:
         """A new refutation waits until the owner's neighbours can be told what it leaves out.
 
         A proof with several owners may stand because of one of them. An owner that may still commit together
@@ -262,30 +311,21 @@ class ProofTable:
         waiting = {name for number in self._unchecked for name in self._list_online_owners(number)}
         failing = {
             name: each
-            for name, each in verdicts.find_failing_alone(self.proofs.values()).items()
+            for name, each in verdicts.find_failing_alone(proofs.values()).items()
             if self._registry.refuted.get(name) == each
             or (name not in waiting and self._find_exclusions(name, each) is not None)
         }
-        refuted, self._unconfirmed = self._derive_refuted(failing, self._unchecked), set()
+        refuted, self._unconfirmed = _derive_refuted(proofs, failing, self._unchecked), set()
         if self._unchecked:
-            confirmed = self._derive_refuted(failing, self._unchecked_offline)
+            confirmed = _derive_refuted(proofs, failing, self._unchecked_offline)
             refuted |= {
                 name: each
-                for name, each in self._derive_refuted(failing, ()).items()
+                for name, each in _derive_refuted(proofs, failing, ()).items()
                 if self._registry.refuted.get(name) == each
                 and (name in confirmed or not self._is_available(name))
             }
             self._unconfirmed = refuted.keys() - confirmed.keys()
         return refuted
-
-    def _derive_refuted(self, failing: dict[str, Revision], ignored: Collection[int]) -> dict[str, Revision]:
-        """Return the items of `failing` that are refuted without the proofs in `ignored`."""
-        proofs = [proof for number, proof in self.proofs.items() if number not in ignored]
-        if ignored:
-            failing = {name: failing[name] for name in verdicts.find_failing_alone(proofs) if name in failing}
-        refuted = verdicts.find_refuted(proofs, failing)
-        remaining = CombinationFinder(proofs).remove_combinable(refuted)
-        return {name: revision for name, revision in refuted.items() if name in remaining}
 
     def _find_exclusions(self, owner: str, revision: Revision) -> dict[str, bytes] | None:
         """They are the difference of the saved revision from the one that `owner` believes to be in force."""

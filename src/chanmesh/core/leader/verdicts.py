@@ -35,6 +35,11 @@ def list_relaxations(proof: ProofRecord, refuted: Container[str] = ()) -> list[s
     return _list_members(proof, ProofRole.PENDING_RELAXATION, refuted)
 
 
+def list_dependents(proof: ProofRecord) -> list[str]:
+    """Return the participants whose verdicts `proof` can affect, or depend on."""
+    return [name for name, (role, _) in proof.members.items() if role is not ProofRole.NEUTRAL]
+
+
 def is_void(proof: ProofRecord) -> bool:
     return bool(_list_members(proof, ProofRole.VOID)) or not list_owners(proof)
 

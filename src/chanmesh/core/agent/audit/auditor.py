@@ -214,9 +214,8 @@ class Auditor:
         pending = (*(each.revision for each in candidates), *self._attempts.list_revisions())
         revisions = dict.fromkeys((self._base_revision, *pending, self._context.revisions.saved))
         indexes = [(each, self._find_index(each)) for each in revisions] if self._reports else []
-        uses_band_plan = (
-            committed.restrictions.plan is not None
-        )  # A core's rules may be about a private cell.
+        # The rules of a core may be about a private cell.
+        uses_band_plan = committed.restrictions.plan is not None
 
         def build_report(number: int) -> ProofReport | None:
             proof = self.proofs[number]
