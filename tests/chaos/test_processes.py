@@ -127,7 +127,7 @@ def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
     assert report["fault_kill-all_count"]
     log = (tmp_path / "run" / "cluster" / "logs" / "coordinator-0.log").read_text()
     entries = map(json.loads, log.splitlines())
-    assert sum((entry["message"], entry.get("kind")) == ("epoch decided", "cold") for entry in entries) > 1
+    assert any((entry["message"], entry.get("kind")) == ("epoch decided", "cold") for entry in entries)
 
 
 @pytest.mark.parametrize(

@@ -296,3 +296,16 @@ def test_later_save_of_a_member_commits(stalled, phase):
     assert wait_until_solved(cooperative, ["a1", "b1", *RURAL], 15)
     assert get_result(cooperative, "a1").assignment == get_result(cooperative, "r0").assignment == {"x": 3}
     cooperative.check_promises()
+
+
+def test_member_leaves_if_the_search_goes_on_without_the_neighbour_that_must_move():
+    cooperative = start_second_wave([])
+    cooperative.agents["hub"].pause()
+    for name in LATER:
+        cooperative.documents[name] = create_rural(name, channels=[1])
+        cooperative.clients.save_document(cooperative.documents[name])
+    cooperative.run_for(25)
+    assert cooperative.sum_counters()["completion_count"] <= 3 * len(LATER)
+    cooperative.agents["hub"].resume()
+    assert wait_until_solved(cooperative, cooperative.agents, 2)
+    cooperative.check_promises()

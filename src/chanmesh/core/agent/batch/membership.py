@@ -35,6 +35,7 @@ IDLE_TIMEOUT_S = 300.0
 MAX_FAILURE_COUNT = 8
 FAILING_TIMEOUT_S = 30.0
 """Replaces `IDLE_TIMEOUT_S` after `MAX_FAILURE_COUNT` completions in a row have failed."""
+MAX_OUTSIDE_FAILURE_COUNT = 2
 _RETRY_BACKOFF = Backoff(0.25, 8.0)
 
 
@@ -146,7 +147,7 @@ class BatchMembership:
         has_peers = online or (is_early and Presence.JOINING in map(presence.get, in_force.deferred))
         active_at = max(self._completed_at, -inf if search is None else search.active_at)
         timeout_s = FAILING_TIMEOUT_S if self._failure_count >= MAX_FAILURE_COUNT else IDLE_TIMEOUT_S
-        if not has_peers or now >= active_at + timeout_s:
+        if not has_peers or now >= active_at + timeout_s or self._has_failed_outside(search, online, now):
             self._declined = context.revisions.saved
             return inf
         if self._completion_number not in self._attempts.open and now >= self._retry_at:
@@ -154,6 +155,13 @@ class BatchMembership:
             if ready := [peer for peer in online if self._is_ready(peer, search, previous)]:
                 self._start_completion(notice, ready, now)
         return now + RECHECK_INTERVAL_S
+
+    def _has_failed_outside(self, search: BatchSearch | None, peers: list[str], now: float) -> bool:
+        """Return whether the completions fail, and the search works on no link to `peers`."""
+        if search is None or self._failure_count < MAX_OUTSIDE_FAILURE_COUNT:
+            return False
+        is_young = now < search.started_at + self._context.options.peer_timeout_s
+        return not (is_young or any(map(search.has_peer, peers)))
 
     def _is_ready(self, peer: str, search: BatchSearch | None, previous: dict[str, tuple[int, ...]]) -> bool:
         """Return whether the link fits the channels in force, or its conflicts have stayed settled."""

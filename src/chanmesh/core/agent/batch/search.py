@@ -38,6 +38,11 @@ class BatchSearch(BatchState):
         link = self._overlay.links.get(peer)
         return None if link is None or link.end is None else map_values(link.end).get(cell)
 
+    def has_peer(self, peer: str) -> bool:
+        """Return False if the search has never reached `peer`, or goes on without it."""
+        link = self._overlay.links.get(peer)
+        return link is not None and link.has_received_frame and self._overlay.is_reachable(peer)
+
     def list_unsettled_cells(self) -> Set[str]:
         return frozenset() if self._run is None else self._run.search.list_unsettled_cells()
 
