@@ -23,7 +23,9 @@ received 9,500 frames a second instead of 4,000, so the pacing was not holding. 
 - **I/O slices.** Writes and reads had 3 ms for each 20 ms of steps, so acknowledgements queued. They now get half of the time for which they have waited.
 - **Evictions** came every 2.4 s, each with a frame to all 3,000 peers. Those now leave in portions of 64.
 
-The first three were not measured apart. A window that is small only while the hub does not pace was rejected: on a slow machine the paced rate alone exceeds the capacity.
+`Assignment.list_cells` took 5%. I guessed at collisions, since masks of one channel have only 61 hashes, but a better key saved only a fifth of that and was not kept.
+
+The first three changes were not measured apart. A window that is small only while the hub does not pace was rejected: on a slow machine the paced rate alone exceeds the capacity.
 
 **What remains.** The pace itself makes a message up to 0.67 s old. A shorter one needs more frames, and the hub is 90% busy. On the busy machine, nogoods took 36% (68 µs each), the core's
 work for frames 26%, reading 16% and writing 10%. A hub on a machine of half the speed is 2 to 4 s stale, with a bounded backlog.

@@ -1,5 +1,6 @@
 """Reverse dialling and relays, between meshes on loopback sockets."""
 
+import asyncio
 import random
 from collections import Counter
 from dataclasses import replace
@@ -269,3 +270,19 @@ async def test_agents_leave_a_revoked_relay(tmp_path):
         left.mesh.send("a", "b", b"x")
         await wait_until(lambda: right.messages)
         assert (right.messages, revoked.server.host_count) == ([("a", "b", b"x")], 0)
+
+
+@run_async
+async def test_relayed_datagrams_arrive_and_are_dropped_while_the_relay_reads_nothing(network):
+    with network:
+        relay = await add_relay(network)
+        left, right = await connect_nat_pair(network)
+        left.mesh.send_datagram("a", ["b"], b"x")
+        await wait_until(lambda: right.messages == [("a", "b", b"x")])
+        for connection in relay.listener.connections:
+            connection._transport.pause_reading()
+        for _ in range(3_000):
+            left.mesh.send_datagram("a", ["b"], bytes(10_000))
+            await asyncio.sleep(0)
+        assert left.get_metric("dropped_datagram_count") > 1_000
+        assert left.mesh._routes["b"].connection.backlog_bytes < 1 << 20
