@@ -1,6 +1,6 @@
 # Separate regions, and a boundary that cannot block one
 
-Status: built. Two first nights of 20,000 operators took 51 and 253 s on 32 cores. Linked towns can still merge, and were not run at full size.
+Status: built, and partly replaced by [coupled-regions](coupled-regions.md): no region ignores a pending neighbour or merges after two releases any more.
 
 This continues [search-regions](search-regions.md) and [on-air-towns](on-air-towns.md).
 

@@ -1,0 +1,104 @@
+# Coupled regions
+
+Status: built. Linked towns stay in separate regions at 20,000 operators. No full-size run from nothing has reached its verdict yet, and linked `sectors` towns are hard even without a CPU limit.
+
+This continues [separate-regions](separate-regions.md), and replaces its pending neighbours, its repeated releases and its merge after two of them.
+
+## The problem
+
+Linked towns have about 46 constraints with each other. A cluster ignored those with unsolved towns, took solved towns as frozen, and released the constraints that
+became heavy. The other town was then searched again, and two such results merged the towns for good. `linked-sectors` had no verdict in 200 s with seven towns.
+
+## The model
+
+A run of 21 towns costs minutes of all cores, so the rules were compared in a synchronous C++ model, extended from that of the beams study. It has the lanes of 0.6.0,
+waves of 10 ticks of 0.1 s, 15% late frames, one region for each town from the start, no rural cells and no spaces. A repair starts 4 s after its cause.
+The inputs are the 21 towns of the districts of `linked-disk` and `linked-sectors` with seed 1. Without their links, the slowest towns need 15 and 27 waves.
+CaDiCaL needs 35 s for the whole `sectors` district. Each figure is one run in simulated seconds, with 512 lanes.
+
+| Edges between towns | `disk` | `sectors` |
+| --- | --- | --- |
+| As before: ignored while pending, then frozen, and released at a weight of 40 | >120 | >120 |
+| Released at 10; at 3, and four times later for each earlier release | >150; >150 | >150; >150 |
+| Released at 10, and four times later for each earlier release | 57 | >150 |
+| That, with kept weights; without restoring; with released edges as a bias | 93; 89; 89 | >150 each |
+| Frozen at the neighbour's best lane, which it publishes in each wave; no region ends | 80, 32 | >150, >150 |
+| **Coupled: lane i reads the neighbour's lane i.** A solved region ends, and its edges can be released | 64 | >150 |
+| Coupled. A solved region ends, and a heavy edge wakes it | 44, 42 | >150, >150 |
+| **Coupled, and no region ends before all are solved** | 51, 57 | 65, 134; later >150, 77, >150, >400 |
+
+Every rule that hands a conflict to a frozen neighbour failed on `sectors`: each repair caused about one more. Coupling lets both ends of an edge move, and still selects
+the lanes of each town by that town's cost, which is what a merged region loses.
+
+### The towns that stay stuck
+
+With coupling, 18 to 20 of the `sectors` towns are solved after 40 s. The others stay unsolved while all their neighbours rest. A neighbour gives way where it has a free channel,
+but the selection on both sides removes the lanes in which it would have to find another solution.
+
+| Remedy | Lanes | `sectors` |
+| --- | --- | --- |
+| **Isolation: after 25 unsolved waves, ignore the coupled edges until solved** | 512 | 120, 127, >130, >130 |
+| The same | 256 | 58, and three times >300 |
+| After 15 waves | 512 | >200. Three open towns became 18. |
+| After 40 waves | 256 | 134, 226, and twice >300 |
+| After 25, with the ignored edges as a bias | 256 | 201, 214, and twice >300 |
+| After 25, and for 12 more waves once solved | 512 | 66, and three times >200 |
+| Ignoring only the heavy coupled edges | 256 | 117, and three times >300 |
+| Coupled edges weigh 3 times; 0.3 times | 512 | >150 twice; >130 three times |
+| Their weight halves every 10 unsolved waves; every 5 | 512; 256 | 220, and three times >130; 144, and three times >300 |
+| The town with more unsolved waves ignores the edge for good; weighs it less | 512 | >200 in all eight runs |
+| A restart every 30 waves | 512 | >290 twice |
+
+**No remedy is clearly better than another.** Isolation was kept because it needs nothing from the lanes, and because its traces show the stuck town changing, where the others keep
+the same one for minutes. The product isolates after 35 waves, since its waves have fewer ticks. Wrong guess: a lasting priority of the harder town would end the chain, as it does in backtracking.
+
+## The rules
+
+[The manual](../../docs/search.md#coupled-regions) has them. A first search still releases its frozen edges, because a hub's cell would otherwise bring hundreds of sparse cells into regions.
+A repair releases nothing and wakes the cells that block it, so no counter of releases is needed.
+
+### Ending together
+
+| Rule | Result |
+| --- | --- |
+| Once its neighbours are solved, a region copies its best lane to all lanes, and ends after a further solved wave | Two towns with one common solution: 5 of 10 seeds failed, and 4 of 20 with one more wave, mostly with results that conflicted. Each region had a solved lane, while in every lane one of the two had the conflict. A contradiction over two clusters took 20 to 114 s and up to 66 regions. |
+| That, and every lane must be without a conflict | The two copies kept disagreeing, and one seed of 24 had not ended after 30 s. |
+| **Both keep their first lane while it has no conflict, and hand that over** | All 24 seeds end after one search of each town. The contradiction takes 18 to 48 s in five seeds, with the test's short thresholds. |
+
+A merge first followed a count of isolations. A contradiction rarely caused one, because each cluster kept finding solved lanes. It now counts the failed waves after a first solution.
+The limit grows with the number of coupled regions, so that a pair merges soon and a town among 30 others only after 300 waves.
+
+### After a handover
+
+On `celar-graph03`, a cluster's correct result was followed by 27 small regions and 6 s of repairs. A request of counting arrived after the handover and moved two solved cells, and
+the repairs of that one cluster were coupled and waited for each other. Counting now leaves a fresh result alone, and regions of one cluster merge as before.
+
+## Full size
+
+20,000 operators on 32 quiet cores, seed 201, timed from the first save. This version had neither of the three changes below. **All three runs timed out.**
+
+| Input | Timeout | Clusters | Solved by then | Largest region |
+| --- | --- | --- | --- | --- |
+| `hubs-sectors` | 130 s | 58 | 27 | 178 cells |
+| `linked-disk` | 150 s | 70 | Few | 235 cells |
+| `linked-sectors` | 170 s | 72 | 32 | 139 cells |
+
+| Phase | Waves | Cause |
+| --- | --- | --- |
+| Until 15 s | | The saves and the first values |
+| Until about 55 s | 5 to 14 s | About nine regions form in each town and merge, while backtracking and counting go on |
+| Until about 90 s | 3 s, with ticks of 0.33 s | The lanes: about 0.15 CPU seconds for each town and tick, of which under half is in the lanes themselves |
+| After that | 5 to 30 s | The spaces started in every town, and logged 0.7 to 2 million nogoods |
+
+The towns of `linked-disk` had only 16 to 20 waves in 135 s. So CPU decides these inputs, and three changes followed. None was measured at full size or by itself.
+
+1. The spaces of a global attempt wait while the tick exceeds 0.25 s, for up to 1,200 ticks. Counting waits for 20 waves on a busy CPU.
+2. A resting region moves in every third tick on a busy CPU. It had cost as much as a searching one, because some lane of each cell changes in every tick.
+3. The rest is as long as the region has coupled cells, plus 8 waves. All 27 solved towns of `hubs-sectors` had rested on.
+
+## Open
+
+- A merged region does not split, and a town that is coupled to ten others merges with all of them at once.
+- A release is permanent within a cluster's first search.
+- A repair still grows over most of its town if its first cell has no free channel.
+- A resting town is not committed, so a first night of linked towns commits them together.
