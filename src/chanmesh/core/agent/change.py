@@ -63,6 +63,8 @@ class _Change:
     relaxed_yield_count: int = 0
     relaxed_block_count: int = 0
     """The relaxed attempts beside a proof that have ended blocked."""
+    variant_retry_count: int = 0
+    """That of the last refuted variant's attempt. The next variant needs timeouts that are as long."""
     is_blocked: bool = False
     """The last attempt ended blocked, and none of `waiting_for` has become reachable since."""
 
@@ -160,6 +162,8 @@ class ChangeScheduler:
         if attempt.id.number == self._repair_number:
             if attempt.id.number == self._variant_number:
                 self._variants.on_attempt_closed(attempt, now)
+                if outcome is Outcome.REFUTED:
+                    change.variant_retry_count = attempt.id.retry_count
                 if outcome is Outcome.CANCELLED:
                     self._record_cancellation()
             elif self._completions.on_repair_closed(attempt.id.number):
@@ -427,7 +431,8 @@ class ChangeScheduler:
             self._relaxes_repair = False
             return self._schedule_repair(now)
         kind = AttemptKind.RELAXED if self._relaxes_repair else AttemptKind.CHANGE
-        retry_count = min(self._repair_count, MAX_RETRY_COUNT)
+        first_count = self._change.variant_retry_count if revision == self._variant else 0
+        retry_count = min(first_count + self._repair_count, MAX_RETRY_COUNT)
         repair = self._attempts.start_attempt(
             kind, revision, retry_count, now, None, self._repair_yield_count
         )
