@@ -86,7 +86,7 @@ P13 grants these through the limits in [the clearance page](../../docs/clearance
 | The rest of a refuted revision names a blocker in `waiting_for`. | If that has fixed channels, its held saves are not required to be in force. The list is the agent's own. |
 | Pending saves share an entry, or the variant defers a member. | They need not be in force, and saves that share an entry are not checked for being held whole. If an operator has ever deferred a member, a removed constraint or a changed cell may be in force without the rest of its save, because the removal of a deferred entry commits alone. |
 | A held save unbinds a constraint on two cells that the saved revision still constrains. | It may stay held, although the terms may differ. |
-| A held acceptance belongs to a constraint of a refuted declarer. | Its acceptor may list it in `excluded`, although the declarer's saved revision has removed it. |
+| A held acceptance belongs to a constraint of a refuted declarer, or is held since a first revision that shares nothing else with it. | Its acceptor may list it in `excluded`, although the declarer's saved revision has removed it. |
 | A cell on a withdrawn channel is shared only with unverified neighbours, or a held save locks it there. | It may stay, like a private cell without another channel. |
 | The cooperative cancels an attempt of a refuted owner. | The simulator requests one more nightly run, which retries the variant. |
 | A history has a frozen member. | It checks only that its disk was replaced, and not whether it could have resumed. |

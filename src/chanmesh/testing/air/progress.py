@@ -201,6 +201,17 @@ def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> lis
 def check_targets(log: AirLog, timeline: Timeline) -> Iterator[str]:
     air = {each.cell: each.channel for each in log.events if isinstance(each, Tuning)}
     targets, held = timeline.epochs[-1].targets, _find_held_cells(log, timeline)
+    # A held cell that no agent has told anything stays on its `current`.
+    ordered = {
+        (each.operator, name) for each in log.events if isinstance(each, Order) for name in each.channels
+    }
+    currents = {
+        (operator, name): cell.get("current")
+        for operator, saves in log.saves.items()
+        for _, saved in saves[-1:]
+        for name, cell in saved["cells"].items()
+    }
+    targets = {cell: currents[cell] for cell in (currents.keys() & air.keys()) - ordered} | targets
     late = {
         cell
         for cell in {*air, *targets}

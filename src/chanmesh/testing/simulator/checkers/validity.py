@@ -199,11 +199,16 @@ def _check_status(history: History, epoch: Epoch, result: Result, view: _View) -
     )
     left_out = _list_constraints(view.whole, operator) - _list_constraints(view.in_force, operator)
     expected = sorted(name for peer, name, _ in left_out if peer not in inexact)
-    # An acceptor may not know that the declarer's refuted revision removes the constraint.
-    held = {name for name in reported if f"accepted.{name}" in result.held}
-    reported = [
-        each for each in reported if each in expected or not (each in held and _is_refuted(epoch, each))
-    ]
+    # An acceptor may not know that the declarer's refuted revision removes the constraint. Until the two
+    # have a link, it does not learn that of any revision.
+    named = list_named_neighbours(revision.document)
+    unknown = {
+        name
+        for name in reported
+        if (number := result.held.get(f"accepted.{name}")) is not None
+        if _is_refuted(epoch, name) or not (number or name.partition("/")[0] in named)
+    }
+    reported = [each for each in reported if each in expected or each not in unknown]
     if reported != expected or not all(_may_leave_out(epoch, operator, peer) for peer in unnamed):
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
     is_incomplete = result.unbound or result.excluded or result.unverified or result.outside_band_plan
