@@ -126,7 +126,7 @@ def run_scenario(settings: Settings, job: tuple[Path, int]) -> Result:
         best = find_best_lane(echo.costs, echo.retunings)
         planner.record_wave(echo, best.cost == 0, may_improve=True, is_dense=True)
         if not (is_solved := best.cost == 0 and not planner.is_improving):
-            region.enter_wave(planner.plan_lanes(echo, is_chosen=False))
+            region.enter_wave(planner.plan_lanes(echo))
     cpu_s, retuned_count = time.process_time() - started_s, 0
     if is_solved:
         channels = region.get_channels(best.sources)

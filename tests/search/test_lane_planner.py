@@ -21,7 +21,7 @@ def plan_wave(planner, cost=1, retuning_count=0, is_dense=True, cell_count=100):
     costs, retunings = (encode_integers(np.full(8, each)) for each in (cost, retuning_count))
     total = Echo(1, 1, costs, retunings, OPTIONS.max_count, cell_count=cell_count)
     planner.record_wave(total, cost == 0, may_improve=True, is_dense=is_dense)
-    return planner.plan_lanes(total, is_chosen=False)
+    return planner.plan_lanes(total)
 
 
 def test_only_an_unsolved_dense_region_widens_its_lanes():

@@ -117,8 +117,10 @@ def test_a_region_starts_from_the_committed_channels_and_undoes_what_thrashing_r
     edges += [(SQUARE_COUNT, cell, DIFFERENT) for cell in range(12, 18)]
     taken = [committed[owners[cell]][f"c{cell}"] for cell in range(12, 18)]
     documents = build_documents([*owners, "new"], [*domains, taken], edges)
-    network = SearchNetwork(documents, committed=committed).start(["new"])
+    options = SearchOptions(scheduler=SchedulerOptions(stall_activity=0.5), regions=ALWAYS_DENSE)
+    network = SearchNetwork(documents, options, committed=committed).start(["new"])
     assert network.run(30) == "solved"
+    assert network.get_total("adoption_count") > 0
     values = committed | network.get_values()
     assert (
         sum(

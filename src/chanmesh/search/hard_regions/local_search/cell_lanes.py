@@ -128,7 +128,7 @@ class CellLanes:
     def resample(self, sources: Indices) -> None:
         """The table and the joint rules are resampled by their owner."""
         self._resample_values(sources)
-        self._member_edges.invalidate_values()
+        self._member_edges.resample(sources)
         self._fixed_edges.lane_count = len(sources)
         self.lanes.has_work |= bool(self._foreign_edges)
 

@@ -65,7 +65,7 @@ class Lanes:
         self.has_work = True
         """False if the next step would find no conflict and make no move."""
         self.waits = np.zeros(1, np.uint8)
-        """By lane: a bit for each tick in which the cell leaves its last conflict to the neighbour."""
+        """By lane: a bit for each tick after a move in which the cell leaves a conflict to the neighbour."""
         self._choice_count = 0
         self._options = options
         self._random = random
@@ -112,8 +112,6 @@ class Lanes:
         noisy_costs = self._draw_noise(costs, is_blocked, temperature)
         noisy_costs += costs
         noisy_costs += channel_costs
-        held = previous * len(lanes) + positions
-        noisy_costs.ravel()[held] += costs.take(held) * options.staying_cost
         is_least = (noisy_costs == np.minimum.reduce(noisy_costs)).view(np.uint8)
         chosen = np.maximum.reduce(is_least * self._indices).astype(np.intp)
         if may_restore is not None and (initial := self.rules.initial) is not None:
@@ -126,9 +124,7 @@ class Lanes:
             self.has_work |= bool(np.count_nonzero(is_restored))
             is_restored &= is_drawn.take(lanes)
             chosen = np.where(is_restored, initial, np.where(is_due.take(lanes), chosen, previous))
-        chosen_costs = costs.take(chosen * len(lanes) + positions)
-        self.costs[lanes] += chosen_costs
-        is_violated = chosen_costs > 0
+        self.costs[lanes] += costs.take(chosen * len(lanes) + positions)
         if (is_allowed := self.rules.allow_values(chosen)) is not True:
             chosen = np.where(is_allowed, chosen, previous)
         partner_moves = []
@@ -141,10 +137,10 @@ class Lanes:
                 is_allowed &= other.rules.allow_values(choices[-1][2])
             chosen = np.where(is_allowed, chosen, previous)
             partner_moves = [
-                other._apply_moves(lanes, held, np.where(is_allowed, values, held), is_violated)
+                other._apply_moves(lanes, held, np.where(is_allowed, values, held))
                 for other, held, values in choices
             ]
-        moves = self._apply_moves(lanes, previous, chosen, is_violated)
+        moves = self._apply_moves(lanes, previous, chosen)
         if is_broken is not None and (is_broken := _find_broken_lanes(movers)) is not None:
             moved_lanes = lanes.take(moves.moved)
             for each in movers:  # The other end follows a tick later, and either datagram may be a tick late.
@@ -190,8 +186,7 @@ class Lanes:
         scales += options.temperature
         return draw_gumbel(costs.size, self._random).reshape(costs.shape) * scales
 
-    def _apply_moves(self, lanes: Indices, previous: Indices, chosen: Indices, is_violated: Flags) -> Moves:
-        """`is_violated` says, for each of `lanes`, whether the move is known to cause a conflict."""
+    def _apply_moves(self, lanes: Indices, previous: Indices, chosen: Indices) -> Moves:
         moved, options = (chosen != previous).nonzero()[0], self._options
         moves = Moves(lanes, chosen, moved, lanes.take(moved), chosen.take(moved))
         self._choice_count += 1
@@ -204,7 +199,7 @@ class Lanes:
         for group in self.groups:
             group.record_moves(moves)
         self.values[moves.moved_lanes] = moves.moved_values
-        self.waits[moves.moved_lanes] = is_violated.take(moved)
+        self.waits[moves.moved_lanes] = 1
         return moves
 
 

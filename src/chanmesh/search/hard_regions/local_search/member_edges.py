@@ -33,6 +33,8 @@ from chanmesh.wire.search.local_search import MAX_PACKED_CHANNEL_COUNT
 
 _MASK_TYPES = {16: np.uint16, 32: np.uint32, 48: np.uint64, 64: np.uint64}
 """By the most rows of an edge. With more, the conflicts are read from the table of weights."""
+_DECAY_INTERVAL = 12
+"""In one of this many steps, the lanes that choose lose a quarter of their counts, which so stay below 64."""
 _MIN_COLUMN_COUNT = 8
 """NumPy copies rows of exactly 32 bytes three times as fast as shorter ones."""
 
@@ -72,12 +74,18 @@ class MemberEdges:
         """By edge: its first row."""
         self._table_rows = np.zeros(0, np.intp)
         self._edge_weights: Costs = np.ones(0, np.float32)
+        self._lane_counts: Codes = np.zeros((table.codes.shape[1], 0), np.uint8)
+        """By lane and edge: the recent choices that violated it, which give it its weight in the lane."""
+        self._move_count = 0
         self._masks: NDArray[Any] | None = None
         """By edge and channel index: the neighbour's codes that conflict with it, as bits."""
         self._lane_masks: NDArray[Any] | None = None
         """By edge and lane: the entry of `_masks` for the cell's value, or None if that is outdated."""
         self._evaluated_codes: Codes = np.zeros((0, 0), np.uint8)
         """By edge and lane of the last `compute_costs`."""
+        self._evaluated_counts = self._lane_counts
+        self._evaluated_weights: Costs = np.zeros((0, 0), np.float32)
+        """By lane of the last `compute_costs` and edge. The weights include the shared one of the edge."""
 
     def set_slots(self, slots: Mapping[int, Slot]) -> None:
         """Make the edges those of `slots`, by edge index, with their present channels."""
@@ -106,6 +114,7 @@ class MemberEdges:
         self._table_rows = np.array([slot.row for slot in slots.values()], np.intp)
         columns = [kept[index].position if index in kept else -1 for index in slots]
         self._edge_weights = np.append(self._edge_weights, np.float32(1)).take(columns)
+        self._lane_counts = np.pad(self._lane_counts, ((0, 0), (0, 1))).take(columns, axis=1)
         mask_type = _MASK_TYPES.get(max(counts, default=0))
         self._masks = mask_type and np.zeros((len(slots), self._channel_count), mask_type)
         self._lane_masks, self.entries = None, {}
@@ -135,7 +144,12 @@ class MemberEdges:
         """The cell's values have changed other than by `record_moves`."""
         self._lane_masks = None
 
+    def resample(self, sources: Indices) -> None:
+        self._lane_counts, self._lane_masks = self._lane_counts.take(sources, axis=0), None
+
     def scale_weights(self, factor: float) -> None:
+        if not factor:
+            self._lane_counts.fill(0)
         scale_excess(self._tuple_weights, factor)
         scale_excess(self._edge_weights, factor)
 
@@ -202,21 +216,30 @@ class MemberEdges:
     def compute_edge_costs(self, edge_index: int) -> Costs:
         """Return one edge's part of the last `compute_costs`."""
         entry = self.entries[edge_index]
-        weights = entry.weights * self._edge_weights[entry.position]
-        costs: Costs = weights.T.take(self._evaluated_codes[entry.position], axis=1)
+        costs: Costs = entry.weights.T.take(self._evaluated_codes[entry.position], axis=1)
+        costs *= self._evaluated_weights[:, entry.position]
         return costs
 
     def compute_costs(self, lanes: Indices) -> Costs:
         codes = self._evaluated_codes = self._read_codes().take(lanes, axis=1)
-        rows, edge_weights = codes.astype(np.intp), self._edge_weights
+        rows, increment = codes.astype(np.intp), self._options.lane_weight_increment
         rows += self._offsets
+        self._evaluated_counts = self._lane_counts.take(lanes, axis=0)
+        weights = self._evaluated_weights = self._evaluated_counts.astype(np.float32)
+        weights += 1 / increment
+        weights *= increment * self._edge_weights
         if self.ignored_indices:
-            edge_weights = edge_weights.copy()
-            edge_weights[self._list_positions(self.ignored_indices)] = 0
-        costs = multiply_matrices(edge_weights, self._tuple_weights.take(rows, axis=0).reshape(len(rows), -1))
-        return costs.reshape(len(lanes), -1).T[: self._channel_count].copy()
+            weights[:, self._list_positions(self.ignored_indices)] = 0
+        costs = multiply_matrices(weights[:, None], self._tuple_weights.take(rows, axis=0).transpose(1, 0, 2))
+        return costs.T[: self._channel_count, 0].copy()
 
     def record_moves(self, moves: Moves) -> None:
+        counts = self._evaluated_counts
+        counts += self.find_chosen_violations(moves).view(np.uint8).T
+        self._move_count += 1
+        if self._move_count % _DECAY_INTERVAL == 0:  # The addend varies the rounding.
+            counts -= counts + self._move_count // _DECAY_INTERVAL % 4 >> 2
+        self._lane_counts[moves.lanes] = counts
         if self._masks is not None and (lane_masks := self._lane_masks) is not None:
             indices = np.arange(0, lane_masks.size, lane_masks.shape[1])[:, None] + moves.moved_lanes
             lane_masks.ravel()[indices] = self._masks.take(moves.moved_values, axis=1)

@@ -1,8 +1,8 @@
 """The weights of the violations, and the interface of the edges that have them.
 
-A violation costs the product of two weights, which all lanes share and which last for minutes. That of the
-edge marks the hard part of the region. That of the tuple of channels ends local minima, and drives the lanes
-out of the near-solutions that they have in common.
+A violation costs the product of three weights. That of an edge between two members in one lane ends local
+minima within seconds. Two are shared by all lanes and last for minutes: that of the edge marks the hard part
+of the region, and that of the tuple of channels drives the lanes out of their common near-solutions.
 
 Each end of an edge keeps its own copy of the shared weights, and both must count the same violations. If the
 copies differ, one cell keeps causing a conflict that the other keeps escaping, and the weights diverge. So a
