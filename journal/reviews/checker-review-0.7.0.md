@@ -1,6 +1,6 @@
 # The checkers that changed for 0.7.0
 
-Status: current up to 80fe16b6.
+Status: current up to 37f2f95a.
 
 A language model that wrote none of these changes read the diff of each, and asked which fault could now pass. Where it doubted, it seeded a bug into the
 product and ran the checkers. All other verdicts are by reading. It wrote `testing/air` and the simulated radios, which this review therefore leaves out.
@@ -28,7 +28,6 @@ A seeded store that forgets to adopt the earlier terms of its constraints was ca
 | Stricter | c8fac736, 669610b4, 9c59d94c, 94a2bb2f, e115b01d, 3a8e842f, ff98e208, 68755a90, ace67087 | Apart from the gap above. Runs are judged from the clients' writes and the faults, and no longer from the agents' stores. |
 | Stricter | e6ec8262 | It removes the exemption for an outdated end, and adds lost saves and freezes. A move that nobody has heard of counts as made. |
 | As strict | 554f5f6e, 1490d793, f13f968d, 34eed891, d85e7e48, f9589c36, 6b4433b2, bc6ed6e2 | They follow new names and interfaces. |
-| Not judged | bb208fe2 | The model of the shared records was not run. |
 | Looser, and the old check was wrong | 8100aaff, 06871e8a, 4bd0fbd5, 2325efd3 | A member cannot answer from, or protect, a state that it was never told. |
 | The same | 4e457017, 0b673526 | The oracle lacked members without a document, blocked completions, and channels that own rules force. |
 | The same | 05559dc4, 7daa0f44 | The simulated operator does what the agent's error asks. 7daa0f44 excuses a missing document for any file that lists a withdrawn channel. |
@@ -92,3 +91,42 @@ Three weaknesses remain.
 - 6ade5ff6 corrects a false report of ba4251be. A third reader found it exact: an entry for a deferred member counts as held only if the result names it, which another check verifies.
 - The check of progress follows every constraint and every late cell of an operator from a frozen or withdrawn cell, without asking whether their channels conflict.
 - `testing/air` requires consent before a first start only for constraints in force. It lets a cell wait for a saved constraint, rule or acceptance, but does not require that.
+
+## Third review
+
+These verdicts are model-labelled, and by reading unless they say otherwise. A third language model wrote them. It wrote none of these changes, except those
+under [The promise check, again](#the-promise-check-again), which nobody else has read.
+
+| Verdict | Commits | Note |
+| --- | --- | --- |
+| Stricter | ba4251be, 80fe16b6, e3f111ac, 50653c2d, 89875b54, b4ecef32 | |
+| Stricter | 5464bac4 | A chaos run also has a fault in its first night. |
+| As strict | 095dd1f8, 5a37779e, fb99eb7c, 32831507, 2c875819, c1010472, ae4cb5e5, a3492dd5, 61f90acd, 0a0d04fb, 68750f42, a1745388, 37f2f95a | Most follow new signatures and messages. |
+| As strict | 6ade5ff6 | It corrects one false report exactly. |
+| As strict | 44f85e1b | One expected failure became a passing test, and a new one was added. |
+| As strict | efae502d | The audit's new shortcut for dead ends and its new bound on distinct channels are sound. |
+| As strict, with a doubt | 71bdabe3 | The checkers are unchanged. A pinned seed now starts with a batch, so it may miss the path on which it once failed. |
+| Looser, and restored | dc80156f | It required half the original rate of held acceptances. e3f111ac restores the rate. |
+| Looser, and justified | eb0c5537 | A lost disk may take the terms that no read showed in force. Terms that were read in force must survive. |
+| Looser, and justified | 36779705, 853e99c4 | A cell with `current` is on the air, so it has no first start. By P6, a refuted member that lost its disk stays fixed. |
+| Looser, and justified | `test_lost_consent`, one case | With the timing of batches, that case is the exclusion E2. |
+| Looser in two cases | 23970e20 | The what-if probe is skipped if the client corrected its file. The check of progress believes a member's own `has_unknown_channels`. |
+| Looser, with a gap | 1a3320ae | A cell on a deferred link may miss its target, which is the new rule. `testing/air` does not check the starts on such a link: only the promise check does. |
+| Stricter, with less coverage | bb208fe2 | See below. |
+
+The Spin model of bb208fe2 equals the model of the recovery design, apart from comments, and its 23 tests pass. It has more members, faults and properties
+than the one that it replaces. It no longer models suspension, deferral, gaps in the log or the invalidation of links, although the product still has them.
+Its variant `NO_REPORT_STAMP` was not run.
+
+### The promise check, again
+
+| Verdict | Change |
+| --- | --- |
+| Narrows b6dd98be | A frozen agent's 409 is accepted only during its recovery. |
+| Narrows 2d19942e | `is_enforced` needs a solution in an epoch between the event's own and its receipt. A whole term may be 404 only between cold starts. A 404 after an upgrade is reported as `KNOWN`. |
+| Stricter | P13 with radios, mirrors, silent rollbacks, and that withdrawn consent moves no cell |
+| Looser, in new runs only | Above 100 operators, the scan of the epochs bisects. |
+| Looser, and the check was wrong | A report after a failed command may keep the epoch of the last successful one. A pending answer beside held acceptances names the revision in force. |
+| The same | In an outage after a cold start, cells on unverified links are pinned. `refuted_count` may count a holder of acceptances. A first what-if is compared with the operator's own rules only. |
+| The same | 609bb5ec: a refuted first revision at a cold start, two cold starts before a failover, a run that is repeated by groups, and a cell that was removed before its first epoch |
+| Looser, by a stated limit | A 404 from a cold start until the member's report is `KNOWN`. |
