@@ -189,6 +189,25 @@ def test_coupled_towns_satisfy_their_common_edge_in_one_search_each(seed, owner_
     assert network.get_total("released_edge_count") == 0
 
 
+def test_a_coupled_cell_sends_no_lane_values_once_an_edit_has_stopped_sharing_it():
+    instance, first, second = build_two_towns()
+    instance.edges.append((first[0], second[0], DIFFERENT))
+    owner, neighbour = f"op{first[0]}", f"op{second[0]}"
+    network = instance.start_network(0)
+    records = record_items(network)
+
+    def count_values():
+        return sum(isinstance(each[3], LaneValues) for each in records if each[1:3] == (owner, neighbour))
+
+    assert network.run(8.0) == "timeout"
+    assert count_values() > 10
+    instance.edges.pop()
+    records.clear()
+    network.rebase(next(each for each in instance.build_documents() if each.operator == owner))
+    assert network.run(10.0) == "timeout"
+    assert count_values() == 0
+
+
 def test_a_solved_town_rests_beside_an_unsolved_one_for_a_limited_time():
     instance = Instance()
     open_town, town = instance.add_clique(12, range(11)), instance.add_town(20, (31,))

@@ -103,6 +103,20 @@ class Coupling:
                 elif item is not None:
                     self._lanes.store_values(neighbour, item)
 
+    def remove_outdated_edges(self) -> None:
+        """Drop the cells and receivers that have lost their edge to a member since `enter_wave`."""
+        if not self.cells and not self.receivers:
+            return
+        members = self._lanes.cells
+        neighbours = {each for member in members.values() for each in member.edge_indices}
+        for cell in [each for each in self.cells if each not in neighbours]:
+            self.remove_cell(cell)
+        self.receivers = {
+            cell: {peer: None for peer in peers if peer.name in members[cell].operators}
+            for cell, peers in self.receivers.items()
+            if cell in members
+        }
+
     def find_rest_level(self) -> RestLevel:
         """Return the lowest level that a coupled region had at the start of the wave, or has now."""
         plans = filter(None, map(self._index.find_plan, self.cells))

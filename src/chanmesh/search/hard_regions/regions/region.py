@@ -159,6 +159,7 @@ class Region:
                 receivers[arc.cell][peer] = None
             if not arcs:
                 self._set_link(peer, None)
+        self.coupling.remove_outdated_edges()
         coupled = self.coupling.receivers
         self.lanes.set_receivers({cell: peers | coupled.get(cell, {}) for cell, peers in receivers.items()})
         links = self._wave.links.items()
