@@ -12,7 +12,7 @@ _DENSE_DELAY_FACTOR = 5
 _TOWN_CELL_COUNT = 160
 """The delay of a larger region grows with the square of its size, as the lanes' CPU time does."""
 _MAX_DELAY_FACTOR = 18
-_STRETCHED_TICK_S, _MAX_OVERLOAD_AGE_S = 0.25, 120.0
+_STRETCHED_TICK_S, _STRETCHED_WAVE_S, _MAX_OVERLOAD_AGE_S = 0.25, 2.5, 120.0
 """The spaces of 70 towns lengthened their waves from 3 to 20 s (journal/decisions/coupled-regions.md)."""
 _PERIOD_FACTOR = 3
 _MAX_ROUND_FACTOR = 16
@@ -47,9 +47,14 @@ class SpaceSchedule:
         self._advanced_at = now
         if is_solved and is_dense:
             self._solved_age_s, self._period_age_s = self._age_s, -inf
-        if plan.rest_level or not options.spaces.count or self._age_s < options.regions.space_delay_s:
+        if (
+            plan.rest_level
+            or plan.is_tentative
+            or not options.spaces.count
+            or self._age_s < options.regions.space_delay_s
+        ):
             return 0
-        if is_dense and (self._is_overloaded(plan) or not self._advance_period(plan.cell_count)):
+        if self._is_overloaded(plan) or (is_dense and not self._advance_period(plan.cell_count)):
             return 0
         if self._age_s >= self._round_age_s:
             self._round_number += 1
@@ -59,8 +64,12 @@ class SpaceSchedule:
 
     def _is_overloaded(self, plan: Plan) -> bool:
         """Return whether the lanes of a global attempt lack CPU time, which the spaces would worsen."""
-        is_stretched = self._scope.context.is_cold and plan.tick_s > _STRETCHED_TICK_S
-        return is_stretched and self._age_s < self._solved_age_s + _MAX_OVERLOAD_AGE_S
+        is_stretched = plan.tick_s > _STRETCHED_TICK_S or plan.duration_s > _STRETCHED_WAVE_S
+        return (
+            is_stretched
+            and self._scope.context.is_cold
+            and self._age_s < self._solved_age_s + _MAX_OVERLOAD_AGE_S
+        )
 
     def _advance_period(self, cell_count: int) -> bool:
         """Return whether the spaces of a dense region run."""
