@@ -26,6 +26,13 @@ OPTIONS = SearchOptions(
     spaces=SpaceOptions(count=0),
 )
 """Small clusters and few lanes. Backtracking gets no turn in a cluster."""
+MERGING_OPTIONS = replace(
+    OPTIONS,
+    regions=replace(
+        OPTIONS.regions, space_delay_s=0.4, space_period_s=90, isolation_wave_count=6, merge_wave_count=8
+    ),
+    spaces=SpaceOptions(count=32, max_count=32),
+)
 
 
 class Instance:
@@ -242,16 +249,34 @@ def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
     instance = Instance()
     first, second = instance.add_partite_graph(4, 4), instance.add_partite_graph(4, 4)
     instance.edges += [(cell, part[0], DIFFERENT) for cell, part in zip(first[0], second, strict=True)]
-    regions = replace(
-        OPTIONS.regions, space_delay_s=0.4, space_period_s=90, isolation_wave_count=6, merge_wave_count=8
-    )
-    options = replace(OPTIONS, regions=regions, spaces=SpaceOptions(count=32, max_count=32))
-    network = instance.start_network(0, options)
+    network = instance.start_network(0, MERGING_OPTIONS)
     members, plans = record_regions(network)
     assert network.run(90.0) == "unsatisfiable"
     assert any(plan.reach is Reach.CLUSTERS for plan in plans.values())
     assert {len(members[region]) for region, plan in plans.items() if plan.round_number} >= {32}
     check_derivations(network)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_contradiction_between_a_cluster_and_the_hub_cells_that_it_releases_is_refuted(seed):
+    """The first part of the town needs one channel, and a hub's cell blocks each."""
+    instance = Instance()
+    for channel, cell in enumerate(instance.add_partite_graph(4, 4)[0]):
+        instance.add_hub_cell((channel,), [cell], [(60,)] * 12)
+    network = instance.start_network(seed, MERGING_OPTIONS)
+    assert network.run(120.0) == "unsatisfiable"
+    assert network.get_total("released_edge_count") > 0
+    check_derivations(network)
+
+
+def test_a_hub_cell_without_a_channel_to_keep_releases_its_edges_before_they_are_heavy():
+    instance = Instance()
+    town = instance.add_clique(12, range(11))
+    for _ in range(50):
+        instance.add_cell((70,), town[:1])
+    network = instance.start_network(0, replace(OPTIONS, regions=replace(OPTIONS.regions, heavy_weight=1e9)))
+    assert network.run(8.0) == "timeout"
+    assert network.get_total("released_edge_count") >= 50
 
 
 def test_a_duplex_partner_joins_a_cluster_without_support():

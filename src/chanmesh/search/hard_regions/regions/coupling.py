@@ -36,6 +36,8 @@ class CouplingIndex:
         """Returns the plan of the region that has the cell."""
         self.is_solved = is_solved
         """Returns whether the cell has taken the result of a cluster."""
+        self.returned_cells: set[CellId] = set()
+        """The neighbours that a repair has found in conflict or in a region. None is released again."""
         self.readers: dict[CellId, dict[Coupling, None]] = {}
 
     def store_values(self, cell: CellId, item: LaneValues) -> None:

@@ -54,7 +54,7 @@ class Region:
         self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
         self.lanes.enter_wave(plan.wave, bytes(4 * plan.lane_count), {})
-        self.boundary = Boundary(scope, self.lanes, index.is_solved)
+        self.boundary = Boundary(scope, self.lanes, index)
         self.coupling = Coupling(scope, index, self.lanes, plan.region)
         self.spaces = SpaceSearch(scope, plan.region, random, self.lanes.compute_cell_weight)
         self.cells = self.lanes.cells.keys()
