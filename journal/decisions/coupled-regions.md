@@ -54,8 +54,8 @@ the same one for minutes. The product isolates after 35 waves, since its waves h
 
 ## The rules
 
-[The manual](../../docs/search.md#coupled-regions) has them. A first search still releases its frozen edges, because a hub's cell would otherwise bring hundreds of sparse cells into regions.
-A repair releases nothing and wakes the cells that block it, so no counter of releases is needed.
+[The manual](../../docs/search.md#coupled-regions) has them. A cluster still releases its frozen edges, because a hub's cell would otherwise bring hundreds of sparse cells into regions.
+A repair never releases a neighbour that it finds in conflict or in a region, and wakes that instead. So no counter of releases is needed.
 
 ### Ending together
 
@@ -96,9 +96,20 @@ The towns of `linked-disk` had only 16 to 20 waves in 135 s. So CPU decides thes
 2. A resting region moves in every third tick on a busy CPU. It had cost as much as a searching one, because some lane of each cell changes in every tick.
 3. The rest is as long as the region has coupled cells, plus 8 waves. All 27 solved towns of `hubs-sectors` had rested on.
 
+## A district from nothing
+
+`hubs-sectors` with 13 areas on six cores of a busy machine, after those three changes, was stopped at 255 s. Eight towns were solved by 120 s, and five were open at the end.
+With four towns it took 72 s. The two traces showed three more causes.
+
+| Finding | Change |
+| --- | --- |
+| The towns released their edges in waves 13 to 29, and most were solved a few waves later. Those edges led to cells whose channels were arbitrary. | From nothing, the threshold is a quarter as high, and a cell with 48 frozen edges releases them at once. |
+| Repairs released nothing at first. They were therefore harder than the first search: two were unsolved after 33 waves, one with 200 cells, among 34 small regions at one time. | A repair releases every edge whose conflict has not returned. A contradiction between a town and four hub cells is refuted in 44 to 62 simulated seconds. |
+| At wave 45 the threshold is 6, so a region can wake a solved neighbour as soon as that has ended. | The threshold of an edge to a solved cell starts anew. |
+
 ## Open
 
 - A merged region does not split, and a town that is coupled to ten others merges with all of them at once.
-- A release is permanent within a cluster's first search.
+- A release is permanent within one search.
 - A repair still grows over most of its town if its first cell has no free channel.
 - A resting town is not committed, so a first night of linked towns commits them together.

@@ -25,6 +25,7 @@ So a cell with many neighbours of a comparable size stalls as in a change. The s
 - **Wrong guess: that test identifies a town.** `small-operators` has 165 cells with 12 constraints and six dead ends among 2,000 operators, and many pass it. Hence the threshold of 16, and the *tentative* region, which
   takes no sparse cell and ends unless it becomes dense.
 - **Suspending backtracking in a tentative region** started min-conflicts and then ordinary regions among sparse cells, which is what the late stall is there to prevent. It was not kept.
+  A plain pause had no such effect, and left 40% fewer reliable items in the first 3 simulated seconds. But the regions were then no further, and the runs to their completion did not finish, so it was not kept either.
 - **An agent with channels to keep stalls at level 1.** A port on the air, whose cells have few constraints, started its region after 4 s instead of 16. Six simulated sparse networks of 300 to 1,500 operators,
   five of them with 1.5 to 100% of their channels random, took the same time within 8% at level 1 without min-conflicts. That was not run at full size.
 

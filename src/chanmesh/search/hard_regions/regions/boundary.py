@@ -52,6 +52,9 @@ class Boundary:
     def reset_cell(self, cell: Cell) -> None:
         """`cell` has left the region, or its edges have new indices."""
         self._members.pop(cell, None)
+        if self.invited_cells:  # An edit may have removed one of them, or its operator's link.
+            neighbours = {each for member in self._lanes.cells.values() for each in member.edge_indices}
+            self.invited_cells = [each for each in self.invited_cells if each in neighbours]
 
     def enter_wave(self, plan: Plan, coupled_cells: Container[CellId]) -> None:
         assignment = self._scope.assignment
