@@ -12,12 +12,12 @@ from tests.support.random_instances import build_clique
 from tests.support.search_network import SearchNetwork
 
 
-def measure_periods(cell_count=100, tick_s=0.1, is_dense=True, solved_at=None, **context_fields):
+def measure_periods(cell_count=100, tick_s=0.1, is_dense=True, solved_at=None, plan_fields=(), **context):
     """Return the lengths in seconds of the pauses and the periods, in turn, within 300 s."""
     network = SearchNetwork(build_clique(["a"], 1))
-    network.context_fields["a"] = {"is_cold": False} | context_fields
+    network.context_fields["a"] = {"is_cold": False} | context
     schedule = SpaceSchedule(network.start().engines["a"]._attempt.scope, Random(1), 0)
-    plan = Plan(1, 1, bytes(4), cell_count=cell_count, tick_s=tick_s)
+    plan = Plan(1, 1, bytes(4), cell_count=cell_count, tick_s=tick_s, **dict(plan_fields))
     has_spaces = [schedule.advance_round(plan, is_dense, now == solved_at, now) > 0 for now in range(300)]
     return [len(list(seconds)) for _, seconds in groupby(has_spaces)]
 
@@ -47,3 +47,11 @@ def test_spaces_of_a_dense_region_pause_between_growing_periods_on_a_busy_cpu():
 def test_spaces_of_a_global_attempt_wait_for_a_bounded_time_while_the_ticks_are_stretched(monkeypatch):
     monkeypatch.setattr("chanmesh.search.hard_regions.spaces.schedule._MAX_OVERLOAD_AGE_S", 50)
     assert measure_periods(tick_s=0.4, is_cold=True) == [200, 100]
+
+
+def test_spaces_of_a_sparse_region_in_a_global_attempt_wait_while_its_waves_are_stretched():
+    assert measure_periods(is_dense=False, is_cold=True, plan_fields={"duration_s": 3}) == [120, 180]
+
+
+def test_tentative_region_starts_no_spaces():
+    assert measure_periods(is_dense=False, plan_fields={"is_tentative": True}) == [300]
