@@ -7,7 +7,12 @@ from math import inf
 
 from scripts.promise_check.model.answers import get_state
 from scripts.promise_check.model.consent import list_withdrawn_cells
-from scripts.promise_check.model.documents import list_peers, list_shared_cells
+from scripts.promise_check.model.documents import (
+    list_peers,
+    list_shared_cells,
+    satisfies_relation,
+    split_reference,
+)
 from scripts.promise_check.model.oracle import find_contradiction
 
 TERM_LISTS = ("certain_terms", "possible_terms")
@@ -228,10 +233,32 @@ class HistoryChecker:
         answer = self.table[epoch].get(operator) or {}
         return answer.get("unverified", ()) if is_cold and self.get_term(epoch) > 1 else ()
 
+    def omit_deferred_conflicts(self, document, epoch, replaced):
+        """Drop the constraints that `epoch` violates on unverified links to operators outside `replaced`.
+
+        They are deferred. An unsatisfiable one would otherwise justify every refutation of the epoch.
+        """
+        operator, answers = document["operator"], self.table[epoch]
+
+        def is_deferred_conflict(entry):
+            peer, cell = split_reference(entry["cells"][1])
+            own, other = answers[operator], answers.get(peer) or {}
+            if peer in replaced or not (
+                peer in own.get("unverified", ()) or operator in other.get("unverified", ())
+            ):
+                return False
+            values = (get_state(own)[1].get(entry["cells"][0]), get_state(other)[1].get(cell))
+            return None not in values and not satisfies_relation(entry, values)
+
+        constraints = document["constraints"].items()
+        return document | {
+            "constraints": {name: each for name, each in constraints if not is_deferred_conflict(each)}
+        }
+
     def solve_epoch(self, epoch, replacements, is_restricted=True, fixed=(), omitted=(), has_pins=False):
         """Solve the documents in force with `replacements`, under every lock and plan that may hold."""
         documents = {
-            operator: document
+            operator: self.omit_deferred_conflicts(document, epoch, replacements)
             for operator in self.table[epoch]
             if (document := self.get_document(operator, epoch))
         } | replacements
