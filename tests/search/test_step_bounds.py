@@ -9,8 +9,13 @@ from msgspec import structs
 
 from chanmesh.model.document import Cell
 from chanmesh.model.rules import Intermodulation
+from chanmesh.search.hard_regions.local_search.joint_rules import JointEdge
+from chanmesh.search.hard_regions.local_search.population import Population
+from chanmesh.search.hard_regions.regions.region import Region
+from chanmesh.search.options import MAX_STEP_WORK
 from tests.support.derivation_logs import measure_log_bytes
 from tests.support.random_instances import DIFFERENT, build_clique, build_documents, check_derivations
+from tests.support.regions import LANES, list_regions
 from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 
 OWNERS = [f"op{index}" for index in range(7)]
@@ -49,8 +54,33 @@ def test_tick_of_the_lanes_evaluates_an_expensive_rule_for_few_lanes(monkeypatch
     cells = documents[0].cells | {f"far{index}": Cell((channels[index],)) for index in range(14)}
     rules = documents[0].rules | {"site": Intermodulation(tuple(cells), transmitters=3)}
     documents[0] = structs.replace(documents[0], cells=cells, rules=rules)
-    network, call_counts = SearchNetwork(documents, EAGER_SPACES), Counter()
-    monkeypatch.setattr(Intermodulation, "get_conflicts", lambda *_: call_counts.update([network.now]) or ())
+    network, lane_counts, evaluate_lanes = (
+        SearchNetwork(documents, EAGER_SPACES),
+        Counter(),
+        JointEdge._evaluate_lanes,
+    )
+
+    def record_lanes(edge, lanes):
+        lane_counts[network.now] += len(lanes)
+        return evaluate_lanes(edge, lanes)
+
+    monkeypatch.setattr(JointEdge, "_evaluate_lanes", record_lanes)
     assert network.start().run(8) == "timeout"
     assert network.engines["op0"].counters["region_join_count"] >= 6
-    assert max(call_counts.values()) < 1_000
+    assert 0 < max(lane_counts.values()) < 1_000
+
+
+def test_regions_of_one_agent_take_turns_once_their_ticks_exceed_the_work_of_a_step(monkeypatch):
+    owners = [each for town in "ab" for each in ("hub", *(f"{town}{index}" for index in range(7)))]
+    edges = [(start + a, start + b, DIFFERENT) for start in (0, 8) for a, b in combinations(range(8), 2)]
+    network = SearchNetwork(build_documents(owners, [range(7)] * 16, edges), LANES).start()
+    while len(regions := list_regions(network.engines["hub"])) < 2:
+        assert network.run(network.now + 0.5) == "timeout" and network.now < 20
+    ticks = []
+    monkeypatch.setattr(Population, "estimate_tick_work", lambda _: MAX_STEP_WORK)
+    monkeypatch.setattr(Region, "run_searches", lambda region: ticks.append(region) or [])
+    now = network.now + 1
+    for expected_count in (1, 2):
+        output = network.engines["hub"].step(now)
+        assert len(ticks) == expected_count and (output.tick_at <= now) == (expected_count == 1)
+    assert set(ticks) == set(regions)
