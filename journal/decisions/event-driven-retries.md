@@ -71,3 +71,16 @@ The guess was retransmission timers, stale votes and reservations. No slow chang
 What remains is the largest hub, with three quarters of the changes over 0.6 s: its attempts commit one at a time, so a save waits for the attempt before it, and a loss in either delays both.
 Votes that build on an uncommitted vote would halve that, and need a new commit rule. The simulated p50 is 0.14 s without any CPU time: two trips of 50 ms, each with the
 largest jitter of its two or three messages, and the read that follows the save.
+
+## A hub that saves 100 times a second
+
+A mixed burst of 1,000 changes a second gives a tenth of them to the largest hub. **Its goal of 2 s does not hold.** Only that hub's changes were run, on three cores of a busy machine, once each:
+
+| Version | Operators | Saves | Slowest change | Limit |
+| --- | --- | --- | --- | --- |
+| A forced removal first reads the links | 7,000 | 916 in 9 s | 55 s | The client saves in order, and managed 14 saves a second. The hub's CPU was 29% busy. |
+| Without that read | 5,000 | 886 in 8 s | 73 s | The hub's CPU, and then one search with 20,000 votes, which saturated all three cores. |
+
+The read could refuse nothing, and at 10 saves a second it kept the client's queue about 70% busy, so it stays removed. Its gain at that rate was not measured by itself. Without it, two costs show. `list_pending_withdrawals`
+compares the saved document with the one in force in every save, which took 39% of the hub's main thread and grows with the backlog. And the stream tightens one operator's
+50 cells over 200 times, so that the backlog's single attempt has to move many neighbours. The first can be made incremental. The second is the search's.
