@@ -1,6 +1,7 @@
 """`revert` saves the document in force, and no other than the one that its client named."""
 
 # ruff: noqa: F811
+import json
 from contextlib import closing
 from http.client import HTTPConnection
 from unittest.mock import AsyncMock
@@ -14,6 +15,7 @@ from chanmesh.agent.api import documents
 from chanmesh.agent.service import AgentService
 from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.errors import ConflictError, UndecidedError
+from chanmesh.model.consent import ConsentChangeError
 from chanmesh.model.document import Cell
 from tests.support.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
 from tests.support.cooperative import create_separation
@@ -57,6 +59,23 @@ def test_revert_keeps_a_channel_that_the_band_plan_has_withdrawn(live, operators
         alder.call_client(lambda client: client.revert_document())
     assert alder.read_json("get --wait")["assignment"] == {"x": 1}
     assert alder.read_json("get document")["cells"]["x"]["channels"] == [1, 9]
+
+
+def test_revert_of_a_first_revision_starts_no_new_cell_without_its_held_constraint(live):
+    live.add_operator("birch", cells={"y": {"channels": [1], "current": 1, "shared_with": ["alder"]}})
+    alder = live.add_operator("alder")
+    document = {
+        "operator": "alder",
+        "cells": {"w": {"channels": [2], "current": 2}, "x": {"channels": [1]}},
+        "constraints": {"k": create_separation("x", "birch/y")},
+    }
+    alder.run_command("apply - --wait", exit_code=3, stdin=json.dumps(document))
+    with pytest.raises(ConsentChangeError, match="lets 'x' start without the held constraint 'k'"):
+        alder.call_client(lambda client: client.revert_document())
+    alder.run_command("revert", exit_code=2)
+    assert alder.read_json("status")["saved_revision"] == 1
+    alder.run_command("revert --force --wait")
+    assert alder.read_json("get")["assignment"] == {"w": 2, "x": 1}
 
 
 def test_repeated_revert_needs_no_coordinator(operators, monkeypatch):

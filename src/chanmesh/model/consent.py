@@ -18,10 +18,11 @@ from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 ConsentState = Literal[
     "standing", "accepted", "mirrored", "waiting", "declined", "withdrawing", "unknown_cell"
 ]
-ChangeKind = Literal["unbind", "reshare", "recovery", "drop"]
+ChangeKind = Literal["unbind", "reshare", "recovery", "start", "drop"]
 """A `drop` of a lock, a decision or a shared cell is reported, and needs no confirmation.
 
 `recovery` is a doubt about the draft with which a frozen member's replacement is compared.
+`start` is a revert that keeps a new cell, and removes a held entry that keeps the cell off the air.
 """
 
 CHANGE_KINDS: tuple[ChangeKind, ...] = get_args(ChangeKind)

@@ -74,6 +74,7 @@ class CheckedEdit(NamedTuple):
 class DocumentEditor:
     def __init__(self, agent: "Agent", context: AgentContext) -> None:
         self._agent = agent
+        self._committed = context.committed
         self._restrictions = context.committed.restrictions
         self._tracker = context.committed.tracker
         self.withdrawals = WithdrawalLog(context.transaction)
@@ -128,6 +129,10 @@ class DocumentEditor:
             # An old store can have acknowledged a withdrawal before it learned that it was old.
             changes += self._find_repeats(self._diff_edit(document))
         changes += guards.find_dropped_decisions(saved, document)
+        if edit.document_in_force is not None and (
+            variant := agent.revisions.find_variant(self._committed.header.in_force)
+        ):
+            changes += guards.find_unprotected_starts(saved, document, variant.held)
         if edit.defers_offline and agent.is_frozen:
             changes.append(DEFERRAL_WARNING)
         return CheckedEdit(document, diff, tuple(changes))

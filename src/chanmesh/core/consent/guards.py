@@ -1,11 +1,12 @@
 """The effects of a write on consent, locks and shared cells. All but a `drop` need confirmation."""
 
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Collection, Container, Iterator, Mapping
 
 from chanmesh.core.consent.grants import Grant, GrantDiff, select_grants
 from chanmesh.model.consent import ChangeKind, ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
+from chanmesh.model.entries import EntryKey
 from chanmesh.model.terms import have_same_terms
 
 
@@ -62,6 +63,24 @@ def find_dropped_decisions(saved: Document, new: Document) -> Iterator[ConsentCh
             if not is_kept and entry.cells[0] in new.cells:
                 peer, name = split_reference(key)
                 yield ConsentChange("drop", f"drops your {noun} of constraint {name!r} of {peer}")
+
+
+def find_unprotected_starts(
+    saved: Document, reverted: Document, held: Mapping[EntryKey, int]
+) -> Iterator[ConsentChange]:
+    """Yield the new cells that `reverted` keeps without an entry of a first revision that is `held`.
+
+    Such an entry has the revision 0. Its cells without `current` are in force, and only it stops their start.
+    """
+    for section, noun, entries in (
+        ("rules", "rule", saved.rules),
+        ("constraints", "constraint", saved.constraints),
+        ("accepted", "acceptance of", saved.accepted),
+    ):
+        for name, entry in entries.items():
+            for cell in entry.cells if held.get(f"{section}.{name}") == 0 else ():
+                if cell in reverted.cells and reverted.cells[cell].current is None:
+                    yield ConsentChange("start", f"lets {cell!r} start without the held {noun} {name!r}")
 
 
 def find_removed_cells(diff: GrantDiff, cells: Container[str], kind: ChangeKind) -> Iterator[ConsentChange]:
