@@ -24,7 +24,7 @@ blocker can be unreachable from a third agent only, and a busy neighbour changes
 
 ## A peer that dies or hangs in a young attempt
 
-| Case, simulated | Before | Now |
+| Case | Before, by its timeout | Now, simulated |
 | --- | --- | --- |
 | The peer is reported offline, and another neighbour can move | Over 4 s | Under 0.5 s |
 | It hangs unreported | Over 4 s | Under 2.5 s |

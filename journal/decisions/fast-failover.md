@@ -41,7 +41,7 @@ which is the product's own word, and no independent check. The shorter wait for 
 Safety is the fence's, as before. With 12 busy loops beside the whole cluster on three cores and 1% injected loss, 60 s of changes had no election and no move of a host. The injection does not delay pings, so lost pings are untested. One loss costs 0.3 s, and a false move costs a reconnection.
 
 A reviewer's fault runs found two more cases. A leader that was restarted at once won the election in 3 of 4 trials, and made a cold start beside two standbys: a replica without continuity now waits 1.5 s.
-A follower with 0.8 s of delay took the lead from a starved leader, and stalled changes for 27 s: a standby whose own etcd requests take over 0.5 s no longer deposes. That second fix has no test.
+A follower with 0.8 s of delay took the lead from a starved leader, and stalled changes for 27 s: a standby whose own etcd requests take over 0.5 s no longer deposes.
 
 ## Taking over
 

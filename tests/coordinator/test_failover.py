@@ -260,3 +260,21 @@ async def test_restarted_leader_leaves_the_lease_to_a_replica_with_continuity(tm
         await asyncio.sleep(0.5)
         may_elect.set()
         assert await cooperative.find_leader() == 1 - index
+
+
+@run_async
+async def test_standby_with_a_slow_path_to_the_registry_deposes_no_leader(tmp_path, etcd, monkeypatch):
+    answers = []
+
+    async def answer_late(registry, address):
+        await asyncio.sleep(0.6)
+        answers.append(address)
+        return True
+
+    monkeypatch.setattr(replica_links, "NEW_LEADER_GRACE_S", 0.1)
+    monkeypatch.setattr(EtcdRegistry, "is_lease_stale", answer_late)
+    async with LongLeaseCooperative(tmp_path, 2, etcd) as cooperative:
+        index = await silence_leader(cooperative, monkeypatch)
+        follower = cooperative.replicas[1 - index]
+        await wait_until(lambda: len(answers) >= 2 or follower.counters["elections"])
+        assert not follower.counters["elections"]
