@@ -29,6 +29,7 @@ and the clients' replies. None is decided from an agent's store.
 | A change stays blocked. It must name a frozen member or one whose withdrawal is not in force, directly or through other blocked changes. No set of pending revisions with it may fit the fixed channels. One must have a solution without them. | Both | P6, and the pins of withdrawals and of unverified links. |
 | A change that adds an entry to an unverified link stays blocked until its frozen end votes. So does the replacement of a frozen member that names another, unless it defers that one. | Both | Only removals commit alone on such a link. |
 | The deferred links of a revision in force, or the repair of a link, stay blocked. The same oracle must confirm it. | Simulator | P6 |
+| A refuted member reads `pending`, because a move off a withdrawn channel is blocked. One such cell must be able to move without the fixed channels, and unable to with them. | Simulator | P6: the move is a change of its own beside the held saves. |
 | A frozen member answers without channels until its replacement is in force. | Both | P6: nobody else holds its private cells. |
 | After a registry fault, a constraint is violated, if every end that answers lists the other. No commit may create such a conflict. | Both | P12: the result says so and is not `solved`. |
 | `unbound` and `excluded` are inexact towards a listed neighbour. | Both | P12 |

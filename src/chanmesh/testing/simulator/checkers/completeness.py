@@ -57,7 +57,9 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
 def _check_blocked(snapshot: Snapshot, operator: str) -> Iterator[str]:
     if owners := _find_committable_set(snapshot, operator):
         yield f"{operator} is blocked, but the revisions of {owners} fit the fixed channels"
-    elif not _is_satisfiable_without_fixed_channels(snapshot, operator):
+    elif not (
+        _is_satisfiable_without_fixed_channels(snapshot, operator) or _has_blocked_move(snapshot, operator)
+    ):
         yield f"{operator} is blocked, but has no solution even if the fixed members move"
 
 
@@ -179,6 +181,22 @@ def _is_satisfiable_without_fixed_channels(snapshot: Snapshot, operator: str) ->
         )
         for owners in _iterate_pending_sets(snapshot, operator)
     )
+
+
+def _has_blocked_move(snapshot: Snapshot, operator: str) -> bool:
+    """Return whether only fixed channels keep a cell of a refuted member on a withdrawn channel."""
+    if operator not in snapshot.states or snapshot.statuses[operator].state != "refuted":
+        return False
+    _, revision, channels = snapshot.states[operator]
+    saved = [snapshot.saved[operator].document]
+    for cell in (name for name, channel in channels.items() if channel in snapshot.withdrawn):
+        kept = {name: channel for name, channel in channels.items() if name != cell}
+        moved = restrict_document(revision.document, snapshot.withdrawn, kept, saved)
+        fixed = _list_fixed_documents(snapshot) | {operator: _pin_unverified_links(snapshot, moved)}
+        free = _remove_frozen_members(snapshot) | {operator: moved}
+        if is_component_satisfiable(free, operator) and not is_component_satisfiable(fixed, operator):
+            return True
+    return False
 
 
 def _may_stay_deferred(snapshot: Snapshot, operator: str, peer: str) -> bool:
