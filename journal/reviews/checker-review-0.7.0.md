@@ -1,6 +1,6 @@
 # The checkers that changed for 0.7.0
 
-Status: current up to 37f2f95a.
+Status: current up to 8b30feab.
 
 A language model that wrote none of these changes read the diff of each, and asked which fault could now pass. Where it doubted, it seeded a bug into the
 product and ran the checkers. All other verdicts are by reading. It wrote `testing/air` and the simulated radios, which this review therefore leaves out.
@@ -100,7 +100,7 @@ under [The promise check, again](#the-promise-check-again), which nobody else ha
 | Verdict | Commits | Note |
 | --- | --- | --- |
 | Stricter | ba4251be, 80fe16b6, e3f111ac, 50653c2d, 89875b54, b4ecef32 | |
-| Stricter | 5464bac4 | A chaos run also has a fault in its first night. |
+| Stricter | 5464bac4, 33b55971, db273b88 | A chaos run without `--fault` also has a fault in its first night. |
 | As strict | 095dd1f8, 5a37779e, fb99eb7c, 32831507, 2c875819, c1010472, ae4cb5e5, a3492dd5, 61f90acd, 0a0d04fb, 68750f42, a1745388, 37f2f95a | Most follow new signatures and messages. |
 | As strict | 6ade5ff6 | It corrects one false report exactly. |
 | As strict | 44f85e1b | One expected failure became a passing test, and a new one was added. |
@@ -110,6 +110,9 @@ under [The promise check, again](#the-promise-check-again), which nobody else ha
 | Looser, and justified | eb0c5537 | A lost disk may take the terms that no read showed in force. Terms that were read in force must survive. |
 | Looser, and justified | 36779705, 853e99c4 | A cell with `current` is on the air, so it has no first start. By P6, a refuted member that lost its disk stays fixed. |
 | Looser, and justified | `test_lost_consent`, one case | With the timing of batches, that case is the exclusion E2. |
+| Looser, and justified | 60465837 | Without a link, an acceptor cannot learn that a constraint was removed. A held cell that never got an order stays on its `current`. |
+| Looser, and justified | 8b30feab | A refuted member may be blocked if the oracle finds that only fixed channels keep its cell on a withdrawn channel. |
+| The same assertions, on a rarer path | 23970e20, a1745388 | Tests of members without a state call `keep_refuted_newcomers_out`, which turns off the variants of first revisions. |
 | Looser in two cases | 23970e20 | The what-if probe is skipped if the client corrected its file. The check of progress believes a member's own `has_unknown_channels`. |
 | Looser, with a gap | 1a3320ae | A cell on a deferred link may miss its target, which is the new rule. `testing/air` does not check the starts on such a link: only the promise check does. |
 | Stricter, with less coverage | bb208fe2 | See below. |
@@ -118,6 +121,9 @@ The Spin model of bb208fe2 equals the model of the recovery design, apart from c
 than the one that it replaces. It no longer models suspension, deferral, gaps in the log or the invalidation of links, although the product still has them.
 Its variant `NO_REPORT_STAMP` was not run.
 
+No new skip or expected failure remains in `tests/`. Two tests without faults are looser: the tolerance of the lanes' tuple weights rose from 30% to 50%, and
+the test that frees the audit's logs waits 60 s.
+
 ### The promise check, again
 
 | Verdict | Change |
@@ -125,6 +131,7 @@ Its variant `NO_REPORT_STAMP` was not run.
 | Narrows b6dd98be | A frozen agent's 409 is accepted only during its recovery. |
 | Narrows 2d19942e | `is_enforced` needs a solution in an epoch between the event's own and its receipt. A whole term may be 404 only between cold starts. A 404 after an upgrade is reported as `KNOWN`. |
 | Stricter | P13 with radios, mirrors, silent rollbacks, and that withdrawn consent moves no cell |
+| Stricter | d680b7a3: an unsatisfiable deferred link anywhere had justified every refutation of its epoch. The kept histories of first nights pass without that gap. |
 | Looser, in new runs only | Above 100 operators, the scan of the epochs bisects. |
 | Looser, and the check was wrong | A report after a failed command may keep the epoch of the last successful one. A pending answer beside held acceptances names the revision in force. |
 | The same | In an outage after a cold start, cells on unverified links are pinned. `refuted_count` may count a holder of acceptances. A first what-if is compared with the operator's own rules only. |
