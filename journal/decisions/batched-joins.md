@@ -69,3 +69,20 @@ Cold solves and a band's withdrawal do not use checkpoints. Their members are in
 The links of the votes are compared as they arrive. The commit itself is one transaction, and stays linear. With synthetic messages on a busy core, its step at 20,000
 members went from 4.3 s to 1.8 s. Encoding is a sixth of that, so rows are not encoded ahead. The coordinator runs such a step in a thread, which keeps its heartbeats going.
 Other changes still wait for it.
+
+## At full size
+
+Two runs of `generate medium` at 20,000 operators on a noisy 32-core machine took 17.7 and 16.3 s, against the goal of 15 s. Each had one epoch of about 20,000 votes.
+
+| Phase | s | Limit |
+| --- | --- | --- |
+| The saves, until the search opens | 5.6, 5.0 | CPU of the agents and the launcher |
+| The search and the votes | 6.5, 5.7 | CPU of the agents |
+| The leader's step | 1.7, 1.5 | One core |
+| The registry's write of 120,000 rows, and the agents' answers | 3.9, 4.1 | One core for about 1 s, then CPU of the agents |
+
+With a `wheel` contradiction, the proof took 17.0 s and the last verdict 21.3 s. The checkpoint costs a second round of votes, and the stall timeout of 2.5 s before it.
+In one run of `benchmarks.first_night` on a heavily contended host, the checkpoint committed after 26 s. That run was stopped before it printed the operators' latencies.
+
+A 99th percentile with full towns depends on the towns' search. In a `firstnight-disk` input of 2,500 operators, the one town that was unsolved after 130 s on 4 busy cores kept 37 operators without a verdict.
+Ten such towns are 1.9% of 20,000 operators.
