@@ -259,6 +259,23 @@ def test_acceptor_never_reads_unsatisfiable():
     assert not any(each.status == "unsatisfiable" for each in answers)
 
 
+def test_acceptor_lists_the_held_acceptance_of_a_refuted_declarer_without_a_link():
+    other = create_document("g", [1]) | {"constraints": {"k": create_separation("x", "j/x", 50)}}
+    cooperative = Cooperative(create_document("f", [3]), other, create_document("j", [1, 2]))
+    cooperative.stop_agent("j")
+    save_patches(cooperative, "f", CONTRADICTION | {"constraints": {"k1": create_separation("x", "j/x")}})
+    cooperative.stop_agent("f")
+    cooperative.start_agent("j")
+    accepted = {"f/k1": ACCEPTANCES["f/k1"], "g/k": create_separation("x", "g/x", 50)}
+    save_patches(cooperative, "j", {"accepted": accepted})
+    answers = [each for row in cooperative.history.results.values() for each in row]
+    holding = [each for each in answers if "accepted.f/k1" in each.held]
+    assert holding and all("f/k1" in each.excluded for each in holding)
+    cooperative.start_agent("f")
+    cooperative.run_for(10)
+    cooperative.check_promises()
+
+
 def test_acceptance_that_replaces_standing_consent_is_held_with_its_save():
     cooperative = create_pair()
     patch = {

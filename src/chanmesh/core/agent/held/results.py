@@ -56,8 +56,13 @@ class HeldReporter:
         for name in variant.unlinked if variant else ():
             if name in refuted.document.accepted and split_reference(name)[0] not in committed.links:
                 yield name
+        accepted = refuted.document.accepted.keys() - committed.index.document.accepted.keys()
         for peer in refuted.find_changed_peers(committed.index):
             link, exclusion = committed.links.get(peer), committed.exclusions.get(peer)
+            if link is None and exclusion is not None and exclusion.refuted is None:
+                # Without a link the declarer has no key to seal its terms, so any of them may be accepted.
+                yield from (name for name in accepted if split_reference(name)[0] == peer)
+                continue
             linked = link.peer.declaration if link else None
             is_readable = exclusion is not None and exclusion.refuted not in (None, UNKNOWN_CONSENT)
             if (declared := exclusion.refuted if exclusion and is_readable else linked) is None:
