@@ -90,6 +90,14 @@ def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch], history: Histo
     return problem
 
 
+def _iterate_removed_entry_cells(old: JsonObject, new: JsonObject) -> Iterator[str]:
+    """An agent pins the cell of a removed entry, even if an entry with another name has the same terms."""
+    for section in ("accepted", "constraints"):
+        for name, entry in old.get(section, {}).items():
+            if name not in new.get(section, {}):
+                yield entry["cells"][0]
+
+
 def _find_pins(
     operator: str, attempt: Attempt, epochs: Sequence[Epoch], history: History
 ) -> dict[Cell, set[int]]:
@@ -100,7 +108,7 @@ def _find_pins(
     cells = {
         cell
         for document, saved in product(attempt.documents[operator], later)
-        for cell in list_withdrawn_cells(document, saved)
+        for cell in (*list_withdrawn_cells(document, saved), *_iterate_removed_entry_cells(document, saved))
     }
     pins: dict[Cell, set[int]] = {}
     for epoch in epochs:
