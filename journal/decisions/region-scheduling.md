@@ -1,6 +1,6 @@
 # The start of regions, their waves, and one interface
 
-Status: built. Towns start their regions after about a second of backtracking, and a wave costs three items for each agent. Forming the regions of 70 towns still takes 40 s of 32 cores.
+Status: built. Towns start their regions after about two seconds of backtracking, and a wave costs three items for each agent. Forming the regions of 70 towns still takes 40 s of 32 cores.
 
 ## One interface
 
@@ -20,8 +20,11 @@ Backtracking alone, in `tests/support/search_network.py`: the cells that reach s
 | The 13 areas of `hubs-disk` and of `hubs-sectors` | Some in each, within 1 s | The same |
 | The towns of `firstnight-` that backtracking does not solve | Some in each, within 2 s | The same |
 
-So a cell with many neighbours of a comparable size stalls as in a change. The same district then started its regions after 5 to 7 s, of which the first values take most.
+So a cell with many neighbours of a comparable size stalls early. The same district then started its regions after 5 to 7 s, of which the first values take most.
 
+- **Six dead ends were too few.** The small cities of `geographic` with 300 operators reach 12 within 3 s, and backtracking mostly solves them within 7 s. A region there showed the neighbours more of each list.
+  The towns reach 18 after 1.5 to 3.2 s, so that is the threshold. On the code before first saves were batched, nine seeds then showed 24.9% of the lists against 23.8%: six are equal, and three long searches show 2 to 5 points more.
+  The starts above were measured with six.
 - **Wrong guess: that test identifies a town.** `small-operators` has 165 cells with 12 constraints and six dead ends among 2,000 operators, and many pass it. Hence the threshold of 16, and the *tentative* region, which
   takes no sparse cell and ends unless it becomes dense.
 - **Suspending backtracking in a tentative region** started min-conflicts and then ordinary regions among sparse cells, which is what the late stall is there to prevent. It was not kept.

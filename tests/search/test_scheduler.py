@@ -30,6 +30,7 @@ from tests.support.search_network import BACKTRACKING_ONLY, EAGER_SPACES, Search
 from tests.support.search_scenarios import assert_solution
 
 ALWAYS_DENSE = RegionOptions(dense_cell_count=1, dense_degree=0)
+LATE_STALL = SchedulerOptions(stall_dead_end_count=2, global_stall_level=inf, global_stall_age_s=inf)
 
 
 @pytest.mark.parametrize("kind", ["tight", "duplex"])
@@ -159,7 +160,7 @@ def test_adoptions_are_finite(max_adoption_count, verdict, monkeypatch):
 
 
 def test_a_crowded_cell_starts_a_region_long_before_a_global_attempt_stalls():
-    options = replace(LANES, scheduler=SchedulerOptions(global_stall_level=inf, global_stall_age_s=inf))
+    options = replace(LANES, scheduler=LATE_STALL)
     network = SearchNetwork(build_clique([f"op{index}" for index in range(18)], 17), options)
     records = record_items(network)
     network.start().run(12.0)
@@ -187,7 +188,7 @@ def test_a_busy_cpu_defers_the_counting_in_the_young_regions_of_a_global_attempt
 
 def test_a_tentative_region_takes_no_sparse_cell_and_ends(monkeypatch):
     monkeypatch.setattr(StallDetector, "_is_crowded", lambda *_: True)
-    options = replace(LANES, scheduler=SchedulerOptions(global_stall_level=inf, global_stall_age_s=inf))
+    options = replace(LANES, scheduler=LATE_STALL)
     network = SearchNetwork(build_clique([f"op{index}" for index in range(8)], 7), options).start()
     network.run(10.0)
     assert 0 < network.get_total("region_count") == network.get_total("region_join_count") <= 8

@@ -2,7 +2,7 @@
 
 It counts work, so a search that is only slow on a busy CPU is not taken for one that diverges. Only an old
 global attempt needs less: where a whole network diverges, each agent gets little CPU. A solve from nothing
-needs more work than a change, because every cell moves, except at a *crowded* cell, such as that of a town.
+needs more work than a change, because every cell moves. A *crowded* cell, such as a town's, needs less.
 """
 
 from collections.abc import Sequence
@@ -18,6 +18,9 @@ _HUB_WEIGHT = 512
 _MIN_LEVEL = 0.5
 _MIN_COMPARABLE_WEIGHT, _MAX_WEIGHT_RATIO = 16, 8
 """A neighbour is comparable if it has at least this weight, and this agent at most this multiple of it."""
+_CROWDED_LEVEL = 3
+"""Of the dead ends of a crowded cell. At 2, regions start in small cities that backtracking solves, and show
+the neighbours more channels."""
 _CROWDED_ARC_COUNT, _CROWDED_FRACTION = 16, 0.75
 
 
@@ -109,7 +112,7 @@ class StallDetector:
             self.level = max(self.level, counts[cell] / options.stall_dead_end_count)
             if (
                 self._may_stall_early
-                and counts[cell] >= options.stall_dead_end_count
+                and counts[cell] >= _CROWDED_LEVEL * options.stall_dead_end_count
                 and self._is_crowded(cell)
             ):
                 self.crowded_cell, self._may_stall_early = cell, False
