@@ -13,6 +13,7 @@ from chanmesh.core.agent.storage.revisions import IDEMPOTENCY_KEY_COUNT
 from chanmesh.core.consent import guards
 from chanmesh.core.consent.draft_document import add_draft_decisions
 from chanmesh.core.consent.grants import GrantDiff, GrantKey, diff_draft, diff_indexes
+from chanmesh.core.consent.pending_withdrawals import PendingWithdrawals
 from chanmesh.core.consent.withdrawal_log import WithdrawalLog
 from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError, InputError, RevisionMismatchError, UndecidedError
@@ -78,6 +79,8 @@ class DocumentEditor:
         self._restrictions = context.committed.restrictions
         self._tracker = context.committed.tracker
         self.withdrawals = WithdrawalLog(context.transaction)
+        self._pending_withdrawals = PendingWithdrawals(context.committed.links)
+        context.committed.link_listeners.append(self._pending_withdrawals.invalidate_peer)
         self._effects = Table(context.transaction, EFFECTS_PREFIX, int, tuple[ConsentChange, ...])
         """By revision: the effects of a write with an idempotency key, for the reply to its repeat."""
 
@@ -147,18 +150,15 @@ class DocumentEditor:
         if agent.needs_replacement:
             return []
         if (draft := agent.build_draft()) is not None:
-            diffs = [diff_draft(draft.ends, draft.peer_ends, saved)]
+            diff = diff_draft(draft.ends, draft.peer_ends, saved)
         elif (recorded := self._tracker.recorded) is not None:  # The store may lack the variant in force.
             peer_ends = {peer: link.peer.declaration for peer, link in agent.links.items()}
-            diffs = [diff_draft(recorded.declarations, peer_ends, saved)]
+            diff = diff_draft(recorded.declarations, peer_ends, saved)
         else:
             documents = (agent.document_in_force, *agent.list_voted_documents())
-            diffs = [
-                self._diff_document(each).reverse()
-                for each in documents
-                if each.cells and each is not agent.document
-            ]
-        return sorted({grant.key for diff in diffs for grant in diff.list_withdrawals()})
+            earlier = [each for each in documents if each.cells and each is not agent.document]
+            return self._pending_withdrawals.list_keys(earlier, saved)
+        return [grant.key for grant in diff.list_withdrawals()]
 
     def find_repeat(self, idempotency: Idempotency | None) -> int | None:
         """Return the revision that the same request has saved."""

@@ -119,7 +119,7 @@ class GrantDiff(NamedTuple):
         return [withdrawals[key] for key in sorted(withdrawals)]
 
 
-def _diff_ends(
+def diff_ends(
     ends: Iterable[tuple[str, Declaration | None, Declaration | None, Declaration | None]],
 ) -> GrantDiff:
     """Each item of `ends` is (peer, the old own end, the new own end, the end of the peer)."""
@@ -133,7 +133,7 @@ def _diff_ends(
 
 def diff_indexes(old: DeclarationIndex, new: DeclarationIndex, links: Mapping[str, LinkEnds]) -> GrantDiff:
     """The cost is that of the declarations that differ."""
-    return _diff_ends(
+    return diff_ends(
         (
             peer,
             old.get_declaration(peer),
@@ -148,7 +148,7 @@ def diff_draft(
     ends: Mapping[str, Declaration], peer_ends: Mapping[str, Declaration], new: DeclarationIndex
 ) -> GrantDiff:
     """Compare `new` with the own `ends` of a revision whose document is lost."""
-    return _diff_ends(
+    return diff_ends(
         (peer, ends.get(peer), new.declarations.get(peer), peer_ends.get(peer))
         for peer in {**ends, **new.declarations}
     )

@@ -67,6 +67,8 @@ class CommittedState:
         self.header = header or Header(FORMAT_VERSION, random_bytes(RECOVERY_KEY_BYTES))
         self._stored_header = copy(header)
         self.links = Table(transaction, LINK_PREFIX, str, Link)
+        self.link_listeners: list[Callable[[str], None]] = []
+        """Each is called with the peer of every write to `links`."""
         self.feed = CommitFeed()
         self.candidates = Table(transaction, VOTE_PREFIX, bytes.fromhex, Candidate)
         self.tracker = StoreTracker(transaction, stamps, self.header.secret, is_empty=header is None)
@@ -418,6 +420,8 @@ class CommittedState:
             self.links.put(peer, link)
         else:
             self.links.remove(peer)
+        for listener in self.link_listeners:
+            listener(peer)
         self._index_link(peer)
 
     def _index_link(self, peer: str) -> None:
