@@ -10,8 +10,8 @@ from itertools import chain
 from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.core.options import LeaderOptions
 
-MIN_OVERLAP_FRACTION = 1 / 4
-"""Of the larger of two areas. A town's attempt is thus not merged with a hub's that covers many towns."""
+MIN_OVERLAP_FRACTION = 1 / 3
+"""Of the smaller of two areas. A hub's attempt that searches several towns thus overlaps theirs."""
 
 
 def iterate_merges(
@@ -21,7 +21,7 @@ def iterate_merges(
     now: float,
     blockers: Set[str] = frozenset(),
 ) -> Iterator[list[OpenAttempt]]:
-    """Yield disjoint groups of the attempts in `areas`, each with its oldest attempt first.
+    """Yield the groups of the attempts that overlapping `areas` connect, each with its oldest attempt first.
 
     The joint attempt repeats the search of that attempt. It is due once the ages of the others add up to half
     of its age, so the intervals between the joint attempts of one change grow. The attempts of `blockers` are
@@ -36,20 +36,20 @@ def iterate_merges(
     while remaining:
         del remaining[oldest := next(iter(remaining))]
         group, initiators = [oldest], oldest.id.initiators
-        overlaps = Counter(chain(*map(by_operator.__getitem__, areas[oldest])))
-        for other, count in sorted(
-            overlaps.items(), key=lambda item: blockers.isdisjoint(item[0].id.initiators)
-        ):
-            size = max(len(areas[oldest]), len(areas[other]))
-            if (
-                other in remaining
-                and count >= max(options.min_merge_overlap, MIN_OVERLAP_FRACTION * size)
-                and may_merge(initiators + other.id.initiators)
+        for member in group:  # It grows meanwhile.
+            overlaps = Counter(chain(*map(by_operator.__getitem__, areas[member])))
+            for other in sorted(
+                filter(remaining.__contains__, overlaps),
+                key=lambda each: blockers.isdisjoint(each.id.initiators),
             ):
-                group.append(other)
-                initiators += other.id.initiators
+                size = min(len(areas[member]), len(areas[other]))
+                is_overlapping = overlaps[other] >= max(
+                    options.min_merge_overlap, MIN_OVERLAP_FRACTION * size
+                )
+                if is_overlapping and may_merge(initiators + other.id.initiators):
+                    del remaining[other]
+                    group.append(other)
+                    initiators += other.id.initiators
         repeated_s = sum(now - attempt.opened_at for attempt in group[1:])
         if repeated_s > max(options.merge_delay_s, (now - oldest.opened_at) / 2):
-            for attempt in group[1:]:
-                del remaining[attempt]
             yield group
