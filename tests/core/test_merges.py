@@ -225,14 +225,31 @@ def test_cancelling_a_joint_attempt_cancels_no_change(create_cooperative):
     assert all(cooperative.wait_for_commit(operator, 4) for operator in "bcd")
 
 
-def test_hubs_do_not_merge_their_towns():
-    def create_entry(initiator, towns):
-        attempt = OpenAttempt(AttemptId(0, 0, AttemptKind.CHANGE, (initiator,)), 0, 0, 0, {})
-        return attempt, ["hub0", "hub1", *(f"{town}{index}" for town in towns for index in range(20))]
+def create_area(initiators, towns, opened_at=0):
+    attempt = OpenAttempt(AttemptId(0, 0, AttemptKind.CHANGE, tuple(initiators.split())), opened_at, 0, 0, {})
+    return {attempt: ["hub0", "hub1", *(f"{town}{index}" for town in towns for index in range(20))]}
 
-    areas = dict(create_entry(hub, "abcdef") for hub in ("hub0", "hub1"))
-    areas |= dict(create_entry(f"{town}{index}", town) for town in "abcd" for index in range(2))
-    groups = iterate_merges(areas, lambda initiators: "d1" not in initiators, DEFAULT_LEADER_OPTIONS, 10)
-    assert [[each.id.initiators[0] for each in group] for group in groups] == [
-        [f"{prefix}0", f"{prefix}1"] for prefix in ("hub", *"abc")
-    ]
+
+def list_merges(areas, now):
+    groups = iterate_merges(areas, lambda initiators: "d1" not in initiators, DEFAULT_LEADER_OPTIONS, now)
+    return [" ".join(sorted(name for each in group for name in each.id.initiators)) for group in groups]
+
+
+def create_town_areas():
+    areas = (create_area(f"{town}{index}", town) for town in "abcd" for index in range(2))
+    return {attempt: area for each in areas for attempt, area in each.items()}
+
+
+def test_towns_that_only_share_hubs_stay_apart():
+    assert list_merges(create_town_areas(), 10) == ["a0 a1", "b0 b1", "c0 c1"]
+
+
+def test_attempt_of_a_hub_merges_with_those_of_the_towns_that_it_searches():
+    areas = create_town_areas() | create_area("hub0", "abxyzw")
+    assert list_merges(areas, 10) == ["a0 a1 b0 b1 hub0", "c0 c1"]
+
+
+def test_recent_joint_attempt_is_not_replaced():
+    areas = create_area("a0", "a") | create_area("a1", "a") | create_area("a2 a3", "a", opened_at=10)
+    assert list_merges(areas, 17) == []
+    assert list_merges(areas, 19) == ["a0 a1 a2 a3"]

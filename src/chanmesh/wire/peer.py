@@ -34,7 +34,8 @@ class AttemptKind(IntEnum):
     CHECKPOINT = 7
     """Puts the members of a batch into force without a search. They defer the violated links."""
     COMPLETION = 8
-    """Adds deferred links of its initiator. Cells move only to their candidates in the search of a batch."""
+    """Adds deferred links of its initiator, or commits its saved revision. Cells move only to their
+    candidates in the search of a batch, or in a joint attempt."""
 
 
 _INITIATOR_COUNTS = {
@@ -60,7 +61,7 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     yield_count: Annotated[int, Meta(ge=0, le=MAX_YIELD_COUNT)] = 0
     """How many turns of its initiator have yielded to a joint attempt."""
     batch_number: Counter = 0
-    """The batch that the attempt belongs to, or 0."""
+    """The batch that the attempt belongs to, the joint attempt whose candidate a completion takes, or 0."""
 
     def __post_init__(self) -> None:
         if (expected := _INITIATOR_COUNTS.get(self.kind)) not in (None, len(self.initiators)):

@@ -25,6 +25,7 @@ from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.editing import DocumentEditor, Edit
 from chanmesh.core.agent.held.selector import VariantSelector
+from chanmesh.core.agent.joint_completion import JointCompletionScheduler
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.state import Link
@@ -112,6 +113,7 @@ class Agent:
         self._change = ChangeScheduler(context, attempts, self._completions, self._variants)
         self.what_ifs = WhatIfTable(context, attempts)
         self._batch = BatchMembership(context, attempts, self._auditor, self._change)
+        self._joint_completions = JointCompletionScheduler(context, attempts)
         self.session = LeaderSession(context, attempts, self._auditor, self._change, recovery, self._batch)
         self.view = CommittedView(context, self.session)
         self._read_deadline = -inf
@@ -493,7 +495,9 @@ class Agent:
     def _start_attempts(self, now: float) -> None:
         batch_at = self._batch.step(now)
         change_at = self._change.schedule_attempts(now, self.session.is_answered)
-        self._event_at = min(self._event_at, batch_at, change_at)
+        is_searching = self._change.state is ChangeState.SEARCHING and self.session.is_answered
+        completion_at = self._joint_completions.step(is_searching, now)
+        self._event_at = min(self._event_at, batch_at, change_at, completion_at)
         self.what_ifs.reuse_answer()
         self.what_ifs.start_attempts(now)
 

@@ -24,8 +24,9 @@ def iterate_merges(
     """Yield the groups of the attempts that overlapping `areas` connect, each with its oldest attempt first.
 
     The joint attempt repeats the search of that attempt. It is due once the ages of the others add up to half
-    of its age, so the intervals between the joint attempts of one change grow. The attempts of `blockers` are
-    added first, because `may_merge` can accept further ones with them.
+    of its age, so the intervals between the joint attempts of one change grow. A joint attempt gets at
+    least `merge_delay_s`, because each start costs its hubs a frame for each link. The attempts of `blockers`
+    are added first, because `may_merge` can accept further ones with them.
     """
     eligible = (attempt for attempt, area in areas.items() if len(area) >= options.min_merge_overlap)
     remaining = dict.fromkeys(sorted(eligible, key=lambda attempt: attempt.opened_at))
@@ -51,5 +52,6 @@ def iterate_merges(
                     group.append(other)
                     initiators += other.id.initiators
         repeated_s = sum(now - attempt.opened_at for attempt in group[1:])
-        if repeated_s > max(options.merge_delay_s, (now - oldest.opened_at) / 2):
+        is_recent = any(each.id.is_joint and now < each.opened_at + options.merge_delay_s for each in group)
+        if not is_recent and repeated_s > max(options.merge_delay_s, (now - oldest.opened_at) / 2):
             yield group

@@ -1,9 +1,10 @@
-"""One agent's part in a completion, which commits one solved area of a batch's search.
+"""One agent's part in a completion, which commits one solved area of a batch or a joint attempt.
 
-The initiator adds deferred links. Each cell that then violates a constraint takes its channel in the search's
-candidate, which may make a neighbour's cell follow. That ends at a solution if the candidate has no conflict
-on the way. Only the cells that are needed move, so a hub takes part with the cells of one town, whatever its
-other towns do. Nothing is searched, and the votes are those of an ordinary change.
+The initiator adds deferred links, or takes its saved revision. Each cell that then violates a constraint
+takes its channel in the search's candidate, which may make a neighbour's cell follow. That ends at a solution
+if the candidate has no conflict on the way. Only the cells that are needed move, so a hub takes part with the
+cells of one town, whatever its other towns do. Nothing is searched, and the votes are those of an ordinary
+change.
 
 The initiators of one area would all move the same cells. A cell therefore waits while it has moved in a
 completion with a lower number, whose commit leaves little for the others to do.
@@ -13,6 +14,7 @@ from collections.abc import Iterator, Mapping
 from math import inf
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
+from chanmesh.core.agent.attempt.pins import has_moved_pin
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.batch.candidates import follow_candidate
 from chanmesh.core.agent.batch.search import BatchSearch
@@ -56,7 +58,8 @@ class Completion(AttemptState):
 
     def _advance_search(self, now: float) -> float:
         overlay = self._overlay
-        values = overlay.values or self._context.committed.header.values
+        if (values := overlay.values or self._select_start_values()) is None:
+            return self._give_up()
         while True:
             if values is not overlay.values:
                 overlay.set_values(values)
@@ -64,7 +67,7 @@ class Completion(AttemptState):
             if self._builder.check_candidate(values):
                 return self._try_vote(now)
             self._begin_moving()
-            search = find_search(self._attempts, self.id.batch_number)
+            search = self._find_search()
             cells = self._find_cells_to_move(values, search)
             if cells is None:
                 return self._give_up()
@@ -72,6 +75,8 @@ class Completion(AttemptState):
                 return inf
             followed = follow_candidate(self.index.document, values, search.candidate, cells)
             cells = {cell for cell, channel in followed.items() if channel != values[cell]}
+            if has_moved_pin(overlay.pins, followed):
+                return self._give_up()
             if not cells.isdisjoint(self._moved_cells):
                 return self._give_up()  # The candidate has changed.
             if not cells.isdisjoint(search.list_unsettled_cells()):
@@ -82,6 +87,27 @@ class Completion(AttemptState):
                 return now + RECHECK_INTERVAL_S
             self._moved_cells |= cells
             values = followed
+
+    def _find_search(self) -> AttemptState | None:
+        number = self.id.batch_number
+        return self._attempts.get(number) or find_search(self._attempts, number)
+
+    def _select_start_values(self) -> Mapping[str, int] | None:
+        """Return the committed channels, with the search's where the revision has none or forbids them.
+
+        The result for a new revision is a new object, because the vote's check trusts the committed one.
+        """
+        header, document = self._context.committed.header, self.index.document
+        if self.revision.completed == header.in_force.completed:
+            return header.values
+        search = self._find_search()
+        if search is None or search.candidate.keys() != document.cells.keys():
+            return None
+        values = {
+            name: header.values[name] if header.values.get(name) in document.cells[name].domain else channel
+            for name, channel in search.candidate.items()
+        }
+        return follow_candidate(document, values, search.candidate, ())
 
     def _begin_moving(self) -> None:
         """The report makes the leader send the closure, without which the moved cells would delay a retry."""
@@ -96,7 +122,7 @@ class Completion(AttemptState):
         self._request_abort()
         return inf
 
-    def _find_cells_to_move(self, values: Mapping[str, int], search: BatchSearch | None) -> set[str] | None:
+    def _find_cells_to_move(self, values: Mapping[str, int], search: AttemptState | None) -> set[str] | None:
         """Return an empty set if only peers have to move, and None if a violation would remain."""
         overlay, cells, has_violation = self._overlay, set(), False
         candidate = {} if search is None else search.candidate

@@ -4,13 +4,11 @@ The search votes until the members are in force. After a checkpoint it goes on w
 revisions, and the completions commit its candidates area by area.
 """
 
-from collections.abc import Mapping, Set
 from math import inf
 
 from msgspec.structs import replace
 
 from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
-from chanmesh.core.agent.link.state import map_values
 from chanmesh.wire.control import Progress, Revision
 
 LASTING_S = 2.0
@@ -29,22 +27,10 @@ class BatchSearch(BatchState):
         self._region_at, self._is_in_region = inf, False
         self._progress_at = min(self._progress_at, now + LASTING_S)
 
-    @property
-    def candidate(self) -> Mapping[str, int]:
-        return self._overlay.values or {}
-
-    def find_peer_channel(self, peer: str, cell: str) -> int | None:
-        """Return the candidate of the `cell` of `peer`, or None if the search has not changed that link."""
-        link = self._overlay.links.get(peer)
-        return None if link is None or link.end is None else map_values(link.end).get(cell)
-
     def has_peer(self, peer: str) -> bool:
         """Return False if the search has never reached `peer`, or goes on without it."""
         link = self._overlay.links.get(peer)
         return link is not None and link.has_received_frame and self._overlay.is_reachable(peer)
-
-    def list_unsettled_cells(self) -> Set[str]:
-        return frozenset() if self._run is None else self._run.search.list_unsettled_cells()
 
     def report_progress(self, now: float) -> None:
         """A lasting conflict and a lasting region are each reported at once, for the checkpoint's timing."""
