@@ -6,6 +6,7 @@ from math import inf
 import pytest
 
 from chanmesh.core.agent.attempt import search_pool
+from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.leader import merges
 from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.leader.open_attempt import OpenAttempt
@@ -16,6 +17,7 @@ from tests.support.cooperative import (
     Cooperative,
     create_document,
     create_separation,
+    wrap_method,
 )
 from tests.support.slow_searches import SlowHubSearch
 
@@ -253,3 +255,24 @@ def test_recent_joint_attempt_is_not_replaced():
     areas = create_area("a0", "a") | create_area("a1", "a") | create_area("a2 a3", "a", opened_at=10)
     assert list_merges(areas, 17) == []
     assert list_merges(areas, 19) == ["a0 a1 a2 a3"]
+
+
+def test_frames_omit_the_initiators_once_their_receiver_has_answered(create_cooperative, monkeypatch):
+    initiators = []
+
+    def record_frame(deliver_frame, table, sender, frame, now):
+        if sender == "h" and frame.attempt.kind is AttemptKind.CHANGE and len(frame.attempt.initiators) != 1:
+            initiators.append(frame.attempt.initiators)
+        deliver_frame(table, sender, frame, now)
+
+    wrap_method(AttemptTable, "deliver_frame", record_frame)(monkeypatch)
+    save_until_merged(create_cooperative(**dict.fromkeys("abcd", inf)), "abcd")
+    assert set(initiators) == {()}
+
+
+def test_joint_attempt_commits_after_a_participant_restarts(create_cooperative):
+    cooperative = save_until_yielded(create_cooperative(a=25, b=25, c=25, d=25), "abcd")
+    cooperative.stop_agent("h")
+    cooperative.start_agent("h")
+    assert all(cooperative.wait_for_commit(operator, 30) for operator in "abcd")
+    cooperative.check_promises()

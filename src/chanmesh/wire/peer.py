@@ -4,6 +4,7 @@ from enum import IntEnum
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from chanmesh.model.rules import Constraint
 from chanmesh.wire.declaration import Declaration
@@ -55,7 +56,7 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     """Random."""
     kind: AttemptKind
     initiators: OperatorNames = ()
-    """Empty if the attempt covers the whole cooperative, or a whole batch."""
+    """Empty if the attempt covers the whole cooperative or a whole batch, or if a frame abbreviates it."""
     retry_count: Annotated[int, Meta(ge=0, le=16)] = 0
     """How many earlier attempts at the same revisions timed out. Timeouts double with it."""
     yield_count: Annotated[int, Meta(ge=0, le=MAX_YIELD_COUNT)] = 0
@@ -86,6 +87,16 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     def is_large(self) -> bool:
         """Whether it may involve every agent. It then has long timers, and no single agent ends it."""
         return self.kind in _LARGE_KINDS
+
+    @property
+    def is_abbreviated(self) -> bool:
+        """Whether it lacks its `initiators`, so that it only identifies an attempt that is open."""
+        return self.kind is AttemptKind.CHANGE and not self.initiators
+
+    def abbreviate_initiators(self) -> "AttemptId":
+        """Return the id for later frames. A joint attempt can have hundreds of `initiators`."""
+        is_long = self.kind is AttemptKind.CHANGE and self.is_joint
+        return replace(self, initiators=()) if is_long else self
 
     def has_initiator(self, operator: str) -> bool:
         """Every member counts as an initiator of a global attempt."""

@@ -38,6 +38,7 @@ class Exchange:
         """When `take_frames` has a paced frame to send."""
         self._context = overlay.context
         self._attempt = overlay.attempt
+        self._abbreviated_id = overlay.attempt.abbreviate_initiators()
         self._incarnation = incarnation
         self._overlay = overlay
         self.outgoing: dict[str, None] = {}
@@ -198,6 +199,9 @@ class Exchange:
                 continue
             session = session or self.open_session(peer)
             self._enqueue_end(peer, link, session)
+            # A peer that has answered knows the attempt. If it has restarted since, it awaits the resend.
+            is_known = session.peer_incarnation and not session.is_resending
+            attempt = self._abbreviated_id if is_known else self._attempt
             taken = session.take_frame(now)
             if session.paced_until > now and session.queued:
                 paced[peer] = session.paced_until
@@ -208,7 +212,7 @@ class Exchange:
             items = [item for key, item in payload.items() if key not in _LINK_KEYS]
             numbers = (self._incarnation, session.peer_incarnation, base, sequence, session.received)
             content = (priority, handshake, values, items)
-            frames.append((peer, Frame(self._attempt, *numbers, *content, pace_ms, session.gap_end, window)))
+            frames.append((peer, Frame(attempt, *numbers, *content, pace_ms, session.gap_end, window)))
             session.is_paced, session.granted_window = pace_ms > 0, window
         self.outgoing = dict.fromkeys(paced)
         self.wake_at = min(paced.values()) if paced else inf
