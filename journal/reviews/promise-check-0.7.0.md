@@ -1,10 +1,10 @@
 # The promise check of 0.7.0
 
-Status: current for the development version after 0.7.0's recovery, clearance, held saves and batches. The verdicts are model-labelled.
+Status: current up to 8f9dc897. The verdicts are model-labelled.
 
 A language model that wrote none of the product listed its promises and checked them in two ways. It recorded histories of real processes under faults with
 [the promise check](../../scripts/promise_check/README.md), which imports no chanmesh code. It also read the code behind each promise, and then combined two
-features on two or three real agents. That found five wrong answers, all of which are fixed, and no lost data.
+features on two or three real agents. That found five wrong answers and one unsafe default, all of which are fixed, and no lost data. Three delays are open.
 
 ## The promises
 
@@ -42,18 +42,22 @@ The user documents add these promises.
 
 ## Recorded runs
 
-The first 91 runs were on successive commits, on three shared cores. Most had 12 to 44 operators. Two had 500, one had 600, and one had 1,000.
+The 112 runs were on successive commits, on three shared cores. Most had 12 to 44 operators. Three had 500, one had 600, and two had 1,000.
 
 | Recorded | Count |
 | --- | --- |
-| Epochs | 30,961 |
-| Acknowledged writes | 39,521 |
-| Reads | 274,582 |
-| Starts of radios, of which 2,722 came from `watch --exec --confirm` | 9,705 |
-| Commands that failed or crashed | 2,195 |
-| Kills, stops, pauses, partitions, delays and full disks | 1,145 |
-| Lost, restored or readmitted stores | 158 |
-| Lost or restored registries | 34 |
+| Epochs | 35,273 |
+| Acknowledged writes | 46,610 |
+| Reads | 340,674 |
+| Starts of radios, of which 3,151 came from `watch --exec --confirm` | 12,956 |
+| Commands that failed or crashed | 2,611 |
+| Kills, stops, pauses, partitions, delays and full disks | 1,434 |
+| Lost, restored or readmitted stores | 172 |
+| Lost or restored registries | 36 |
+
+The last 11 runs were on b6637bf6 to 8f9dc897. They covered lost stores and registries, three replicas, first nights, a town behind relays, the upgrade from 0.6.0,
+and 1,000 operators. Ten had no violation. The other had one report, which is [documented behaviour](../../docs/protocol.md): after a band plan had restored a channel,
+a member that was offline stayed refuted for three more epochs, or 3.5 s.
 
 ## Findings
 
@@ -64,12 +68,14 @@ The first 91 runs were on successive commits, on three shared cores. Most had 12
 | Wrong answer, P13 | `get instructions` went on telling a person to start a new cell after its constraint had become unbound. | Fixed |
 | Wrong answer, P13 | The variant of a refuted first revision retuned a cell onto the channel of the neighbour whose constraint it held. | Fixed |
 | Wrong answer, P13 | A batch retuned a cell onto the channel of a neighbour whose link was deferred: 20 starts in 8 of 12 runs. | Fixed. None in about 36 later runs |
+| Unsafe default | An unforced `revert` of a held first revision removed the constraint but kept the new cell, which then started on the neighbour's channel. | Fixed |
 | Message, P2 | A report of `watch` gave a channel under an epoch that lacked it. | Fixed |
 | Message | A resuming store gave the document in force with the revision 0. | Fixed |
 | Message | A replica logged a traceback when its connection to etcd closed during a read. | Fixed |
 | Message | An intact member answers 404 for the first epochs of a cold start. | A [stated limit](../../docs/recovery.md) |
 | Delay | A leader that was restarted at once won the election, and made a cold start beside two warm standbys. | Fixed |
-| Delay | After a failover in a batch, easy deferred links waited 35 to 40 s: 4 of 27 runs. | Open |
+| Delay | After a failover in a batch, easy deferred links waited 35 to 40 s: 4 of 27 runs. | Reduced. In 1 of 6 later runs, two contradictory links waited 30 s. |
+| Delay | A cold solve of 12 operators took 69 s, and left six members unanswered. It began beside a paused and a frozen member. | Open. Seen once, and not reproduced |
 | Delay | Members that edit in an unsolved town each search the whole town. One change had no verdict after 92 s. | Open |
 
 All other reports were errors of the check, and each correction is in [the review of the checkers](checker-review-0.7.0.md#third-review).
@@ -77,7 +83,7 @@ All other reports were errors of the check, and each correction is in [the revie
 ## Evidence that the checks can fail
 
 `corrupt` makes 42 edits of a clean history, one at a time, and requires the expected report for each. All 42 were reported: 37 on a history without losses,
-and 5 on one with lost stores. Three bugs were also seeded into the product.
+and 5 on one with lost stores. A shorter history can lack the event that an edit needs, and `corrupt` then fails. Three bugs were also seeded into the product.
 
 | Seeded bug | Reports in one run |
 | --- | --- |
