@@ -20,6 +20,7 @@ from tests.support.counting import (
 from tests.support.overfull_instances import (
     OVERFULL_BUILDERS,
     UNCOUNTED_BUILDERS,
+    build_guard_bands,
     build_mixed_widths,
     build_separation,
     build_unequal_lists,
@@ -171,6 +172,23 @@ def test_member_takes_a_channel_outside_the_blocks_as_its_candidate():
     assert network.start().run(30) == "solved" and network.get_values()["op0"] == {"c0": 50}
     answers = [answer for *_, item in records for answer in getattr(item, "answers", ())]
     assert any(50 in answer.values for answer in answers)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the number of empty blocks follows the widest distance"
+)
+def test_guard_band_blocks_do_not_show_the_distance_of_a_third_party(monkeypatch):
+    assume_lists_are_sent(monkeypatch)
+    owners, domains, edges = build_guard_bands(7, Random(1))
+    empty_counts = []
+    for distance in (4, 5):
+        edges = [(a, b, build_separation(distance) if (a, b) == (0, 1) else rule) for a, b, rule in edges]
+        network = SearchNetwork(build_documents(owners, domains, edges), EAGER)
+        records = record_items(network)
+        network.start().run(10)
+        requests = (item for _, receiver, item in records if receiver not in owners[:2] and has_blocks(item))
+        empty_counts.append({item.conjecture.blocks.count(()) for item in requests if item.has_guard_bands})
+    assert empty_counts[0] == empty_counts[1]
 
 
 def test_slot_aliases_do_not_depend_on_a_private_rule(monkeypatch):
