@@ -19,7 +19,7 @@ In the model, the first solution retuned 1.07 times the minimum, and up to 1.2 t
 An *improvement* copies the solution to all lanes. In each, about two retuned cells return to their channel even into a conflict, and the usual rule repairs that. After 10 ticks the
 model was at 1.01 times the minimum. More ticks, more returns, resetting the weights and a higher cost of retuning in the selection each changed that by under 1%.
 
-`benchmarks.lanes` then reached the exact minimum in 19 of the 24 solved towns whose minimum was proved. The others were 73 for 72, 77 for 73, 94 for 93, 74 for 72 and 112 for 109.
+`benchmarks.lanes` then reached the exact minimum in 18 of the 24 solved towns whose minimum was proved. The others were 71 for 70, 73 for 72, 77 for 73, 94 for 93, 74 for 72 and 112 for 109.
 An improvement costs three waves, so a result with under four retunings gets none. Its conflicts are by choice, so they earn no further channel.
 These are towns alone. The retuning of whole networks was not measured here.
 
@@ -68,7 +68,7 @@ The lanes double after 15 and 30 unsolved waves, without a restart. That rests o
 ## Cities
 
 In the model, a `disk` city of 560 cells took about 230 ticks, and the held-out `buildings` city of 556 was unsolved after 800 under each of 20 settings. Shorter waves and the weights in a lane
-brought it closest. **Selection in each of four zones was worse** than none: 90 cells in conflict against 63 after 560 ticks, because each replaced lane breaks the constraints between zones.
+brought it closest. **Selection in each of four zones was worse** than one selection for the city: 90 cells in conflict against 63 after 560 ticks, because each replaced lane breaks the constraints between zones.
 
 ## Result
 
@@ -80,6 +80,11 @@ brought it closest. **Selection in each of four zones was worse** than none: 90 
 | `sectors`, used for tuning | 10 | 130 | 370 |
 | `shadowing`, held out | 5 | 100 | 170 |
 | `buildings`, held out | 5 | 160 | 210 |
+
+## Disclosure
+
+In one run each, `geographic` showed 22% of the lists before and after the new arrays, and 28% under the rule without weights in a lane. With the present rule and regions it shows 19 and 22%.
+`private-sites` and `private-tables` showed 93 and 91% throughout the first two versions. They rose to 96 and 94% with other work, before the improvement was added, and a ten times slower earning of lane channels does not lower them.
 
 ## Open
 
