@@ -107,6 +107,23 @@ With four towns it took 72 s. The two traces showed three more causes.
 | Repairs released nothing at first. They were therefore harder than the first search: two were unsolved after 33 waves, one with 200 cells, among 34 small regions at one time. | A repair releases every edge whose conflict has not returned. A contradiction between a town and four hub cells is refuted in 44 to 62 simulated seconds. |
 | At wave 45 the threshold is 6, so a region can wake a solved neighbour as soon as that has ended. | The threshold of an edge to a solved cell starts anew. |
 
+These three have tests, but no timed run of a district.
+
+## Other inputs
+
+Simulated seconds in `tests/support/search_network.py`, one figure for each seed. *Now* includes the new lanes and spaces, and an early start after six dead ends.
+
+| Input | Before | Now |
+| --- | --- | --- |
+| `celar-graph03` | 12.3, 8.8, 22.8, 20.2, >15 | 14.0, 20.8, 15.9, 12.5, 15.8 |
+| `DSJC125.1`, 5 colours; `queen7_7`, 7 | 14.6, 16.1; 7.2, 8.4 | 11.4, 14.8; 6.0, 6.0 |
+| `GEOM40b`, 33 colours | 12.1, 16.7 | 12.5, 19.6 |
+| `rlfap-2-f24` | 9.1, 2.5 | 7.6, 2.5, and in the first 5,969 channels shown against 3,488 |
+| `myciel3`, 3 colours; `private-graph` as a change | 17.2, 17.4; 13.3, 13.0 | 16.7, 16.2; 12.3, 11.3 |
+| `chain-halves` | 10.9, 10.4 | The same |
+
+The end of coupled regions costs about five waves, which is 3.5 s of the slowest `celar-graph03` run.
+
 ## Open
 
 - A merged region does not split, and a town that is coupled to ten others merges with all of them at once.

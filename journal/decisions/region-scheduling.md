@@ -25,6 +25,8 @@ So a cell with many neighbours of a comparable size stalls early. The same distr
 - **Six dead ends were too few.** The small cities of `geographic` with 300 operators reach 12 within 3 s, and backtracking mostly solves them within 7 s. A region there showed the neighbours more of each list.
   The towns reach 18 after 1.5 to 3.2 s, so that is the threshold. On the code before first saves were batched, nine seeds then showed 24.9% of the lists against 23.8%: six are equal, and three long searches show 2 to 5 points more.
   The starts above were measured with six.
+- **The disclosure on `geographic` is still higher than before this work, and no cause was found.** A run shows 20 to 26% if backtracking solves the city, and up to 38% if a region has to. The mean was 25.6% over 12 seeds,
+  and is 29.6% over 9. Without the early start it is 33% over 7. A bisection with three seeds that had been low pointed at the batching of first saves, but that choice of seeds biased it.
 - **Wrong guess: that test identifies a town.** `small-operators` has 165 cells with 12 constraints and six dead ends among 2,000 operators, and many pass it. Hence the threshold of 16, and the *tentative* region, which
   takes no sparse cell and ends unless it becomes dense.
 - **Suspending backtracking in a tentative region** started min-conflicts and then ordinary regions among sparse cells, which is what the late stall is there to prevent. It was not kept.
