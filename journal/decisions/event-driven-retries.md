@@ -80,7 +80,25 @@ A mixed burst of 1,000 changes a second gives a tenth of them to the largest hub
 | --- | --- | --- | --- | --- |
 | A forced removal first reads the links | 7,000 | 916 in 9 s | 55 s | The client saves in order, and managed 14 saves a second. The hub's CPU was 29% busy. |
 | Without that read | 5,000 | 886 in 8 s | 73 s | The hub's CPU, and then one search with 20,000 votes, which saturated all three cores. |
+| Incremental pending withdrawals | 5,000 | 886 in 8 s | 41 s, with a median of 11 s | One search with 11,700 votes. The hub's process used 23 s of CPU in 46 s. |
 
-The read could refuse nothing, and at 10 saves a second it kept the client's queue about 70% busy, so it stays removed. Its gain at that rate was not measured by itself. Without it, two costs show. `list_pending_withdrawals`
-compares the saved document with the one in force in every save, which took 39% of the hub's main thread and grows with the backlog. And the stream tightens one operator's
-50 cells over 200 times, so that the backlog's single attempt has to move many neighbours. The first can be made incremental. The second is the search's.
+The read could refuse nothing, and at 10 saves a second it kept the client's queue about 70% busy, so it stays removed. Its gain at that rate was not measured by itself. Without it, two costs showed.
+
+`list_pending_withdrawals` compared the saved document with the one in force two or three times in every save, which took 39% of the hub's main thread and grew with the backlog.
+A peer's withdrawals depend only on the two own declarations and the peer's. They are now kept for each peer, and recomputed when a save or a write of that link changes one of the three.
+The function takes 1.8% of the main thread (22 of 1,240 samples). The table has its CPU time for each save of a simulated hub with 2,000 links, from one run of each version:
+
+| Saves not in force | Full comparison | Incremental |
+| --- | --- | --- |
+| 1 to 100 | 10.8 ms | 1.8 ms |
+| 101 to 200 | 42 ms | 1.6 ms |
+| 301 to 400 | 56 ms | 1.6 ms |
+
+A new vote or a new document in force still costs one full comparison, and each call sorts the withdrawals that it returns. A frozen member still compares everything.
+The random test did not notice a missing invalidation on a link's write, so that case has a scripted test.
+
+The second cost remains. The stream tightens one operator's 50 cells over 200 times, so that the backlog's single attempt has to move many neighbours.
+That search varies between runs, so the step from 73 s to 41 s cannot all be credited to this change.
+
+The next cost that grows with the backlog is `_poll_result`, with 15% of the main thread. Each save wakes every client that waits for a verdict, and each of those builds a
+`pending` result and discards it. Waking only the clients whose revision an epoch covers would remove it. That was not built.
