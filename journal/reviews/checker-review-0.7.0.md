@@ -1,6 +1,6 @@
 # The checkers that changed for 0.7.0
 
-Status: current up to 8b30feab.
+Status: current up to 8041e7eb.
 
 A language model that wrote none of these changes read the diff of each, and asked which fault could now pass. Where it doubted, it seeded a bug into the
 product and ran the checkers. All other verdicts are by reading. It wrote `testing/air` and the simulated radios, which this review therefore leaves out.
@@ -112,6 +112,7 @@ under [The promise check, again](#the-promise-check-again), which nobody else ha
 | Looser, and justified | `test_lost_consent`, one case | With the timing of batches, that case is the exclusion E2. |
 | Looser, and justified | 60465837 | Without a link, an acceptor cannot learn that a constraint was removed. A held cell that never got an order stays on its `current`. |
 | Looser, and justified | 8b30feab | A refuted member may be blocked if the oracle finds that only fixed channels keep its cell on a withdrawn channel. |
+| Looser, and justified | 205977eb | A nogood may also assume the pin of a removed entry that has a duplicate. A pin blocks a change, and never refutes one. |
 | The same assertions, on a rarer path | 23970e20, a1745388 | Tests of members without a state call `keep_refuted_newcomers_out`, which turns off the variants of first revisions. |
 | Looser in two cases | 23970e20 | The what-if probe is skipped if the client corrected its file. The check of progress believes a member's own `has_unknown_channels`. |
 | Looser, with a gap | 1a3320ae | A cell on a deferred link may miss its target, which is the new rule. `testing/air` does not check the starts on such a link: only the promise check does. |

@@ -1,10 +1,10 @@
 # The promise check of 0.7.0
 
-Status: current up to 8f9dc897. The verdicts are model-labelled.
+Status: current up to a5005232. The verdicts are model-labelled.
 
 A language model that wrote none of the product listed its promises and checked them in two ways. It recorded histories of real processes under faults with
 [the promise check](../../scripts/promise_check/README.md), which imports no chanmesh code. It also read the code behind each promise, and then combined two
-features on two or three real agents. That found five wrong answers and one unsafe default, all of which are fixed, and no lost data. Three delays are open.
+features on two or three real agents. That found five wrong answers and one unsafe default, all of which are fixed, and no lost data. Two delays and one missing verdict are open.
 
 ## The promises
 
@@ -76,7 +76,7 @@ a member that was offline stayed refuted for three more epochs, or 3.5 s.
 | Delay | A leader that was restarted at once won the election, and made a cold start beside two warm standbys. | Fixed |
 | Delay | After a failover in a batch, easy deferred links waited 35 to 40 s: 4 of 27 runs. | Reduced. In 1 of 6 later runs, two contradictory links waited 30 s. |
 | Delay | A cold solve of 12 operators took 69 s, and left six members unanswered. It began beside a paused and a frozen member. | Open. Seen once, and not reproduced |
-| Delay | Members that edit in an unsolved town each search the whole town. One change had no verdict after 92 s. | Open |
+| Missing verdict | Members that edit in an unsolved town each search the whole town. With 600 operators, over a dozen changes had no verdict within the check's 90 s. | Open. It recurred in a further run on a5005232. |
 
 All other reports were errors of the check, and each correction is in [the review of the checkers](checker-review-0.7.0.md#third-review).
 
