@@ -1,6 +1,6 @@
 # One joint attempt for a withdrawal, committed town by town
 
-Status: adopted. It was measured at 600 operators only.
+Status: adopted. It was measured at up to 2,500 operators, and without unrelated changes beside it.
 
 ## Problem
 
@@ -41,7 +41,9 @@ One run each. The four cores were saturated. At full size, each town has 1.6 tim
 | Withdrawal, seed 1 | Previous rules | 30 of 600 changes open at 170 s |
 | | Connected merges only | One joint attempt from 44 s. It was stopped at 158 s, with 46 changes open at 152 s. |
 | | With completions and the 8 s | All decided and verified. The slowest change took 142 s, and the median 0.8 s. |
-| `additions-sectors`, seed 1: 6 additions to 2 towns | The same, with two cores | The slowest took 30 s. No joint attempt opened, because a town has only three changes. |
+| `withdrawal-disk`, seed 2: 600 operators, 4 towns | All rules | All decided and verified. The slowest change took 109 s. |
+| `withdrawal-sectors`, seed 3: 2,500 operators, 4 towns | All rules | All decided and verified. The p99 was 3.7 s, and the slowest change took 104 s. |
+| `additions-sectors`, seed 1: 6 additions to 2 towns | With completions, on two cores | The slowest took 30 s. No joint attempt opened, because a town has only three changes. |
 
 In the decided withdrawal, the last joint attempt opened a few seconds after the last save. Its eight towns formed eight regions within 15 s. Six of the seven large ones had a solution after
 60 to 80 s, at waves of 3 to 4 s. They then spent up to 40 s on restoring channels, and the last votes took 7 s.
@@ -52,6 +54,7 @@ In the decided withdrawal, the last joint attempt opened a few seconds after the
   the completions needed. A hub could commit the others by completions at its revision in force, wherever the candidate satisfies both revisions.
 - A late change in the joint attempt's area replaces it once that change has half its age, which discards the searches of all unsolved towns.
 - The turns of the initiators kept two to five own attempts open, and few of them committed. Their order is that of the whole joint attempt, so the other changes in a town with an undecidable one wait longer than before.
+- A hub's attempt does not always reach all its towns early. In seed 3, one town kept a joint attempt of its own, and the hubs' attempt gained about 60 participants only after that had committed.
 - Three changes in one town still search it three times at once.
 - The expected failure in `tests/core/test_shared_cpu.py` remains.
 
