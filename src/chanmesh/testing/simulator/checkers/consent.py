@@ -121,7 +121,7 @@ def _check_kept_acceptances(history: History, operator: str, save: Save) -> Iter
             if epoch and has_certain_record(history, operator, save.time)
             else None
         )
-    if base is not None:
+    if base is not None and not _is_superseded_by_freeze(history, operator, save):
         accepted = history.get_completed_document(operator, base).get("accepted", {})
         entries = {key: entry for key, entry in accepted.items() if entry["cells"][0] in document["cells"]}
         if kept != _collect_acceptances({"accepted": entries}):
