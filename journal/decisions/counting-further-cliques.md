@@ -15,14 +15,19 @@ for 12 cells, the worst of three seeds. All were undecided after 30 s.
 | Kind | Guess | Seconds |
 | --- | --- | ---: |
 | Channels bonded at any offset | The blocks are sliding windows. The outermost repeat the nearest whole one, because a padded window translates to nothing. | 18 |
-| Guard bands | A member's width is its distance to the initiator, and empty blocks continue the raster. | 11 |
 | Tables with rows only for both lists; the same with adjacent interference | A member's slots are its held values in each block. The request carries the members' held values. | 25; 23 |
-| An exclusion by a private rule, against an own copy of the other member | The rule is passed on to the cell that the copy must equal. | 1.1 |
 
 Most of that time is the wait until the lanes have shown the lists. No cell moves for these counts, so they show no further channel.
 
 The first version of the third row built its blocks from the values of all the initiator's neighbours. A member would have received values of a cell that it does not border.
 The wire audit failed on that request.
+
+**Built and removed:** guard bands, in 11 s. A member's width was its distance to the initiator, and empty blocks continued the raster past the end of the list.
+Their number was the widest distance minus one, so every member learned the distance of a constraint between two other operators. The number of blocks is the
+capacity that the count proves too small, so it cannot be padded.
+
+**Built and removed:** an exclusion by a private rule against an own copy of the other member, in 1.1 s. The rule was passed on to the cell that the copy must equal.
+The two members then have no constraint with each other, so one received the other's held values as bounds of the blocks. The wire audit found that on a new seed.
 
 **Not built:** an exclusion through a third operator's copy. Its owner would have to add a claim that two aliases are one cell, the member would have to ask for it in the middle
 of a count, and the audit would need claims as premises of claims.

@@ -47,3 +47,8 @@ Simulated seconds and CPU seconds in `tests/support/search_network.py`, on a sha
 | The copies are at two other operators | over 28 | over 70 |
 
 Only the copies were much slower. With ties, both forms take as many ticks as the plain town.
+
+## At full size
+
+One run of `port-copies` with 20,000 operators, from nothing, on 32 cores: no verdict when it was stopped at 180 s. After 156 s, 1,511 agents were still searching, and the
+run had taken 3,634 CPU seconds.

@@ -63,7 +63,20 @@ Simulated seconds for the change, with 128 lanes and a round trip of 100 ms.
 | --- | --- | --- |
 | Sectors | 26, 35, 35, and one undecided at the CPU limit after 39 | 66,000 to over 255,000 |
 | Buildings | 8, 15, 17 | |
-| Shadowing | 1.3 by counting, and one undecided at the CPU limit after 25 | |
+| Shadowing | 1.3 by counting, 20, and one undecided at the CPU limit after 25 | |
 | Disk | About 1 by counting in five, and one undecided at the CPU limit after 31 | Over 495,000 in that one |
 
 Of the public instances, `2-Insertions_3` took 41 instead of 42 simulated seconds, `mug88_1` 23 as before, and `GEOM40b` with 32 channels 44 instead of 61.
+
+Real processes on 8 cores, with 400 operators, the reference WAN and a seed that no tuning used. Four such runs shared one machine.
+
+| Model | Seconds | CPU seconds |
+| --- | ---: | ---: |
+| Buildings, as a change | 20 | 51 |
+| Shadowing, as a change | 38 | 129 |
+| Sectors, as a change | 90 | 270 |
+| Sectors, in a first night | 90 | 286 |
+| Disk, as a change | Undecided when stopped at 120, after 370,000 nogoods | 410 |
+
+The lanes take most of that CPU time, because they run at full width beside the spaces. On four busy cores, a sectors town took 206 s in a first night.
+No run has shown that the hardest disk towns meet 600 s.

@@ -174,10 +174,7 @@ def test_member_takes_a_channel_outside_the_blocks_as_its_candidate():
     assert any(50 in answer.values for answer in answers)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the number of empty blocks follows the widest distance"
-)
-def test_guard_band_blocks_do_not_show_the_distance_of_a_third_party(monkeypatch):
+def test_empty_blocks_do_not_show_the_distance_of_a_third_party(monkeypatch):
     assume_lists_are_sent(monkeypatch)
     owners, domains, edges = build_guard_bands(7, Random(1))
     empty_counts = []
@@ -187,7 +184,7 @@ def test_guard_band_blocks_do_not_show_the_distance_of_a_third_party(monkeypatch
         records = record_items(network)
         network.start().run(10)
         requests = (item for _, receiver, item in records if receiver not in owners[:2] and has_blocks(item))
-        empty_counts.append({item.conjecture.blocks.count(()) for item in requests if item.has_guard_bands})
+        empty_counts.append({item.conjecture.blocks.count(()) for item in requests})
     assert empty_counts[0] == empty_counts[1]
 
 

@@ -151,7 +151,7 @@ COUNTABLE_BUILDERS = [
     build_private_copies,
 ]
 TRANSLATABLE_BUILDERS = [build_mixed_widths, build_band_plans, build_mixed_bonding]
-UNCOUNTED_BUILDERS = [build_foreign_copies]
+UNCOUNTED_BUILDERS = [build_guard_bands, build_foreign_copies, build_private_exclusions]
 """Only one operator's own counting refutes these."""
 OVERFULL_BUILDERS = [
     *COUNTABLE_BUILDERS,

@@ -135,11 +135,6 @@ class Edge:
                 self._translations[slot] = intersect_sets([self.admitted, *map(self.get_conflicts, ends)])
         return tuple(map(self._translations.__getitem__, slots))
 
-    @property
-    def separation(self) -> int:
-        """The largest distance of the separations among the relations, or 0."""
-        return max(self._separations, default=0)
-
     @cached_property
     def distance(self) -> int:
         """The least difference between the two channels that the relations allow."""

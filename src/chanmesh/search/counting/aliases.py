@@ -4,9 +4,8 @@ from collections.abc import Collection, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
-from chanmesh.model.rules import Offset
 from chanmesh.search.cliques.conflict_graph import Edge, Vertex, build_vertices
-from chanmesh.search.counting.blocks import build_guard_slots, pad_blocks
+from chanmesh.search.counting.blocks import pad_blocks
 from chanmesh.search.problem import Cell, Peer, iterate_bits
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_cell_alias
@@ -20,8 +19,6 @@ class Neighbour(NamedTuple):
     edge: Edge
     vertex: Vertex | None
     """None for a cell of `peer`."""
-    is_indirect: bool = False
-    """Whether `edge` has the rules with an own cell that a constraint makes equal to this cell of `peer`."""
 
 
 class AliasGraph:
@@ -125,13 +122,6 @@ class AliasGraph:
                 alias = self._derive_alias(arc.peer, arc.peer.name, arc.peer_cell)
                 neighbour = neighbours.setdefault(alias, Neighbour(arc.peer, Edge(vertex.channels), None))
                 neighbour.edge.add_rule(arc.constraint, arc.index)
-            for other, edge in vertex.edges.items():
-                for arc in (
-                    arc for cell in other.cells for arc in cell.arcs if arc.peer not in self._offline
-                ):
-                    if isinstance(arc.constraint, Offset) and not arc.constraint.distance:
-                        alias = self._derive_alias(arc.peer, arc.peer.name, arc.peer_cell)
-                        neighbours.setdefault(alias, Neighbour(arc.peer, edge, None, is_indirect=True))
         return self._neighbours[vertex]
 
     def get_capacities(self, vertex: Vertex) -> list[int]:
@@ -146,22 +136,10 @@ class AliasGraph:
         edge, anchors, blocks = Edge(()), request.anchors, request.conjecture.blocks
         if initiator is None:
             if not self.get_aliases(vertex).keys().isdisjoint(anchors):
-                return (
-                    build_guard_slots(blocks, self.compute_width(vertex))
-                    if request.has_guard_bands
-                    else pad_blocks(blocks)
-                )
+                return pad_blocks(blocks)
             for anchor in (each for each in vertex.edges if self.get_aliases(each).keys() & anchors):
                 edge = anchor.edges.get(vertex, edge)
         for arc in (arc for cell in vertex.cells for arc in cell.arcs if arc.peer is initiator):
             if self._derive_alias(arc.peer, arc.peer.name, arc.peer_cell) in anchors:
                 edge.add_rule(arc.constraint, 1 - arc.index)
-        if request.has_guard_bands:
-            return build_guard_slots(blocks, edge.separation)
         return edge.translate_slots(pad_blocks(blocks))
-
-    def compute_width(self, vertex: Vertex) -> int:
-        """Return the least distance of the separations of `vertex` with other operators' cells, or 0."""
-        neighbours = self.get_neighbours(vertex).values()
-        distances = (each.edge.separation for each in neighbours if not (each.vertex or each.is_indirect))
-        return min(filter(None, distances), default=0)

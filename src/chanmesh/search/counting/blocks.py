@@ -3,7 +3,6 @@
 from collections.abc import Collection, Iterable, Sequence
 
 from chanmesh.model.channel_sets import (
-    NO_CHANNELS,
     ChannelSet,
     build_interval,
     build_set,
@@ -77,15 +76,3 @@ def build_window_blocks(channels: Sequence[int], width: int) -> Slots:
     """
     starts = (min(max(start, 0), len(channels) - width) for start in range(1 - width, len(channels)))
     return tuple([(channels[start], channels[start + width - 1] + 1) for start in starts])
-
-
-def build_guard_slots(blocks: Slots, width: int) -> Slots:
-    """Return the slots of a cell that occupies the `width` channels from its own upwards.
-
-    Each of `blocks` is one channel of a raster. The empty ones at the end continue that raster.
-    """
-    units = [block[0] for block in blocks if block]
-    while 1 < len(units) < len(blocks):
-        units.append(2 * units[-1] - units[-2])
-    slots = [build_interval(unit - width + 1, unit + 1) if width else NO_CHANNELS for unit in units]
-    return (*slots, *[NO_CHANNELS] * (len(blocks) - len(slots)))

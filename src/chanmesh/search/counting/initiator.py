@@ -14,7 +14,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from chanmesh.model.channel_sets import NO_CHANNELS, build_set
+from chanmesh.model.channel_sets import build_set
 from chanmesh.search.arc_consistency import compute_mask
 from chanmesh.search.cliques.conflict_graph import Edge, Vertex
 from chanmesh.search.cliques.footprints import (
@@ -27,7 +27,6 @@ from chanmesh.search.cliques.full_cliques import Candidate, iterate_full_cliques
 from chanmesh.search.counting.aliases import AliasGraph
 from chanmesh.search.counting.blocks import (
     build_conflict_blocks,
-    build_guard_slots,
     build_interval_blocks,
     build_partial_blocks,
     build_window_blocks,
@@ -58,16 +57,14 @@ class CliqueCount:
         self._owners: dict[bytes, Owner] = {self._alias: None}
         self._edges: dict[bytes, Edge] = {}
         """To the other operators' cells. A rule never shapes a block, because that would describe it."""
-        for alias, (peer, edge, sibling, is_indirect) in graph.get_neighbours(vertex).items():
-            if is_indirect:
-                continue
+        for alias, (peer, edge, sibling) in graph.get_neighbours(vertex).items():
             if sibling is None:
                 self._owners[alias], self._edges[alias] = peer, edge
             elif alias == next(iter(graph.get_aliases(sibling))):
                 self._owners[alias] = None
         self._values: dict[bytes, set[int]] = {alias: set() for alias in self._owners}
         self._anchors: dict[Owner, list[bytes]] = {}
-        self._sends_held_values = self._has_guard_bands = False
+        self._sends_held_values = False
 
     def refute_clique(self) -> Generator[None, None, None]:
         """Count with the same blocks for all members."""
@@ -111,28 +108,9 @@ class CliqueCount:
             yield from self._run_twice(
                 partial(self._run_translated_round, dict(topology), footprints, blocks)
             )
-        yield from self._refute_guard_bands(topology)
         if any(edge.table_channels for edge in edges) and vertex.can_guess_slots(len(edges)):
             self._anchors, self._sends_held_values = {}, True
             yield from self._run_twice(partial(self._run_partial_round, topology))
-
-    def _refute_guard_bands(self, topology: Cells) -> Generator[None, None, None]:
-        """Count as if the distance to each member were that member's width."""
-        channels, neighbours = self._vertex.channels, self._graph.get_neighbours(self._vertex)
-        widths = {alias: neighbours[alias].edge.separation for alias in topology.keys() - {self._alias}}
-        widths[self._alias] = self._graph.compute_width(self._vertex)
-        # A rule never shapes the blocks.
-        shared_widths = {width for alias, width in widths.items() if width and alias in self._edges}
-        if len(channels) < 2 or len(shared_widths) < 2:
-            return
-        extra_count = min((max(shared_widths) - 1) // abs(channels[-1] - channels[-2]), len(channels))
-        blocks = (*build_interval_blocks(channels, 1), *[NO_CHANNELS] * extra_count)
-        footprints = {
-            alias: Footprint(slots=build_guard_slots(blocks, each)) for alias, each in widths.items()
-        }
-        self._has_guard_bands = True
-        yield from self._run_twice(partial(self._run_translated_round, dict(topology), footprints, blocks))
-        self._has_guard_bands = False
 
     def _run_twice(self, run_round: Callable[[], Generator[None, None, bool]]) -> Generator[None, None, None]:
         """A crowded town has many cliques that only look overfull, so a denial earns just one more round."""
@@ -283,7 +261,6 @@ class CliqueCount:
                     size,
                     tuple(self._anchors.get(owner, ())),
                     self._list_held_values(cells, each),
-                    self._has_guard_bands,
                 )
                 for owner, each in grouped.items()
             }

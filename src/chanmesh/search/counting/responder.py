@@ -8,7 +8,7 @@ from typing import NamedTuple
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
 from chanmesh.search.cliques.conflict_graph import Vertex
 from chanmesh.search.counting.aliases import AliasGraph
-from chanmesh.search.counting.blocks import build_guard_slots, restrict_blocks
+from chanmesh.search.counting.blocks import restrict_blocks
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_slot_alias
@@ -129,7 +129,7 @@ class Responder:
                 values = self._get_held_values(vertex)
                 excluded = sorted(
                     alias
-                    for alias, (peer, edge, sibling, _) in neighbours.items()
+                    for alias, (peer, edge, sibling) in neighbours.items()
                     if (sibling is None or sender in (None, peer))
                     and (request.has_slots or not values.isdisjoint(edge.exclusive_channels))
                 )
@@ -160,16 +160,14 @@ class Responder:
         ]
         excluded = []
         for alias in filter(neighbours.__contains__, cell.excluded):
-            (_, edge, sibling, is_indirect), guesses = neighbours[alias], [slots]
+            (_, edge, sibling), guesses = neighbours[alias], [slots]
             if held:
                 guesses = [restrict_blocks(blocks, held.get(alias, ()))]
             elif (
                 anchors and sibling is not None
             ):  # The initiator has this link's key, so no rule may shape it.
                 guesses = [translate(sibling)]
-            elif request.has_guard_bands and not is_indirect:
-                guesses.append(build_guard_slots(blocks, edge.separation))
-            elif anchors and not is_indirect:
+            elif anchors:
                 guesses.append(edge.translate_slots(slots))
             for guess in dict.fromkeys(guesses):
                 if edge.forbids_all((channel, guess[index]) for channel, index in occupied):

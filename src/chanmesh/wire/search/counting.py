@@ -19,8 +19,6 @@ class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):
     held: tuple[BlockClaim, ...] = ()
     """Unless empty: the held values of the members, each as one block. A member's slots are then its held
     values in the blocks, without a translation."""
-    has_guard_bands: bool = False
-    """With `anchors`: the wider of two cells sets their distance, and each block is one channel or empty."""
 
     @property
     def has_slots(self) -> bool:
