@@ -1,6 +1,6 @@
 # The checkers that changed for 0.7.0
 
-Status: current up to 8041e7eb.
+Status: current up to 2b292039.
 
 A language model that wrote none of these changes read the diff of each, and asked which fault could now pass. Where it doubted, it seeded a bug into the
 product and ran the checkers. All other verdicts are by reading. It wrote `testing/air` and the simulated radios, which this review therefore leaves out.
@@ -113,6 +113,7 @@ under [The promise check, again](#the-promise-check-again), which nobody else ha
 | Looser, and justified | 60465837 | Without a link, an acceptor cannot learn that a constraint was removed. A held cell that never got an order stays on its `current`. |
 | Looser, and justified | 8b30feab | A refuted member may be blocked if the oracle finds that only fixed channels keep its cell on a withdrawn channel. |
 | Looser, and justified | 205977eb | A nogood may also assume the pin of a removed entry that has a duplicate. A pin blocks a change, and never refutes one. |
+| Looser, and justified | 2b292039 | It applies `_is_superseded_by_freeze` to kept acceptances too. Such a replacement never comes into force, and it must still accept no new terms. |
 | The same assertions, on a rarer path | 23970e20, a1745388 | Tests of members without a state call `keep_refuted_newcomers_out`, which turns off the variants of first revisions. |
 | Looser in two cases | 23970e20 | The what-if probe is skipped if the client corrected its file. The check of progress believes a member's own `has_unknown_channels`. |
 | Looser, with a gap | 1a3320ae | A cell on a deferred link may miss its target, which is the new rule. `testing/air` does not check the starts on such a link: only the promise check does. |
