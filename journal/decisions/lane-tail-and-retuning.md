@@ -51,6 +51,7 @@ So the early restart is gone. The later one is unchanged, and was not measured a
 **Wrong guess: the weights in a lane are only noise.** They were removed after the first row, which had an optimistic selection, and restored after the second.
 The move probability is now 0.75, and the edge increment 0.7. With 0.65, one metro was unsolved after 700 ticks in two runs, and with 0.8 it took 320 to 540.
 Eight small public instances took 113 to 126 ticks under all five settings that were tried.
+**With 256 lanes, le450_15b became slower:** over 600 ticks in two runs, against 380 in one run of the previous rule. More noise or a higher increment in a lane did not help. With the default 1,024 lanes it took 300.
 
 ## Selection and ticks
 
