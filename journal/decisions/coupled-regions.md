@@ -107,7 +107,8 @@ With four towns it took 72 s. The two traces showed three more causes.
 | Repairs released nothing at first. They were therefore harder than the first search: two were unsolved after 33 waves, one with 200 cells, among 34 small regions at one time. | A repair releases every edge whose conflict has not returned. A contradiction between a town and four hub cells is refuted in 44 to 62 simulated seconds. |
 | At wave 45 the threshold is 6, so a region can wake a solved neighbour as soon as that has ended. | The threshold of an edge to a solved cell starts anew. |
 
-These three have tests, but no timed run of a district.
+With those three changes, the same district on six cores of a busy machine **had no verdict in 270 s.** Every first search had ended by 255 s, with ticks of about 0.3 s throughout.
+But at least six solved towns were then repaired, each over most of its cells and for 16 to 36 unsolved waves, and two of those were open at the end. So the changes show no gain yet, and the repairs are the next cause to trace.
 
 ## Other inputs
 
