@@ -118,3 +118,7 @@ def test_replacement_before_the_report_is_answered_revives_no_terms_of_the_old_d
 def test_link_to_a_removed_member_is_dropped_after_two_registry_losses():
     outcome = run_seed(120, has_faults=True, has_losses=True, has_radios=True, has_held_saves=True)
     assert outcome.violations == []
+
+
+def test_swap_with_a_frozen_member_commits_beside_a_contradictory_deferred_link():
+    assert run_seed(54307, has_faults=True).violations == []
