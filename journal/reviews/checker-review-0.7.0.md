@@ -1,6 +1,6 @@
 # The checkers that changed for 0.7.0
 
-Status: current up to 2b292039.
+Status: current up to 532f4548.
 
 A language model that wrote none of these changes read the diff of each, and asked which fault could now pass. Where it doubted, it seeded a bug into the
 product and ran the checkers. All other verdicts are by reading. It wrote `testing/air` and the simulated radios, which this review therefore leaves out.
@@ -95,7 +95,7 @@ Three weaknesses remain.
 ## Third review
 
 These verdicts are model-labelled, and by reading unless they say otherwise. A third language model wrote them. It wrote none of these changes, except those
-under [The promise check, again](#the-promise-check-again), which nobody else has read.
+under [The promise check, again](#the-promise-check-again), which [the fourth review](#fourth-review) covers.
 
 | Verdict | Commits | Note |
 | --- | --- | --- |
@@ -139,3 +139,48 @@ the test that frees the audit's logs waits 60 s.
 | The same | In an outage after a cold start, cells on unverified links are pinned. `refuted_count` may count a holder of acceptances. A first what-if is compared with the operator's own rules only. |
 | The same | 609bb5ec: a refuted first revision at a cold start, two cold starts before a failover, a run that is repeated by groups, and a cell that was removed before its first epoch |
 | Looser, by a stated limit | A 404 from a cold start until the member's report is `KNOWN`. |
+
+## Fourth review
+
+These verdicts are model-labelled. A fourth language model, which wrote none of these changes, read the commits to `scripts/promise_check` since 095dd1f8,
+and the changes to tests after 2b292039. It changed no checker. For 8fe98fd3, which splits the check into modules, it compared the kinds of reports and read the
+modules that later commits relax. It did not compare the moved code line by line.
+
+### Exemptions that are too wide
+
+Each violation below was written as a small synthetic history, and was not reported as a violation. A control without the exempting condition was reported.
+
+| Commit | Promise | Violation that passes | Condition that the exemption lacks |
+| --- | --- | --- | --- |
+| cd0b2aad | P13 | A cell starts on a channel that a neighbour's radio still uses, under a constraint in force. It needs a link in `unverified` and a saved, uncommitted removal of the constraint. The parent commit reports this history. | `is_dropped` should apply only to terms that never bound on a verified link. |
+| aaa5a5dc | P8 | A change that fits stays blocked by an unrelated offline member, if it moves a cell that is shared with any neighbour in `unverified`. This holds for the whole term of a cold start. | The neighbour should be offline or frozen, and unreported since that cold start. A neighbour that only defers the link pins nothing. |
+| af6f1b21 | P2 | A member answers 404 for all 402 epochs from a cold start to the end of the run, across a later failover. This is only `KNOWN`, also if the first epoch has no recorded kind. | The stated limit needs a vote or a verdict in flight, and ends with the answer to the report. The check requires neither. |
+| 2eddc10a | P2 | After a failed command of epoch 9, `watch` tells the command to start the channel of epoch 3. 609bb5ec extends this to a run that is repeated by groups. | Only an event that starts no cell should keep an earlier epoch. |
+| 4b0c37a9 | `is_enforced` | A false `is_enforced` passes if its `status_epoch` is later than every decided epoch. | An empty range of epochs should be reported. |
+
+Three new histories of 6817062b, with the default size and length, were also checked without these exemptions. The exemptions hid no violation in them.
+Two blocked changes needed aaa5a5dc, and both waited for an offline neighbour in `unverified`. One `KNOWN` gap had six epochs. The other three exemptions were not needed.
+
+### Other verdicts
+
+| Verdict | Commits | Note |
+| --- | --- | --- |
+| Stricter | 8fe98fd3, 2423ff29, fc42a7af | They add P13, mirrors, a run in the suite and the check of withdrawn consent. The bisection above 100 operators applies only to new sizes. |
+| Stricter | d680b7a3 | The oracle has fewer constraints, so it justifies fewer refutations and blocked changes. Only the report of an unrefuted contradiction is rarer, and rightly. A deferred conflict of the refuted member itself still justifies its refutation. |
+| Stricter, apart from the row above | cd0b2aad | It ends the `KNOWN` exemption for starts on deferred links, and replaces the wider exemption of f75eaa4d. Any cause of waiting is now valid if it names a neighbour in `unverified`. |
+| As strict | 3736a1bf, 49b0ee47, 873c998a, a5005232 | The default distribution of faults is unchanged. |
+| Looser, and justified | 609bb5ec | `refuted_count` is inexact only while a refuted member has no answer. A radio is exempt only while it uses a channel that no document stated. A 404 may last from one cold start past a second one to a failover. |
+| Looser, and justified | f75eaa4d | In the mode `manual`, a radio may be on its target without a listed claim. Starts are still checked for conflicts. |
+| Looser, and justified | The rest of 2eddc10a and 4b0c37a9 | A pending answer beside held acceptances must still have the same channels. An event may repeat only the channel that its radio is on. |
+| Looser, with a small gap | The rest of af6f1b21 | `refuted_count` may count any member with `held`, and not only a holder of acceptances. A what-if's own `held` is believed. |
+| Looser, and justified | db6bb455 | Two cliques are strict expected failures again, because their counts disclosed private data. `docs/known-issues.md` lists both. One expected failure of privacy now passes. |
+| Stricter | 532f4548 | It pins one more seed. |
+
+The two `KNOWN` cases of the exclusion X3 are unchanged, and each needs a lost registry. The `KNOWN` 404 of an `outdated` agent was silent before 8fe98fd3.
+It ends at the agent's first result, but no user document names an upgrade as a cause of a 404.
+
+### An open report
+
+One of the three new histories failed: `record --seed 2 --outage-s 12 --control-fault-fraction 0.6` reported `C6 is_enforced`. After an agent had returned from an
+outage, its result became `solved`, and `watch` printed that. The command got no event for 19 s, and got `is_enforced` after 23 s. The cause was not found,
+so it is unknown whether a true `is_enforced` can become outdated in the same way.
