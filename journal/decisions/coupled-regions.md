@@ -108,7 +108,34 @@ With four towns it took 72 s. The two traces showed three more causes.
 | At wave 45 the threshold is 6, so a region can wake a solved neighbour as soon as that has ended. | The threshold of an edge to a solved cell starts anew. |
 
 With those three changes, the same district on six cores of a busy machine **had no verdict in 270 s.** Every first search had ended by 255 s, with ticks of about 0.3 s throughout.
-But at least six solved towns were then repaired, each over most of its cells and for 16 to 36 unsolved waves, and two of those were open at the end. So the changes show no gain yet, and the repairs are the next cause to trace.
+But at least six solved towns were then repaired, each over most of its cells and for 16 to 36 unsolved waves, and two of those were open at the end. So those changes showed no gain by themselves.
+
+### Why solved towns were searched again
+
+The same district ran on 15 shared cores, with a log of each region's start, each handover and each move of a solved cell. Times are from the first region.
+The first searches had all ended by 112 s, and the run had no verdict in 240 s. The checkpoint caused none of the repairs: the batch's search had no restart, no detached
+member and, until 133 s, no rebase. The causes were in `hard_regions/driver.py`.
+
+| Cause | Trace | Change |
+| --- | --- | --- |
+| The suspension of backtracking had ended when a late conflict reached a solved cell. Backtracking moved that cell, and its neighbours followed. | Within 0.5 s of another town's handover at 112 s, 14 cells of a town moved. Its repair had 104 cells. | A solved cell's new conflict suspends backtracking for 10 s, so the other end moves. |
+| The decision that backtracking makes every 30 s moved a solved cell, while the region that had solved its conflict was resting. | One region was solved at 52 s and rested until 76 s. The decision came at 70 s, and the repair that it caused changed no cell. | That decision waits 120 s while a solved cell has a conflict. |
+| A released *rule* between a town's cell and another cell of the same hub started a repair at the solved cell. Only constraints were left to the unsolved end. | That repair took 70 cells and 26 s, and changed only the hub's other cell. | The unsolved cell of the rule moves first. |
+| The step of a handover looked for conflicts in the candidate that it was about to replace. | Two cells started a repair in the step of their own handover. | That step starts no region. This change has no test of its own. |
+
+Two effects then multiplied the cost, and neither was changed.
+
+1. The repair of 104 cells and a coupled region of 135 rural cells each had a solved lane from about 125 s on. Their first lanes kept getting conflicts, so neither had ended at 240 s.
+2. From 142 s on, 29 other attempts started regions in two solved towns, from the committed channels. Those are presumably the changes of members that had left the batch after
+   failed completions. That run did not log the reason.
+
+| Code | Verdict | Repairs started in the batch's search | Solved cells that backtracking moved there | Other attempts with regions |
+| --- | --- | --- | --- | --- |
+| Before | None in 240 s | 23 | 67 | 29 |
+| After | Solved and verified in 199 s | 2 | 1 | 0 |
+
+Each row is one run on a busy machine, and the last 60 s of the first overlapped with the start of the second. So the counts say more than the times.
+The one remaining move caused a repair of 144 cells that changed none, and took 12 s. Its cause was not traced.
 
 ## Other inputs
 
@@ -130,4 +157,5 @@ The end of coupled regions costs about five waves, which is 3.5 s of the slowest
 - A merged region does not split, and a town that is coupled to ten others merges with all of them at once.
 - A release is permanent within one search.
 - A repair still grows over most of its town if its first cell has no free channel.
+- Two coupled regions that are both solved can fail for minutes to agree on their first lanes.
 - A resting town is not committed, so a first night of linked towns commits them together.

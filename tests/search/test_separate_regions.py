@@ -245,6 +245,51 @@ def test_a_cell_that_cannot_yield_to_a_solved_town_makes_it_start_a_coupled_repa
     assert {plan.is_repair for region, plan in plans.items() if hub in members[region]} == {False}
 
 
+def start_conflict_with_solved_town(hub_domain, options=OPTIONS):
+    """Solve a town and let its suspension end. Then forbid the channels of its cell `c0` and a hub's cell."""
+    instance = Instance()
+    town = instance.add_town(0, (18, 19))
+    hub = instance.add_hub_cell(hub_domain, [], [(60,)] * 64)
+    instance.edges.append((hub, town[0], {"type": "forbidden", "tuples": [[50, 99]]}))
+    network = instance.start_network(0, options, has_current=True)
+    assert network.run(20.0) == "solved"
+    network.now += 2 * options.scheduler.rest_s
+    network.schedule_step("op0")
+    assert network.run_until_idle(network.now + 1.0)
+    channel = network.get_values()["op0"]["c0"]
+    instance.edges[-1] = (hub, town[0], {"type": "forbidden", "tuples": [[50, channel]]})
+    network.rebase(next(each for each in instance.build_documents() if each.operator == f"op{hub}"))
+    return network, channel
+
+
+def test_a_solved_cell_leaves_a_late_conflict_to_an_unsolved_cell_of_a_higher_priority():
+    network, channel = start_conflict_with_solved_town(hub_domain=(50, 51))
+    assert assert_central_verdict(network, network.now + 20.0) == "solved"
+    assert network.get_values()["op0"]["c0"] == channel
+
+
+def test_backtracking_moves_a_solved_cell_only_after_four_times_the_suspension_limit():
+    options = replace(OPTIONS, scheduler=replace(OPTIONS.scheduler, max_suspension_s=2))
+    network, channel = start_conflict_with_solved_town(hub_domain=(50,), options=options)
+    network.on_frame = lambda sender, receiver, items: []
+    started_at = network.now
+    assert network.run(started_at + 7.0) == "timeout"
+    assert network.get_values()["op0"]["c0"] == channel
+    assert network.run(started_at + 9.0) == "solved"
+
+
+def test_a_released_rule_is_left_to_its_unsolved_cell_and_starts_no_repair():
+    """The cells `c9` and `c10` have one operator, which an unsatisfiable town keeps suspended."""
+    instance = build_blocked_town(blocker_count=1, blocker_neighbour_count=12)
+    instance.owners = {10: 9, instance.add_clique(7, range(6))[0]: 9}
+    network = instance.start_network(0, has_current=True)
+    _, plans = record_regions(network)
+    assert network.run(12.0) == "timeout"
+    assert network.get_values()["op9"].items() >= {"c9": 50, "c10": 51}.items()
+    assert network.get_total("released_edge_count") == 1
+    assert not any(plan.is_repair for plan in plans.values())
+
+
 def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
     instance = Instance()
     first, second = instance.add_partite_graph(4, 4), instance.add_partite_graph(4, 4)

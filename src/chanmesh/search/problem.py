@@ -81,11 +81,16 @@ class Cell:
 
     def satisfies_rules(self, get_channel: Callable[["Cell"], int | None]) -> bool:
         """Return whether `get_channel` gives this cell a channel, and one that violates no rule."""
-        channel = get_channel(self)
-        return channel is not None and not any(
-            has_channel(rule.get_conflicts(index, list(map(get_channel, cells))), channel)
-            for rule, index, cells in self.rules
-        )
+        return get_channel(self) is not None and not any(self.iterate_violated_rules(get_channel))
+
+    def iterate_violated_rules(
+        self, get_channel: Callable[["Cell"], int | None]
+    ) -> Iterator[Sequence["Cell"]]:
+        """Yield the cells of each rule that this cell violates with the channels of `get_channel`."""
+        if (channel := get_channel(self)) is not None:
+            for rule, index, cells in self.rules:
+                if has_channel(rule.get_conflicts(index, list(map(get_channel, cells))), channel):
+                    yield cells
 
 
 def find_unchecked_cells(

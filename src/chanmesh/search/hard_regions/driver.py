@@ -37,6 +37,8 @@ _DISPLACED_TICK_COUNT = 4
 """The ticks that backtracking has, at most, to move a cell that a cluster's result conflicts with."""
 _COUNTING_WAVE = 20
 """The lanes have solved about half of the dense towns by then."""
+_SOLVED_SUSPENSION_FACTOR = 4
+"""Of `max_suspension_s` while a solved cell has a conflict, since the region that ends it may be resting."""
 
 
 class Suggestion(NamedTuple):
@@ -63,6 +65,8 @@ class HardRegions:
         """The candidate is at rest until this time, because this agent is or was in a dense region."""
         self._suspended_at = inf
         """The start of the present suspension of backtracking, or its last turn within that."""
+        self._has_solved_conflict = False
+        """Whether a cell that a cluster has solved violated a constraint at the last check."""
         self._may_defer = not scope.context.is_cold
         """False once a region has run here on a spare CPU, since its own load must not stop its growth."""
         self._is_deferring = False
@@ -182,7 +186,7 @@ class HardRegions:
         is_suspended = self._is_suspending(now)
         if is_suspended and is_tick and not values:
             values = self._repair_conflicts(now)
-        elif is_tick:
+        elif is_tick and not values:  # The conflicts are those of the candidate that `values` replaces.
             for cell in self._list_displaced_cells()[:1]:
                 self._start_region(cell, now)
         return Suggestion(values, self._get_resume_time(is_suspended, now))
@@ -203,6 +207,8 @@ class HardRegions:
         assignment = self._scope.assignment
         if self._suspended_at < inf and assignment.unchecked_cells:
             assignment.check_rules()
+            for cell in [cell for cell in assignment.unchecked_cells if cell in self._scope.solved_cells]:
+                assignment.unchecked_cells.update(dict.fromkeys(self._list_yielding_cells(cell)))
         if self._table is not None:
             self._record_candidate_changes(
                 other for cell in moved_cells for _, _, cells in cell.rules for other in cells
@@ -295,7 +301,13 @@ class HardRegions:
         """Return whether a search here has this agent's conflicts, in place of backtracking."""
         regions, assignment = self.list_regions(), self._scope.assignment
         is_in_dense_region = any(region.plan.is_dense or now < self._resting_until for region in regions)
-        if is_in_dense_region or self._is_awaiting_neighbour_region():
+        solved_cells, had_conflict = self._scope.solved_cells, self._has_solved_conflict
+        self._has_solved_conflict = bool(solved_cells) and any(
+            arc.cell in solved_cells for arc in assignment.violated_arcs
+        )
+        # Backtracking would move the solved cell, and each such move causes more conflicts in its cluster.
+        is_new_conflict = self._has_solved_conflict and not had_conflict
+        if is_in_dense_region or is_new_conflict or self._is_awaiting_neighbour_region():
             self._resting_until = now + self._options.rest_s
         if now < self._resting_until:
             return bool(
@@ -338,11 +350,22 @@ class HardRegions:
         return (cell for cell in self._iterate_conflict_cells(arcs) if not self._is_claimed(cell))
 
     def _is_claimed(self, cell: Cell) -> bool:
-        """Return whether `cell` is a member, or is solved and may violate a rule with one."""
+        """Return whether `cell` is a member, or is solved and leaves a violated rule to another cell."""
         scope = self._scope
         is_waiting = cell in scope.solved_cells and cell in scope.assignment.unchecked_cells
         others = (each for _, _, cells in cell.rules for each in cells) if is_waiting else ()
-        return any(map(self._find_region, (cell, *others)))
+        is_in_region = any(map(self._find_region, (cell, *others)))
+        return is_in_region or (is_waiting and bool(self._list_yielding_cells(cell)))
+
+    def _list_yielding_cells(self, solved_cell: Cell) -> list[Cell]:
+        """Return the unsolved cells in the violated rules of `solved_cell` that can start a region."""
+        scope = self._scope
+        return [
+            cell
+            for cells in solved_cell.iterate_violated_rules(scope.assignment.channels.get)
+            for cell in cells
+            if cell.arcs and cell not in scope.solved_cells
+        ]
 
     def _list_displaced_cells(self) -> list[Cell]:
         """Return the cells without a region that conflict with the result of a cluster which has ended."""
@@ -362,7 +385,12 @@ class HardRegions:
             self._suspended_at = inf
             return settled_at
         self._suspended_at = min(self._suspended_at, now)
-        turn_at = self._suspended_at + self._options.max_suspension_s
+        scope = self._scope
+        has_solved_conflict = self._has_solved_conflict or any(
+            cell in scope.solved_cells for cell in scope.assignment.unchecked_cells
+        )
+        factor = _SOLVED_SUSPENSION_FACTOR if has_solved_conflict else 1
+        turn_at = self._suspended_at + factor * self._options.max_suspension_s
         if now < turn_at:
             return max(settled_at, min(turn_at, self._resting_until if now < self._resting_until else inf))
         if now >= settled_at:
