@@ -118,14 +118,14 @@ member and, until 133 s, no rebase. The causes were in `hard_regions/driver.py`.
 
 | Cause | Trace | Change |
 | --- | --- | --- |
-| The suspension of backtracking had ended when a late conflict reached a solved cell. Backtracking moved that cell, and its neighbours followed. | Within 0.5 s of another town's handover at 112 s, 14 cells of a town moved. Its repair had 104 cells. | A solved cell's new conflict suspends backtracking for 10 s, so the other end moves. |
+| The suspension of backtracking had ended when a late conflict reached a solved cell. Backtracking moved that cell, and its neighbours followed. | Within 2 s of another town's handover at 112 s, a town had 18 moves. Its repair had 104 cells. | A solved cell's new conflict suspends backtracking for 10 s, so the other end moves. |
 | The decision that backtracking makes every 30 s moved a solved cell, while the region that had solved its conflict was resting. | One region was solved at 52 s and rested until 76 s. The decision came at 70 s, and the repair that it caused changed no cell. | That decision waits 120 s while a solved cell has a conflict. |
 | A released *rule* between a town's cell and another cell of the same hub started a repair at the solved cell. Only constraints were left to the unsolved end. | That repair took 70 cells and 26 s, and changed only the hub's other cell. | The unsolved cell of the rule moves first. |
 | The step of a handover looked for conflicts in the candidate that it was about to replace. | Two cells started a repair in the step of their own handover. | That step starts no region. This change has no test of its own. |
 
 Two effects then multiplied the cost, and neither was changed.
 
-1. The repair of 104 cells and a coupled region of 135 rural cells each had a solved lane from about 125 s on. Their first lanes kept getting conflicts, so neither had ended at 240 s.
+1. The repair of 104 cells and a coupled region of 135 rural cells each had a solved lane from 122 s on. Their first lanes kept getting conflicts, so neither had ended at 240 s.
 2. From 142 s on, 29 other attempts started regions in two solved towns, from the committed channels. Those are presumably the changes of members that had left the batch after
    failed completions. That run did not log the reason.
 
@@ -133,9 +133,15 @@ Two effects then multiplied the cost, and neither was changed.
 | --- | --- | --- | --- | --- |
 | Before | None in 240 s | 23 | 67 | 29 |
 | After | Solved and verified in 199 s | 2 | 1 | 0 |
+| After, repeated | **None in 240 s** | 51 | 11 | 0 |
 
-Each row is one run on a busy machine, and the last 60 s of the first overlapped with the start of the second. So the counts say more than the times.
-The one remaining move caused a repair of 144 cells that changed none, and took 12 s. Its cause was not traced.
+Each row is one run on a busy machine, and the last 60 s of the first overlapped with the start of the second. So they do not show that the district is solved sooner.
+In the second run, the one remaining move caused a repair of 144 cells that changed none, and took 12 s. Its cause was not traced.
+
+The third run failed in another way. All towns but one had handed over by 110 s. That town's cluster was coupled to a region that a hub's cell had started at 63 s,
+which rested with 238 cells and then grew to 730. The cluster had a cost of 2 at 65 s, and solved lanes from 138 to 169 s, but the two never ended together.
+By 186 s it was merging, and it had 1,008 cells at the end. Of the 51 repairs, 48 were solved cells that an unsolved region needed, and many of those stayed at one cell.
+Two members left the batch, each after 8 failed completions and 43 idle seconds. So the next cause is the large region around a hub's cell, which both failed runs had.
 
 ## Other inputs
 
