@@ -14,8 +14,10 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Auditing a refutation without gathering secrets](decisions/audit.md) | adopted |
 | [Rotating the certificate authority](decisions/authority-rotation.md) | adopted |
 | [A band plan does not test private cells](decisions/band-plan-privacy.md) | built |
+| [A first night is one batch, with a checkpoint and completions](decisions/batched-joins.md) | built |
 | [Blocked or refuted](decisions/blocked-or-refuted.md) | adopted |
 | [One meaning for a channel number](decisions/channel-numbers.md) | adopted |
+| [The arrays of the lanes](decisions/cheap-lanes.md) | built |
 | [Clearance: no start into a conflict](decisions/clearance.md) | built |
 | [Client paths: what a patch costs at a hub](decisions/client-paths.md) | adopted |
 | [Why cold solves are slower than in 0.2.0](decisions/cold-solve-time.md) | adopted |
@@ -25,25 +27,33 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The cost of the concurrent protocol](decisions/concurrent-performance.md) | adopted |
 | [One diff of grants, inside the simulated core](decisions/consent-in-the-core.md) | built |
 | [A coordinator that returns with an old disk](decisions/coordinator-rollback.md) | adopted |
+| [Counting five further kinds of clique, and wider usage bounds](decisions/counting-further-cliques.md) | adopted |
 | [Counting on held values](decisions/counting-held-values.md) | adopted |
 | [Counting with translated blocks](decisions/counting-translated-blocks.md) | adopted |
+| [Coupled regions](decisions/coupled-regions.md) | built |
+| [Datagrams and ticks for the lanes](decisions/datagrams.md) | built |
 | [A first constraint on an offline member](decisions/deferred-members.md) | adopted |
 | [Cold solves in which backtracking diverges](decisions/divergence.md) | adopted |
+| [Events instead of timers in a change's path](decisions/event-driven-retries.md) | built |
+| [A failover within three seconds](decisions/fast-failover.md) | built |
 | [Checking the promises from outside](decisions/fault-tests.md) | adopted |
 | [The cost of a frame](decisions/frames.md) | adopted |
 | [Workloads that are not planted](decisions/hard-regions.md) | adopted |
 | [A refuted save holds only itself](decisions/held-saves.md) | built |
 | [The runtime around the core](decisions/host-cost.md) | adopted |
+| [A hub under load, and memory beside a silent peer](decisions/hub-overload.md) | built |
 | [Checkers that follow from the clients and the faults](decisions/independent-checkers.md) | built |
 | [Three-transmitter products and a guard distance](decisions/intermodulation.md) | adopted |
 | [Joint attempts that do not replace a change's own](decisions/joint-attempts.md) | adopted |
 | [One verdict for each owner of a joint proof](decisions/joint-verdicts.md) | adopted |
+| [The ticks to a solution, and its retuned cells](decisions/lane-tail-and-retuning.md) | built |
 | [The launcher and how it measures](decisions/launcher.md) | adopted |
 | [200,000 operators: the leader and the largest hub](decisions/leader-overload.md) | adopted |
 | [The leader at scale, and stuck changes](decisions/leader.md) | adopted |
 | [The acceptance matrix](decisions/matrix.md) | adopted |
 | [Membership and authentication](decisions/membership.md) | adopted |
 | [Merging attempts that search the same area](decisions/merged-attempts.md) | adopted |
+| [Metros and ports as workloads](decisions/metros-and-ports.md) | adopted |
 | [A second copy of the store](decisions/mirror.md) | built |
 | [Reusing nogoods across attempts and epochs](decisions/nogood-reuse.md) | adopted |
 | [Full towns that have channels on the air](decisions/on-air-towns.md) | adopted |
@@ -56,9 +66,12 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Recovery by copying](decisions/recovery-by-copying.md) | replaced by [shared records](shared-records.md) |
 | [Recovery of 20,000 control connections](decisions/recovery.md) | adopted |
 | [Refutations and public instances under one scheduler](decisions/refutations.md) | adopted |
+| [Refuting a full town with one cell too many](decisions/refuting-full-towns.md) | adopted |
+| [The start of regions, their waves, and one interface](decisions/region-scheduling.md) | built |
 | [The registry and the replicas](decisions/registry.md) | adopted |
 | [Connecting hosts without an inbound port](decisions/relay.md) | adopted |
 | [Changes without a verdict, and agents without an answer](decisions/replaced-stores.md) | adopted |
+| [The CPU time of a whole run](decisions/run-cpu.md) | partly built |
 | [From one machine to many](decisions/scale.md) | adopted |
 | [Breakout beside backtracking](decisions/search-breakout.md) | adopted |
 | [Forced chains, odd rings, and the frames of plain ABT](decisions/search-chains.md) | adopted |
@@ -70,7 +83,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A read-only problem, and what the search could lose](decisions/search-simplification.md) | adopted |
 | [Concurrent search spaces](decisions/search-spaces.md) | adopted |
 | [The search's backbone: priorities and value choice](decisions/search.md) | adopted |
-| [Separate regions, and a boundary that cannot block one](decisions/separate-regions.md) | built |
+| [Separate regions, and a boundary that cannot block one](decisions/separate-regions.md) | built, and partly replaced by [coupled-regions](coupled-regions.md): no region ignores a pending neighbour or merges after two releases any more |
 | [Recovery by shared records](decisions/shared-records.md) | decided and built |
 | [Protecting channels after a silent rollback](decisions/silent-rollbacks.md) | adopted |
 | [Deterministic simulation](decisions/simulation.md) | adopted |
@@ -81,6 +94,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Suspending a link instead of evicting a member](decisions/suspension-instead-of-eviction.md) | adopted |
 | [Refusing ambiguous tables instead of reading their prose](decisions/table-ambiguity.md) | adopted |
 | [Deciding an epoch](decisions/termination.md) | adopted |
+| [Moving cells that are tied to each other](decisions/ties.md) | adopted |
 | [The cost of a town](decisions/town-cost.md) | adopted |
 | [The hardest towns](decisions/town-tail.md) | adopted |
 | [Transport and the agent's runtime](decisions/transport.md) | adopted |
@@ -88,6 +102,8 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Verifying concurrent attempts](decisions/verifying-concurrent-attempts.md) | adopted |
 | [The web pages](decisions/web-pages.md) | adopted |
 | [What a what-if may disclose](decisions/what-if-budget.md) | adopted |
+| [Where the time of a first night goes](decisions/where-the-time-goes.md) | measured before the work on batches, lanes and frames |
+| [One joint attempt for a withdrawal, committed town by town](decisions/withdrawals-in-full-towns.md) | adopted |
 | [Calibrating the workloads](decisions/workloads.md) | adopted |
 
 ## reviews
@@ -98,14 +114,15 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [What the checkers excused before shared records](reviews/checker-exemptions-before-shared-records.md) | replaced by [the current list](checker-exemptions.md) |
 | [What the checkers excuse, and why](reviews/checker-exemptions.md) | current |
 | [The tests and checkers that changed for 0.6.0](reviews/checker-review-0.6.0.md) | recorded |
-| [The checkers that changed for 0.7.0](reviews/checker-review-0.7.0.md) | current up to 80fe16b6 |
+| [The checkers that changed for 0.7.0](reviews/checker-review-0.7.0.md) | current up to 532f4548 |
 | [Review of the fault tests, checkers and models of 0.4.0](reviews/checker-review.md) | recorded |
 | [What the fixes of 0.6.0 cost](reviews/cost-of-the-0.6.0-fixes.md) | recorded |
 | [Review of the dependencies' contracts and of the defaults](reviews/dependency-review.md) | recorded |
 | [Design review](reviews/design-review.md) | recorded |
 | [A newcomer's trial of the architecture page](reviews/newcomer-trial.md) | done |
 | [Performance of release 0.2.0](reviews/performance-0.2.0.md) | recorded |
-| [The reproduction scripts against shared records and clearance](reviews/reproduction-scripts.md) | done, with two scripts that have no replacement as strict |
+| [The promise check of 0.7.0](reviews/promise-check-0.7.0.md) | current up to a5005232 |
+| [The reproduction scripts against shared records and clearance](reviews/reproduction-scripts.md) | done, with one script that has no replacement as strict |
 | [Review of the tests that the recovery redesign deleted or rewrote](reviews/test-review-0.7.0.md) | done |
 | [Old failures that had no test](reviews/untraced-failures.md) | recorded |
 
@@ -309,7 +326,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [After a failover, a restarted member is `incomplete` until an offline neighbour returns (open)](bugs/core/incomplete-beside-offline-neighbour-after-failover.md) | fixed |
 | [A share with a non-member is `incomplete` after a restart (open)](bugs/core/incomplete-for-ever-after-restart.md) | fixed |
 | [A malformed `--advertise` gave no session and no cause](bugs/core/invalid-advertise-no-cause.md) | fixed |
-| [One item of lane values can show several new channels (open)](bugs/core/lane-values-of-a-late-neighbour.md) | recorded |
+| [One item of lane values could show several new channels](bugs/core/lane-values-of-a-late-neighbour.md) | fixed |
 | [`lock` exited with 0, and the cell was on another channel](bugs/core/lock-acknowledged-cell-moves.md) | fixed |
 | [The log's allowance stalled a refutation that 0.5.0 finished in a minute](bugs/core/log-allowance-stalls-refutation.md) | fixed |
 | [A log entry depended on the hash seed](bugs/core/log-entry-depends-on-hash-seed.md) | fixed |

@@ -225,7 +225,8 @@ async def test_certificate_is_renewed_after_half_its_lifetime(tmp_path):
         for credentials in (alder, birch):
             reissue_certificate(cooperative.authority, credentials, 100 * pki.DAY_S)
         await cooperative.connect_host(alder, birch, cedar)
-        await wait_until(lambda: birch.identity.expires_at > time.time() + 360 * pki.DAY_S)
+        for credentials in (alder, birch):  # They are saved in another thread, in either order.
+            await wait_until(lambda own=credentials: own.identity.expires_at > time.time() + 360 * pki.DAY_S)
         saved = pki.Credentials.load(alder.directory).identity
         assert saved.expires_at > time.time() + 360 * pki.DAY_S and saved.generation == generation
         assert cedar.certificate == fresh_certificate
