@@ -102,7 +102,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Verifying concurrent attempts](decisions/verifying-concurrent-attempts.md) | adopted |
 | [The web pages](decisions/web-pages.md) | adopted |
 | [What a what-if may disclose](decisions/what-if-budget.md) | adopted |
-| [Where the time of a first night goes](decisions/where-the-time-goes.md) | measured before the work on batches, lanes and frames |
+| [Where the time of a first night goes](decisions/where-the-time-goes.md) | measured before and after the work on batches, lanes and frames |
 | [One joint attempt for a withdrawal, committed town by town](decisions/withdrawals-in-full-towns.md) | adopted |
 | [Calibrating the workloads](decisions/workloads.md) | adopted |
 

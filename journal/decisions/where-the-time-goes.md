@@ -1,6 +1,6 @@
 # Where the time of a first night goes
 
-Status: measured before the work on batches, lanes and frames.
+Status: measured before and after the work on batches, lanes and frames.
 
 ## Method
 
@@ -67,3 +67,36 @@ Why the last ones were last:
 3. A town's round costs far more outside the search than in it. Sending lane values as datagrams (commit fb99eb7c) was not enough by itself: the three inputs took
    10.3 s, 53.5 s and over 300 s. The agents sent 1.6 to 1.8 times as many messages, and the spaces used the freed CPU, with 1,111 s instead of 511.
 4. The leader's one large step and the commit threads are the next costs of an easy night.
+
+## After: commit 06052d83
+
+The leader is the production one, and the clock starts at the first save, so these times include about 5 s of saves that the first tables leave out.
+
+`firstnight-sectors`, seed 9001, took **60.9 s**, and 99% of the operators had their verdict after 25.5 s. The limit for those 99% is the 5.6 s of an easy network.
+The limit for all was not counted, because the run did not record its towns' rounds. The seed differs from the one above, so the two totals do not compare.
+
+| Phase | 50% | 90% | 99% | Last | Processes: 50%; 90% |
+| --- | --- | --- | --- | --- | --- |
+| Document saved | 2.1 | 4.0 | 4.5 | 4.6 | 4.6; 4.6 |
+| First frame sent | 6.4 | 7.4 | 7.7 | 7.9 | 7.7; 7.8 |
+| Last vote sent | 14.5 | 15.7 | 42.7 | 59.9 | 59.3; 59.8 |
+| Last epoch applied | 21.6 | 22.4 | 42.9 | 60.0 | 59.8; 60.0 |
+| Verdict read | 21.7 | 23.3 | 25.5 | 60.9 | 60.0; 60.9 |
+
+An operator that has its verdict can vote again when a town beside it is completed.
+
+| Seconds | Search | Protocol | Sending | Disk | Waiting for a core | For neighbours | For the decision | No work |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 23.3, until 90% | 18% | 37% | 19% | 4% | 17% | 2% | 0% | 2% |
+| 23.3 to 60.9 | 16% | 11% | 15% | 4% | 4% | 50% | 0% | 0% |
+
+The CPU seconds were 381 in the protocol and runner, 274 in the network, kernel and injection, 166 in the lanes, 108 in commit threads, 100 in backtracking,
+39 in the coordinator, 29 in the spaces and 19 in regions.
+
+- **Until 90%, the machine is now busy and no longer waits.** The protocol is the largest cost, because each agent votes twice: in the search and in the checkpoint.
+  The median agent still gets its epoch 7 s after its vote, while the coordinator uses 0.75 of a core on average.
+- **The last ones had more work.** Seven towns ended between 43 and 60 s, and the loops waited for neighbours half of that time. Rounds decide it.
+- Three runs of `firstnight-disk` were stopped after about 155 s with 13 to 57 operators undecided. They had no probe.
+
+Single changes at 100 a second on `medium` took 0.15 s at the median, against a limit of 0.1 s for two one-way delays, and 0.72 to 1.16 s at the slowest 1%.
+A lost segment adds 0.3 s. [Event-driven retries](event-driven-retries.md) has the simulated trace of that tail.
