@@ -63,3 +63,9 @@ treats its links as unknown in a guard.
 - The floor for a hung leader is about 1.0 s of detection, 0.5 s of loading and three round trips. At 100,000 members, detection takes 2 s and loading about five times as long. That size was not run.
 - A leader that is slow and not silent keeps its lease: with 0.3 to 0.8 s of delay, the reviewer's slowest change took 4.2 to 5.4 s. One that is cut off from etcd costs 3.4 s.
 - A hung replica is also a relay. Its relayed pairs still move only after their connections' heartbeat timeouts.
+
+## A lost cancellation
+
+`test_host_leaves_a_replica_that_is_cut_off_from_the_registry` timed out in about 6% of its runs under load: the remaining replica kept following a leader that had stopped, and never led.
+The likely cause is that `asyncio.wait_for` of Python 3.11 drops a cancellation that coincides with its result, so the election loop waited for the following task for ever.
+The watch now uses `asyncio.timeout`, and the election loop repeats its cancellation until the task ends. With both, 300 of 300 runs passed. They were not tried separately.

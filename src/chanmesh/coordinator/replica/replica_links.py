@@ -159,7 +159,8 @@ async def _watch_leader(
     detector, interval_s = SilenceDetector(connection, _MIN_SILENCE_S, on_silent), NEW_LEADER_GRACE_S
     while True:
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(is_closed.wait(), interval_s)
+            async with asyncio.timeout(interval_s):
+                await is_closed.wait()
             return
         detector.timeout_s = max(_MIN_SILENCE_S, _SILENCE_PER_MEMBER_S * router.directory_size)
         detector.expect_input()

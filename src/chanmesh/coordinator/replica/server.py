@@ -312,8 +312,9 @@ class Replica:
     async def _stop_following(self) -> None:
         if self._following is not None:
             (_, task), self._following = self._following, None
-            task.cancel()
-            await asyncio.wait([task])
+            # In Python 3.11, `asyncio.wait_for` loses a cancellation that coincides with its result.
+            while task.cancel():
+                await asyncio.wait([task], timeout=_URGENT_ELECTION_INTERVAL_S)
             if not task.cancelled():
                 logger.error("following the leader failed", exc_info=task.exception())
 
