@@ -61,7 +61,8 @@ class RadioService:
         status = await read_cells(self._runner)
         try:
             if self._runner.has_unsynced_request:
-                await asyncio.wait_for(self._runner.wait_until_durable(), COMMIT_TIMEOUT_S)
+                async with asyncio.timeout(COMMIT_TIMEOUT_S):
+                    await self._runner.wait_until_durable()
         except TimeoutError:
             raise UndecidedError(f"the store did not finish a write within {COMMIT_TIMEOUT_S:g} s") from None
         return self._extend_status(status)

@@ -254,7 +254,8 @@ class AgentRunner:
         state_epoch = self.get_core().state_epoch
         if epoch > self._durable_epoch and not self._failure_count:
             with contextlib.suppress(StorageError, TimeoutError):
-                await asyncio.wait_for(self.wait_until_durable(), COMMIT_TIMEOUT_S)
+                async with asyncio.timeout(COMMIT_TIMEOUT_S):
+                    await self.wait_until_durable()
         if min(epoch, state_epoch) > self._durable_epoch:
             raise UndecidedError(f"the store of {self.operator!r} cannot write the channels of epoch {epoch}")
 

@@ -47,7 +47,8 @@ def relay_command(data_directory: Path, listen: str, advertise: str | None) -> N
                 logger.info("relay started", extra={"address": service.listener.address})
                 while not is_stopping.is_set():
                     with contextlib.suppress(TimeoutError):
-                        await asyncio.wait_for(is_stopping.wait(), _STATISTICS_INTERVAL_S)
+                        async with asyncio.timeout(_STATISTICS_INTERVAL_S):
+                            await is_stopping.wait()
                     gauges = {"hosts": service.server.host_count, "circuits": service.server.circuit_count}
                     logger.info("relay statistics", extra=gauges | service.counters)
 

@@ -86,7 +86,8 @@ async def send_signed_request(
         first_reply = first_replies[url] = asyncio.Event()
     elif not first_reply.is_set():
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(first_reply.wait(), min(timeout_s, INSTANCE_TIMEOUT_S))
+            async with asyncio.timeout(min(timeout_s, INSTANCE_TIMEOUT_S)):
+                await first_reply.wait()
     headers = {"Content-Type": "application/json", **(headers or {})}
     fields = SignedFields(method, path, query or {}, headers, compute_body_digest(body or b""))
     for signature_count in range(1, MAX_SIGNATURE_COUNT + 1):

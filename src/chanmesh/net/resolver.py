@@ -35,7 +35,8 @@ async def resolve_host(host: str, port: int) -> list[AddressInfo]:
     if key not in _last_answers:
         return await asyncio.wrap_future(lookup)
     with contextlib.suppress(OSError):
-        await asyncio.wait_for(asyncio.wrap_future(lookup), _STALE_ANSWER_DELAY_S)
+        async with asyncio.timeout(_STALE_ANSWER_DELAY_S):
+            await asyncio.wrap_future(lookup)
     return _last_answers[key]
 
 

@@ -67,13 +67,15 @@ class AgentConnection:
         if self._confirmations:
             self._cancel_poll()
             with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
-                await asyncio.wait_for(self._send_confirmations(), FLUSH_TIMEOUT_S)
+                async with asyncio.timeout(FLUSH_TIMEOUT_S):
+                    await self._send_confirmations()
 
     async def close(self) -> None:
         self._cancel_poll()
         with contextlib.suppress(TimeoutError, ChanmeshError):
             watcher = self._template.watcher or ""
-            await asyncio.wait_for(self._client.radios.release_watcher(watcher), FLUSH_TIMEOUT_S)
+            async with asyncio.timeout(FLUSH_TIMEOUT_S):
+                await self._client.radios.release_watcher(watcher)
 
     def _cancel_poll(self) -> None:
         """The agent clears the cells of a run again if its reply is lost this way."""

@@ -95,7 +95,8 @@ class HookDriver:
     async def drive_command(self) -> ExitCode:
         """Return after `run_count` deliveries, with a failure if one of them failed."""
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._wake.wait(), FIRST_OBSERVATION_TIMEOUT_S)
+            async with asyncio.timeout(FIRST_OBSERVATION_TIMEOUT_S):
+                await self._wake.wait()
         self._first_reply_deadline = time.monotonic() + FIRST_REPLY_TIMEOUT_S
         loop = asyncio.get_running_loop()
         with defer_signals(lambda: loop.call_soon_threadsafe(self._wake.set)) as signals:

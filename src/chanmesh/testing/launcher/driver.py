@@ -210,7 +210,8 @@ class ClusterDriver:
             while not is_complete.is_set():
                 interval_s = RETRY_INTERVAL_S + CHANGE_DELAY_S * (len(polls) - night.finished_count)
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(is_complete.wait(), interval_s)
+                    async with asyncio.timeout(interval_s):
+                        await is_complete.wait()
                 is_unknown = night.refuted_at == inf and not is_complete.is_set()
                 if is_unknown and (await self.get_leader_status()).has_contradiction:
                     night.refuted_at = min(night.refuted_at, time.monotonic())
@@ -273,7 +274,8 @@ class ClusterDriver:
             delay_s = None if self._on_progress is ignore_progress else CHANGE_DELAY_S * len(initial.changes)
             while True:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(is_decided.wait(), delay_s)
+                    async with asyncio.timeout(delay_s):
+                        await is_decided.wait()
                 status = await self.get_leader_status()
                 if summaries := [item for item in status.history if receipt.is_answered_by(item, kind)]:
                     return summaries[0]

@@ -365,7 +365,8 @@ class ClientLoad:
             if self._stream_ended.is_set():
                 return
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._stream_ended.wait(), self._random.choice((0.05, 0.05, 0.25, 2)))
+                async with asyncio.timeout(self._random.choice((0.05, 0.05, 0.25, 2))):
+                    await self._stream_ended.wait()
 
     async def _read_listings(self, epoch: int) -> None:
         """Read a sample of operators, the owners of refuted revisions, and those that explanations name."""
