@@ -70,6 +70,21 @@ def test_blocked_save_ends_enforcement_without_an_epoch(alder, save_blocked_chan
         wait_for_event(is_enforced=False, status="pending", changes={}, is_latest=True)
 
 
+def test_enforcement_that_ended_while_the_agent_was_stopped_is_delivered_after_a_cold_start(
+    live, alder, birch
+):
+    """The first reply has no result, because the leader answers the report only after birch's timeout."""
+    with run_watch(alder):
+        wait_for_event(is_enforced=True)
+        alder.stop_agent()
+        birch.run_command("unshare v alder --wait")
+        birch.stop_agent()
+        live.stop_coordinator()
+        live.start_coordinator()
+        alder.start_agent(is_connected=False)
+        wait_for_event(is_enforced=False, status="incomplete", changes={})
+
+
 def test_save_without_a_coordinator_ends_enforcement(live, alder):
     with run_watch(alder):
         wait_for_event(is_enforced=True)

@@ -30,12 +30,15 @@ RECHECK_INTERVAL_S = 1.0
 """A new band plan and an expired lease wake no poll, so a poll looks for them at this interval."""
 
 
-def _compute_version(status: ClearanceStatus, plan: BandPlan | None) -> str:
+def _compute_version(status: ClearanceStatus, plan: BandPlan | None, result: Result | None) -> str:
+    """`watch` reports no enforcement from a reply without channels, so their return must end its poll."""
+    has_channels = result is not None and result.channels is not None
     cells = [
         (name, cell.state, cell.target, cell.on_air, cell.claims, cell.may_transmit, cell.must_stop)
         for name, cell in sorted(status.cells.items())
     ]
-    return hashlib.blake2b(msgspec.json.encode((status.sequence, cells, plan)), digest_size=12).hexdigest()
+    encoded = msgspec.json.encode((status.sequence, cells, plan, has_channels))
+    return hashlib.blake2b(encoded, digest_size=12).hexdigest()
 
 
 class RadioService:
@@ -158,10 +161,12 @@ class RadioService:
             is_recipient = not request.is_paused and self._leases.find_recipient() is lease
             run = self._issue_run(request) if is_recipient else None
             clearance, plan = self._runner.get_clearance(), self._get_band_plan()
-            has_changed = False
-            if checked_inputs != (inputs := (clearance, clearance.version, plan)):
+            core, has_changed = self._runner.get_core(), False
+            inputs = (clearance, clearance.version, plan, core.is_ready, core.needs_replacement)
+            if checked_inputs != inputs:
                 checked_inputs = inputs
-                has_changed = _compute_version(clearance.get_status(), plan) != request.version
+                version = _compute_version(clearance.get_status(), plan, self._find_result())
+                has_changed = version != request.version
             if run is not None or has_changed or not await self._wait_for_change(deadline):
                 return await self._build_instructions(run)
 
@@ -195,7 +200,8 @@ class RadioService:
         status, plan = self._runner.get_clearance().get_status(), self._get_band_plan()
         result = self._find_result()
         await self._runner.wait_until_durable()
-        return Instructions(self._extend_status(status), _compute_version(status, plan), run, result, plan)
+        version = _compute_version(status, plan, result)
+        return Instructions(self._extend_status(status), version, run, result, plan)
 
     def _find_result(self) -> Result | None:
         try:
