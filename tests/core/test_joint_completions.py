@@ -68,6 +68,13 @@ def test_changes_of_solved_areas_commit_beside_an_unsolved_one(cooperative):
     cooperative.check_promises()
 
 
+def test_changes_of_solved_areas_commit_beside_an_unsolved_change_of_the_hub(cooperative):
+    cooperative.patch_document("h", {"cells": {name: {"channels": [2, 3, 4]} for name in LEAVES}})
+    save_changes(cooperative)
+    assert all(cooperative.wait_for_commit(name, 20) for name in "bcde")
+    cooperative.check_promises()
+
+
 def test_joint_attempt_goes_on_for_the_last_change(cooperative, unsolved_cells):
     save_changes(cooperative)
     cooperative.run_for(6)

@@ -251,6 +251,11 @@ def test_attempt_of_a_hub_merges_with_those_of_the_towns_that_it_searches():
     assert list_merges(areas, 10) == ["a0 a1 b0 b1 hub0", "c0 c1"]
 
 
+def test_attempts_of_hubs_that_search_the_same_towns_merge():
+    areas = create_town_areas() | create_area("hub0", "uvwxyz") | create_area("hub1", "uvwxyz")
+    assert list_merges(areas, 10) == ["a0 a1", "b0 b1", "c0 c1", "hub0 hub1"]
+
+
 def test_recent_joint_attempt_is_not_replaced():
     areas = create_area("a0", "a") | create_area("a1", "a") | create_area("a2 a3", "a", opened_at=10)
     assert list_merges(areas, 17) == []
