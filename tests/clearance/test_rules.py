@@ -110,6 +110,20 @@ def take_channel_of_lost_epoch():
     return cooperative
 
 
+def take_channel_on_deferred_link():
+    cooperative = RadioCooperative(create_cell_document("a", [1]), create_cell_document("b", [2]))
+    cooperative.stop_agent("b")
+    cooperative.patch_document("a", {"constraints": {"k": create_separation("x", "b/x")}})
+    cooperative.run_for(10)
+    cooperative.stop_agent("a")
+    cooperative.start_agent("b")
+    cooperative.patch_document("b", {"cells": {"x": {"channels": [1, 9], "shared_with": ["a"]}}})
+    cooperative.run_for(10)
+    cooperative.start_agent("a")
+    cooperative.run_for(30)
+    return cooperative
+
+
 def lose_report():
     cooperative = create_radio_pair()
     hold = cooperative.hold_messages("b", "a", ClaimReport)
@@ -254,6 +268,11 @@ RULES = {
     "cold_start_voids_reports": (
         take_channel_of_lost_epoch,
         replace_attribute(CommittedView, "certainty_epoch", 0),
+        "conflict",
+    ),
+    "deferred_link_blocks": (
+        take_channel_on_deferred_link,
+        replace_attribute(CommittedView, "list_unlinked_cells", lambda *_: ()),
         "conflict",
     ),
     "request_is_repeated": (

@@ -20,6 +20,8 @@ class AirEpoch(NamedTuple):
     targets: dict[Cell, int]
     deferred: frozenset[tuple[str, str]] = frozenset()
     """(operator, peer) for each link that the revision in force of `operator` defers."""
+    completed: dict[str, JsonObject] = {}  # noqa: RUF012
+    """The document of each such operator, with its entries towards the deferred peers."""
 
 
 class Order(Struct, frozen=True, tag="order", gc=False):
@@ -80,7 +82,7 @@ class AirLog:
     has_save_times: bool = False
     """Each time in `saves` is that at which the agent took the save, and not that of its request."""
     frozen_operators: set[str] = field(default_factory=set)
-    """Those whose agents have not regained their channels by the end."""
+    """Those that have lost a store, and whose agents give no channels for the last epoch."""
     withdrawn_channels: frozenset[int] = frozenset()
     """Those that the last band plan lacks."""
     excluded_from: dict[str, float] = field(default_factory=dict)

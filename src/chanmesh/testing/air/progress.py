@@ -180,6 +180,7 @@ def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> lis
         if operator in log.frozen_operators
         or any(is_shared(epoch.documents[operator], name, each) for each in log.frozen_operators)
     ]
+    completed = epoch.documents | epoch.completed
     excused += [cell for cell in unsettled if epoch.targets.get(cell) in log.withdrawn_channels]
     excused += [
         (operator, name)
@@ -188,6 +189,7 @@ def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> lis
         for _, saved in log.saves.get(operator, [])[-1:]
         for name in saved["cells"]
         if (operator, name) in unsettled and is_shared(saved, name, peer)
+        if operator in completed and is_shared(completed[operator], name, peer)
     ]
     for cell in excused:
         related = {other for each in constraints if cell in each.cells for other in each.cells}

@@ -1,11 +1,11 @@
 """The rules and constraints that apply on the air in each epoch."""
 
 from bisect import bisect_right
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
 from itertools import combinations
 from typing import NamedTuple
 
-from chanmesh.checkers.problem import JsonObject, build_problem, get_terms, is_satisfied, is_shared
+from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_terms, is_satisfied, is_shared
 from chanmesh.testing.air.log import AirEpoch, AirLog, Cell
 
 
@@ -32,6 +32,8 @@ class EpochRelations(NamedTuple):
     """A separation is split into pairs."""
     unbound_cells: set[Cell]
     """The cells that declare a constraint which does not bind."""
+    deferred: dict[Hashable, Relation]
+    """The constraints that will bind once the deferred links are complete."""
 
 
 def _is_kept(relation: Relation, epoch: AirEpoch) -> bool:
@@ -45,6 +47,14 @@ def _is_kept(relation: Relation, epoch: AirEpoch) -> bool:
     )
 
 
+def _iterate_relations(problem: Problem) -> Iterator[tuple[Hashable, Relation]]:
+    """Yield each constraint with its key, and each rule with None."""
+    for operator, entry, indexes, definition in problem.relations:
+        section, _, name = entry.partition(".")
+        key = (operator, name, get_terms(definition)) if section == "constraints" else None
+        yield key, Relation(f"{operator}'s {entry}", tuple(problem.cells[i] for i in indexes), definition)
+
+
 def _build_relations(epoch: AirEpoch, previous: EpochRelations | None) -> EpochRelations:
     problem = build_problem(epoch.documents.values())
     earlier = previous.constraints.items() if previous else ()
@@ -56,12 +66,16 @@ def _build_relations(epoch: AirEpoch, previous: EpochRelations | None) -> EpochR
         },
         [],
         set(),
+        {},
     )
-    for operator, entry, indexes, definition in problem.relations:
-        relation = Relation(f"{operator}'s {entry}", tuple(problem.cells[i] for i in indexes), definition)
-        if entry.startswith("constraints."):
-            found.constraints[operator, entry.partition(".")[2], get_terms(definition)] = relation
-        elif definition["type"] == "separation":
+    if epoch.completed:
+        completed = _iterate_relations(build_problem((epoch.documents | epoch.completed).values()))
+        found.deferred.update((key, relation) for key, relation in completed if key is not None)
+    for key, relation in _iterate_relations(problem):
+        if key is not None:
+            found.constraints[key] = relation
+            found.deferred.pop(key, None)
+        elif relation.definition["type"] == "separation":
             found.rules.extend(relation._replace(cells=pair) for pair in combinations(relation.cells, 2))
         else:
             found.rules.append(relation)
@@ -77,7 +91,8 @@ class Timeline:
         self.relations: list[EpochRelations] = []
         for index, epoch in enumerate(epochs):
             previous = self.relations[-1] if index else None
-            is_same = previous is not None and epoch.documents == epochs[index - 1].documents
+            last = epochs[index - 1]
+            is_same = (epoch.documents, epoch.completed) == (last.documents, last.completed)
             self.relations.append(previous if previous and is_same else _build_relations(epoch, previous))
 
     def get_index(self, number: int) -> int:

@@ -3,8 +3,9 @@
 from collections.abc import Iterator
 from math import inf
 
+from chanmesh.checkers.problem import is_shared
 from chanmesh.testing.air.log import AirLog, Cell, Completion, Order, Tuning
-from chanmesh.testing.air.relations import Timeline, find_saved_cells
+from chanmesh.testing.air.relations import Relation, Timeline, find_saved_cells
 
 
 def _format_cell(cell: Cell) -> str:
@@ -30,14 +31,27 @@ def check_safety(log: AirLog, timeline: Timeline) -> Iterator[str]:
             yield from _check_rules(event, tunings, timeline)
 
 
+def _is_unshared(start: Tuning, relation: Relation, since: float, log: AirLog) -> bool:
+    """Return whether a document that was saved at some time from `since` to `start` lacks the link."""
+    (operator, name), peer = start.cell, relation.cells[relation.cells[0] == start.cell][0]
+    saves = [each for each in log.saves.get(operator, ()) if each[0] <= start.time]
+    superseded_count = max(sum(time < since for time, _ in saves) - 1, 0) if log.has_save_times else 0
+    return any(not is_shared(saved, name, peer) for _, saved in saves[superseded_count:])
+
+
 def _check_start(
     start: Tuning, tunings: dict[Cell, Tuning], timeline: Timeline, log: AirLog
 ) -> Iterator[str]:
-    """A constraint counts if it bound in the epoch of the order, and in every epoch since."""
+    """A constraint counts if it bound or was deferred in the epoch of the order, and in every epoch since."""
     first = timeline.get_index(start.epoch)
     later = timeline.relations[first : timeline.get_index_at(start.time) + 1]
-    for key, relation in timeline.relations[first].constraints.items():
-        if start.cell not in relation.cells or not all(key in each.constraints for each in later):
+    relations = timeline.relations[first]
+    for key, relation in (relations.constraints | relations.deferred).items():
+        if start.cell not in relation.cells:
+            continue
+        if not all(key in each.constraints or key in each.deferred for each in later):
+            continue
+        if key in relations.deferred and _is_unshared(start, relation, timeline.epochs[first].time, log):
             continue
         operators, removed_at = [operator for operator, _ in relation.cells], relation.removed_at or inf
         if any(name in operators and removed_at <= time <= start.time for time, name in log.losses):

@@ -13,6 +13,7 @@ from chanmesh.testing.history.index import HistoryIndex
 
 
 def _find_document(history: HistoryIndex, operator: str, epoch: int) -> JsonObject | None:
+    """Return the document in force, with its entries towards the deferred members."""
     if (decided := history.decisions.find_in_force(operator, epoch)) is None:
         return None
     version = history.logs[operator].find_version(
@@ -20,9 +21,7 @@ def _find_document(history: HistoryIndex, operator: str, epoch: int) -> JsonObje
     )
     if decided.variant:
         version = history.find_variant(operator, decided)
-    if version is None:
-        return None
-    return remove_neighbours(version.document, decided.deferred) if decided.deferred else version.document
+    return version and version.document
 
 
 def _list_epochs(history: HistoryIndex) -> Iterator[air.AirEpoch]:
@@ -41,8 +40,11 @@ def _list_epochs(history: HistoryIndex) -> Iterator[air.AirEpoch]:
         documents = {name: found for name in history.logs if (found := _find_document(history, name, number))}
         targets = {(name, cell): each[cell] for name, each in channels.items() for cell in each}
         decided = ((name, history.decisions.find_in_force(name, number)) for name in history.logs)
-        deferred = frozenset((name, peer) for name, each in decided if each for peer in each.deferred)
-        yield air.AirEpoch(number, times[number], documents, targets, deferred)
+        peers = {name: each.deferred for name, each in decided if each and each.deferred}
+        deferred = frozenset((name, peer) for name in peers for peer in peers[name])
+        completed = {name: documents[name] for name in peers.keys() & documents.keys()}
+        documents |= {name: remove_neighbours(each, peers[name]) for name, each in completed.items()}
+        yield air.AirEpoch(number, times[number], documents, targets, deferred, completed)
 
 
 def check_radios(history: HistoryIndex) -> Iterator[Violation]:

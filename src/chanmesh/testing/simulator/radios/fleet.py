@@ -115,8 +115,9 @@ class Fleet:
             log.saves[name] = [*saves, (self._cluster.scheduler.now, convert_document(driver.agent.document))]
         log.frozen_operators = {
             name
-            for name, each in drivers
-            if each.agent.is_frozen or each.agent.get_status().has_unknown_channels
+            for name, _ in faults
+            for epoch in history.epochs[-1:]
+            if all(each.channels is None for each in history.results.get((name, epoch.number), ()))
         }
         log.withdrawn_channels = history.band_plans[-1][1]
         excluded = (each for each in reversed(faults) if is_undetectable(history, *each))
@@ -129,4 +130,9 @@ class Fleet:
                 targets |= {(operator, name): channel for name, channel in state.channels.items()}
         documents = {operator: revision.document for operator, revision in epoch.in_force.items()}
         deferred = frozenset((name, peer) for name, each in epoch.in_force.items() for peer in each.deferred)
-        return AirEpoch(epoch.number, epoch.time, documents, targets, deferred)
+        completed = {
+            name: self._history.get_completed_document(name, each)
+            for name, each in epoch.in_force.items()
+            if each.deferred
+        }
+        return AirEpoch(epoch.number, epoch.time, documents, targets, deferred, completed)
