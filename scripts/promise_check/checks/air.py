@@ -66,11 +66,25 @@ def find_removal(checker, use, epoch):
     return None
 
 
+def has_bound(checker, start, peer, pair):
+    """Return whether `pair` has been in force since an epoch in which neither end listed the other."""
+    operator = start["operator"]
+    for epoch in reversed(checker.list_epochs(0, start["epoch"])):
+        if not all(documents := [checker.get_document(each, epoch) for each in (operator, peer)]):
+            continue
+        if pair not in iterate_bound_pairs(*documents, start["cell"]):
+            return False
+        if not checker.is_listed(operator, peer, epoch) and not checker.is_listed(peer, operator, epoch):
+            return True
+    return False
+
+
 def is_dropped(checker, start, other, pair):
-    """Return whether the link may be deferred, and a save has dropped `pair`, which then never binds."""
-    is_listed = other["operator"] in checker.table[start["epoch"]][start["operator"]].get("unverified", ())
+    """Return whether `pair` may be deferred, and a save has dropped it, so that it never binds."""
+    is_listed = checker.is_listed(start["operator"], other["operator"], start["epoch"])
     saved = list_possible_documents(checker, start) if is_listed else ()
-    return any(pair not in iterate_bound_pairs(each, other, start["cell"]) for each in saved)
+    is_absent = any(pair not in iterate_bound_pairs(each, other, start["cell"]) for each in saved)
+    return is_absent and not has_bound(checker, start, other["operator"], pair)
 
 
 def iterate_protections(checker, start, other):

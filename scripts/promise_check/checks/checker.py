@@ -226,12 +226,36 @@ class HistoryChecker:
             for name in (operator, peer)
         }
 
-    def list_pinning_peers(self, operator, epoch):
-        """Return the neighbours whose links a cold start has left unverified."""
-        start = self.term_starts[self.get_term(epoch) - 1]
-        is_cold = self.history["epochs"].get(str(start), {}).get("kind", "recovery") == "recovery"
-        answer = self.table[epoch].get(operator) or {}
-        return answer.get("unverified", ()) if is_cold and self.get_term(epoch) > 1 else ()
+    def is_listed(self, operator, peer, epoch):
+        return peer in (self.table[epoch].get(operator) or {}).get("unverified", ())
+
+    def is_cold_start(self, epoch):
+        """The status may have missed the first `epoch` of a term. A single coordinator has no failover."""
+        if (summary := self.history["epochs"].get(str(epoch))) is not None:
+            return summary["kind"] == "recovery"
+        return self.history["arguments"]["coordinators"] == 1
+
+    def list_pinning_peers(self, operator, epoch, offline):
+        """Return the `offline` or frozen neighbours whose links the last cold start has left unverified.
+
+        A neighbour that only defers the link pins nothing once it has reported.
+        """
+        starts = [each for each in self.term_starts[1:] if each <= epoch and self.is_cold_start(each)]
+        if not starts:
+            return []
+        epochs = [each for each in self.list_epochs(0, epoch) if self.table[each].get(operator)]
+        count = bisect.bisect_left(epochs, starts[-1])
+        reported = {read["operator"] for read in self.latest_reads if starts[-1] <= read["latest"] <= epoch}
+        return [
+            peer
+            for peer in (self.table[epoch].get(operator) or {}).get("unverified", ())
+            if peer in offline or not get_state(self.table[epoch].get(peer))[0]
+            if peer not in reported
+            or (
+                all(self.is_listed(operator, peer, each) for each in epochs[count:])
+                and not any(self.is_listed(operator, peer, each) for each in epochs[:count][-1:])
+            )
+        ]
 
     def omit_deferred_conflicts(self, document, epoch, replaced):
         """Drop the constraints that `epoch` violates on unverified links to operators outside `replaced`.
@@ -271,6 +295,10 @@ class HistoryChecker:
             for channel in plan["withdrawn"]
         }
         saved = {operator: self.list_possible(self.writes[operator], epoch) for operator in documents}
+        pinning_peers = {
+            operator: self.list_pinning_peers(operator, epoch, fixed) if has_pins else ()
+            for operator in documents
+        }
 
         def is_pinned(operator, name):
             return any(
@@ -282,8 +310,7 @@ class HistoryChecker:
             if not is_restricted:
                 return cell["channels"]
             held = None if operator in replacements else get_state(self.table[epoch][operator])[1].get(name)
-            peers = self.list_pinning_peers(operator, epoch) if has_pins else ()
-            if any(name in list_shared_cells(documents[operator], peer) for peer in peers):
+            if any(name in list_shared_cells(documents[operator], peer) for peer in pinning_peers[operator]):
                 pinned = get_state(self.table[epoch][operator])[1].get(name)
                 return [channel for channel in cell["channels"] if pinned in (None, channel)]
             if held and (operator in fixed or (has_pins and is_pinned(operator, name))):

@@ -12,7 +12,7 @@ def list_entries(document, peer):
     return [*grants, *(each for each in entries if get_peer(each[1]) == peer)]
 
 
-def changes_pinned_link(checker, saved, epoch):
+def changes_pinned_link(checker, saved, epoch, offline):
     """Return whether `saved` moves a cell of a pinned link, or does more to that link than remove entries."""
     operator = saved["operator"]
     in_force, values = checker.get_document(operator, epoch), get_state(checker.table[epoch][operator])[1]
@@ -22,7 +22,7 @@ def changes_pinned_link(checker, saved, epoch):
             values.get(name) not in saved["cells"][name]["channels"]
             for name in list_shared_cells(saved, peer)
         )
-        for peer in checker.list_pinning_peers(operator, epoch)
+        for peer in checker.list_pinning_peers(operator, epoch, offline)
     )
 
 
@@ -40,7 +40,7 @@ def check_outages(checker):
             context = f"epoch {epoch}, offline {offline}: {operator} revision {status['saved_revision']}"
             context += f" is {status['state']} by {status['waiting_for']}"
             checker.counts["blocked_changes"] += 1
-            if changes_pinned_link(checker, replacements[operator], epoch):
+            if changes_pinned_link(checker, replacements[operator], epoch, offline):
                 continue
             if not checker.solve_epoch(epoch, replacements, fixed=offline, has_pins=True):
                 checker.report("P8 change that fits is blocked", context)

@@ -127,6 +127,12 @@ def is_missed_in_upgrade(checker, operator, epochs):
     return checker.get_min_epoch(upgraded_s) < epochs[0] and epochs[-1] < next_epoch
 
 
+def precedes_answer(checker, operator, gap):
+    """Return whether no read got a result in `gap`. An agent gives one once its report is answered."""
+    reads = (each for each in checker.latest_reads if each["operator"] == operator)
+    return not any(gap[0] <= each["latest"] <= gap[-1] for each in reads)
+
+
 def check_gaps(checker):
     """Without a loss, only the epochs between two cold starts may be 404."""
     for operator, first in checker.first_epochs.items() if not checker.has_losses else ():
@@ -137,15 +143,20 @@ def check_gaps(checker):
             checker.counts["gaps"] += 1
             answer = checker.table[following[0]][operator] if following else {}
             starts = [each for each in checker.term_starts if gap[0] <= each <= (following or gap)[0]]
-            kinds = [checker.history["epochs"].get(str(each), {}).get("kind", "recovery") for each in starts]
+            is_cold = [checker.is_cold_start(each) for each in starts]
             is_whole_term = following and {gap[0], following[0]} <= set(starts)
-            may_be_cold = kinds[:1] == ["recovery"] and "recovery" in kinds[1:]
+            may_be_cold = is_cold[:1] == [True] and any(is_cold[1:])
             if operator in checker.revoked or (is_whole_term and may_be_cold):
                 continue
             message = f"{operator} epochs {gap[0]} to {gap[-1]}, then {answer}; terms: {checker.term_starts}"
             if is_missed_in_upgrade(checker, operator, gap):
                 checker.known_violations["P2 epoch that an outdated agent missed is 404"].append(message)
-            elif kinds[:1] == ["recovery"] and starts == gap[:1]:
+            elif (
+                following
+                and is_cold == [True]
+                and starts == gap[:1]
+                and precedes_answer(checker, operator, gap)
+            ):
                 checker.known_violations["P2 epochs after a cold start are 404"].append(message)
             else:
                 checker.report("A7 epoch is 404", message)

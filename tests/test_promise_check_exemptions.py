@@ -1,0 +1,134 @@
+"""Each exemption of scripts/promise_check excuses its own case, and reports the nearest violation."""
+
+from collections import defaultdict
+
+import pytest
+
+from scripts.promise_check.checks.air import check_starts
+from scripts.promise_check.checks.checker import HistoryChecker
+from scripts.promise_check.checks.checkpoints import check_outages
+from scripts.promise_check.checks.reads import check_gaps
+from scripts.promise_check.checks.watches import check_events
+from scripts.promise_check.model.documents import normalize_document
+
+CONSTRAINTS = {"k": {"type": "separation", "cells": ["x", "b/x"], "distance": 1}}
+COLD_START = 1000
+
+
+def create_write(operator, revision, channels, **sections):
+    """Revision N is saved at the time N. The cell of b is shared with a."""
+    cell = {"channels": channels, "current": channels[0], "shared_with": ["a"] * (operator == "b")}
+    return {
+        "operator": operator,
+        "status": 200,
+        "revision": revision,
+        "index": revision - 1,
+        "invoked_s": revision,
+        "completed_s": revision,
+        "document": normalize_document({"operator": operator, "cells": {"x": cell}, **sections}),
+    }
+
+
+def create_answer(channel, *unverified, revision=1):
+    answer = {"revision": revision, "status": "solved", "assignment": {"x": channel}}
+    return answer | {"status": "incomplete", "unverified": list(unverified)} if unverified else answer
+
+
+def create_read(operator, epoch, time_s):
+    fields = {"status": 200, "query": {}, "invoked_s": time_s, "completed_s": time_s}
+    return {"operator": operator, "answer": {"epoch": epoch}, **fields}
+
+
+def create_checker(answers, coordinator_count=1, **fields):
+    """`answers` maps each operator and epoch to an answer, or to None for 404."""
+    scans = {
+        operator: [{"time_s": 99, "segments": [[epoch, epoch, answer] for epoch, answer in row.items()]}]
+        for operator, row in answers.items()
+    }
+    history = {"scans": scans, "epochs": {}, "arguments": {"coordinators": coordinator_count}, **fields}
+    checker = HistoryChecker(defaultdict(list, history))
+    checker.build_table()
+    return checker
+
+
+@pytest.mark.parametrize("was_verified", [False, True])
+def test_saved_removal_excuses_a_start_only_on_a_link_that_never_bound(was_verified):
+    writes = [
+        create_write("a", 1, [1, 2], constraints=CONSTRAINTS),
+        create_write("a", 2, [1, 2]),
+        create_write("b", 1, [2, 3]),
+    ]
+    answers = {
+        "a": {1: create_answer(1) if was_verified else create_answer(1, "b"), 2: create_answer(2, "b")},
+        "b": {1: create_answer(2), 2: create_answer(3)},
+    }
+    use = {"cell": "x", "channel": 2, "is_first": False, "previous_channel": None}
+    uses = [
+        use | {"operator": "b", "source": "current", "epoch": 0, "told_s": 0},
+        use | {"operator": "a", "source": "api", "epoch": 2, "told_s": 5},
+    ]
+    check_starts(checker := create_checker(answers, writes=writes, uses=uses))
+    assert list(checker.violations) == ["P13 start into a conflict"] * was_verified
+
+
+@pytest.mark.parametrize(
+    ("offline", "is_deferred", "is_pinned"), [("b", False, True), ("c", False, False), ("b", True, False)]
+)
+def test_link_is_pinned_only_by_an_offline_neighbour_that_a_cold_start_left_unverified(
+    offline, is_deferred, is_pinned
+):
+    writes = [
+        create_write("a", 1, [1], constraints=CONSTRAINTS),
+        create_write("a", 2, [3], constraints=CONSTRAINTS),
+        create_write("b", 1, [2]),
+    ]
+    answers = {
+        "a": {1: create_answer(1, *"b" * is_deferred), COLD_START: create_answer(1, "b")},
+        "b": {1: create_answer(2), COLD_START: create_answer(2)},
+    }
+    status = {"saved_revision": 2, "state": "blocked", "waiting_for": [offline]}
+    outage = {"epoch": COLD_START, "time_s": 9, "offline": [offline], "statuses": {"a": status}}
+    reads = [create_read("b", COLD_START, 5)] * is_deferred
+    check_outages(checker := create_checker(answers, writes=writes, outages=[outage], reads=reads))
+    assert list(checker.violations) == ["P8 change that fits is blocked"] * (not is_pinned)
+
+
+@pytest.mark.parametrize(
+    ("last_answer", "read_epoch", "coordinator_count", "is_known"),
+    [
+        (create_answer(1), COLD_START + 2, 1, True),
+        (None, 1, 1, False),
+        (create_answer(1), COLD_START + 1, 1, False),
+        (create_answer(1), COLD_START + 2, 3, False),
+    ],
+)
+def test_epochs_after_a_cold_start_may_be_404_only_until_the_report_is_answered(
+    last_answer, read_epoch, coordinator_count, is_known
+):
+    row = {1: create_answer(1), COLD_START: None, COLD_START + 1: None, COLD_START + 2: last_answer}
+    answers = {"a": row, "b": dict.fromkeys(row, create_answer(2))}
+    check_gaps(checker := create_checker(answers, coordinator_count, reads=[create_read("a", read_epoch, 5)]))
+    assert bool(checker.known_violations) == is_known
+    assert list(checker.violations) == ["A7 epoch is 404"] * (not is_known)
+
+
+def create_event(epoch, changes, **fields):
+    status = {"status": "incomplete", "is_enforced": False, "unenforced": []}
+    return {"operator": "a", "epoch": epoch, "changes": changes, "radios": {}, "told_s": 5, **status} | fields
+
+
+@pytest.mark.parametrize("mode", [{}, {"assignment": {}}], ids=["per_cell", "whole"])
+@pytest.mark.parametrize("changes", [{}, {"x": [2, 1]}])
+def test_event_after_a_failure_keeps_an_earlier_epoch_only_if_it_starts_no_cell(mode, changes):
+    checker = create_checker({"a": {1: create_answer(1), 2: create_answer(2)}})
+    check_events(checker, "a", [create_event(2, {"x": [1, 2]}, **mode), create_event(1, changes, **mode)])
+    assert list(checker.violations) == ["C5 watch goes back"] * bool(changes)
+
+
+@pytest.mark.parametrize("status_epoch", [2, 3])
+def test_is_enforced_needs_a_decided_epoch(status_epoch):
+    answers = {"a": {1: create_answer(1, "b"), 2: create_answer(1)}}
+    checker = create_checker(answers, reads=[create_read("a", 2, 9)])
+    event = create_event(1, {}, status="solved", is_enforced=True, status_epoch=status_epoch)
+    check_events(checker, "a", [event])
+    assert list(checker.violations) == ["C6 is_enforced"] * (status_epoch == 3)
