@@ -24,6 +24,7 @@ from chanmesh.errors import (
     RevisionMismatchError,
     UndecidedError,
 )
+from chanmesh.model.availability import ChannelAvailability
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
@@ -294,6 +295,10 @@ class AgentClient:
     async def get_explanation(self) -> Explanation:
         """Raise `EpochUnavailableError` if this operator takes part in no refutation."""
         return (await self._send_request("GET", "explanation", Explanation))[0]
+
+    async def find_availability(self, cell: str) -> ChannelAvailability:
+        """Return what blocks each channel of `cell`, and the free channels. No neighbour is asked."""
+        return (await self._send_request("GET", "availability", ChannelAvailability, query={"cell": cell}))[0]
 
     async def get_band_plan(self) -> BandPlan | None:
         return (await self._send_request("GET", "band-plan", cast(type[BandPlan | None], BandPlan | None)))[0]

@@ -108,7 +108,7 @@ def test_every_operation_succeeds_with_the_token_only(url, backend, method, temp
         "mode": {"mode": "manual"},
         "release": {"watcher": "w"},
     }
-    path = template.format(operator="alder")
+    path = template.format(operator="alder").replace("/availability", "/availability?cell=north")
     body = None if method == "GET" else bodies.get(path.rpartition("/")[2], DOCUMENT)
     foreign_tokens = ["token-of-birch"] if "{operator}" in template else []
     for token in (None, "wrong", "token-of-alde", "t\xf6ken", *foreign_tokens):

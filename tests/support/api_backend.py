@@ -8,6 +8,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from chanmesh.agent.api import create_application
+from chanmesh.agent.availability import find_availability
 from chanmesh.agent.what_if import answer_locally
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.consent.grants import diff_indexes
@@ -94,6 +95,10 @@ class MemoryBackend:
         self.what_if_flags.append((is_local, is_disclosing))
         document = edit.build_document(self.document)
         return self.what_if or answer_locally(document, {}, self.results[-1].channels or {}, 1, self.revision)
+
+    async def find_availability(self, cell):
+        index, values = DeclarationIndex(self.document, b""), self.results[-1].channels or {}
+        return find_availability(cell, index, {}, values, self.get_band_plan(), self.results[-1].epoch)
 
     def get_band_plan(self):
         return self.status_fields.get("band_plan")

@@ -5,6 +5,7 @@ import contextlib
 from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import chain, islice
+from math import inf
 from pathlib import Path
 from typing import get_args
 
@@ -31,6 +32,7 @@ from chanmesh.core.agent.editing import Edit, Idempotency, create_replacement
 from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.consent.draft_document import build_draft_document
 from chanmesh.errors import ChanmeshError, ConflictError, UndecidedError
+from chanmesh.model.availability import ChannelAvailability
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.connectivity import UNKNOWN_NAME_REASON, Connectivity, RefusalKind
 from chanmesh.model.consent import CellDisclosure, IncomingConstraint
@@ -257,6 +259,20 @@ class AgentService:
     async def get_explanation(self) -> Explanation:
         with self._explain_refusal():
             return (await establish_read(self._runner)).get_explanation()
+
+    async def find_availability(self, cell: str) -> ChannelAvailability:
+        from chanmesh.agent.availability import find_availability  # On demand, to save memory.
+
+        is_refreshed, warning = await refresh_links(self._runner), ""
+        core = self._runner.get_core()
+        if core.needs_replacement:
+            raise FrozenError(FROZEN_REASON)
+        if is_refreshed and core.in_force is not None:
+            peers = set(core.declarations.peers_by_cell.get(cell, ()))
+            warning = await self._wait_for_links(core, peers, inf)
+        state = dict(core.links), get_committed_values(core), self.get_band_plan(), core.applied_epoch
+        warning = _describe_stale_links(core, is_refreshed) or warning
+        return await asyncio.to_thread(find_availability, cell, core.declarations, *state, warning)
 
     @contextlib.contextmanager
     def _explain_refusal(self) -> Iterator[None]:

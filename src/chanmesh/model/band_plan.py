@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from chanmesh import limits
 from chanmesh.errors import InputError
+from chanmesh.model.channel_sets import ChannelSet, list_intervals
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Cell, Document
@@ -43,6 +44,11 @@ class Band(Struct, frozen=True):
     last: int
     step: int = 1
 
+    def select_channels(self, first: int, last: int) -> range:
+        """Return this band's channels from `first` to `last`."""
+        start = max(self.first, first + (self.first - first) % self.step)
+        return range(start, min(self.last, last) + 1, self.step)
+
 
 class BandPlan(Struct, frozen=True):
     """Channel n is the frequency `origin_hz + n * unit_hz`, and a distance d is `d * unit_hz`."""
@@ -68,8 +74,18 @@ class BandPlan(Struct, frozen=True):
     def list_channels(self, first: int, last: int) -> Iterator[int]:
         """Yield the valid channels from `first` to `last`."""
         for band in self.bands:
-            start = max(band.first, first + (band.first - first) % band.step)
-            yield from range(start, min(band.last, last) + 1, band.step)
+            yield from band.select_channels(first, last)
+
+    def select_bands(self, channels: ChannelSet) -> tuple[Band, ...]:
+        """Return the valid channels that are in `channels`, by their first channel."""
+        bands = []
+        for band in self.bands:
+            start = bisect_right(channels, band.first) // 2 * 2
+            stop = (bisect_right(channels, band.last) + 1) // 2 * 2
+            for low, high in list_intervals(channels[start:stop]):
+                if selected := band.select_channels(low, high - 1):
+                    bands.append(Band(selected[0], selected[-1], band.step))
+        return tuple(sorted(bands, key=attrgetter("first")))
 
     def get_frequency(self, channel: int) -> int:
         """Return the frequency of `channel` in hertz."""

@@ -10,7 +10,7 @@ from chanmesh.agent.api import documents, radios
 from chanmesh.agent.api.admission import Admission
 from chanmesh.agent.api.backend import Backend
 from chanmesh.agent.api.requests import check_query, parse_assignment_query
-from chanmesh.errors import UndecidedError
+from chanmesh.errors import InputError, UndecidedError
 from chanmesh.net.http_tokens import enable_signed_requests
 from chanmesh.net.responses import create_json_response, translate_errors
 from chanmesh.net.static_files import add_page_routes
@@ -40,6 +40,13 @@ async def get_assignment(request: web.Request, operator: str, service: Backend) 
 async def get_explanation(request: web.Request, operator: str, service: Backend) -> web.Response:
     check_query(request)
     return create_json_response(await service.get_explanation())
+
+
+async def get_availability(request: web.Request, operator: str, service: Backend) -> web.Response:
+    check_query(request, ("cell",))
+    if "cell" not in request.query:
+        raise InputError("missing query parameter 'cell'")
+    return create_json_response(await service.find_availability(request.query["cell"]))
 
 
 async def get_local_state(
@@ -101,6 +108,7 @@ def create_application(
             web.post(f"{OPERATOR_PATH}/what-if", protect(documents.run_what_if)),
             web.post(f"{OPERATOR_PATH}/channels", protect(documents.convert_channels)),
             web.get(f"{OPERATOR_PATH}/explanation", protect(get_explanation)),
+            web.get(f"{OPERATOR_PATH}/availability", protect(get_availability)),
             *(
                 web.get(f"{OPERATOR_PATH}/{name}", protect(partial(get_local_state, read)))
                 for name, read in LOCAL_READS.items()

@@ -5,6 +5,7 @@ from typing import Protocol
 from chanmesh.agent.api.radio_backend import RadioBackend
 from chanmesh.core.agent.editing import Edit, Idempotency
 from chanmesh.errors import UndecidedError
+from chanmesh.model.availability import ChannelAvailability
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, IncomingConstraint
 from chanmesh.model.document import Document
@@ -49,6 +50,8 @@ class Backend(Protocol):
         """A long poll that times out returns the current result."""
 
     async def get_explanation(self) -> Explanation: ...
+
+    async def find_availability(self, cell: str) -> ChannelAvailability: ...
 
     def get_status(self) -> AgentStatus: ...
 

@@ -7,6 +7,7 @@ import msgspec
 
 from chanmesh import limits
 from chanmesh.agent.api import radios_openapi
+from chanmesh.model.availability import ChannelAvailability
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, ConsentDecision, IncomingConstraint
 from chanmesh.model.document import Document
@@ -206,7 +207,12 @@ def _describe_paths() -> Mapping[str, Json]:
     status = _describe_response("The agent's local state.", _refer_to(AgentStatus))
     metrics = _describe_response("Prometheus text format.", {"type": "string"}, "text/plain")
     health = _describe_response("Connected to a coordinator.", {"type": "object"})
+    availability = _describe_response("What blocks the cell's channels.", _refer_to(ChannelAvailability))
+    cell = {**_describe_parameter("query", "cell", {"type": "string"}, "An own cell."), "required": True}
     reads = {
+        "availability": _describe_operation(
+            "getAvailability", "Find the free channels of a cell", availability, (400,), parameters=[cell]
+        ),
         "assignment": _describe_operation(
             "getAssignment", "Read an epoch", result, (400, 404), parameters=query
         ),
@@ -250,6 +256,7 @@ def build_description() -> Json:
         ErrorReply,
         BandPlan,
         CellDisclosure,
+        ChannelAvailability,
         ConsentDecision,
         IncomingConstraint,
         Retuning,

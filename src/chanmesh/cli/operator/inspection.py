@@ -5,18 +5,19 @@ import html
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from urllib.parse import urlencode
 
 import click
 
 from chanmesh.cli.operator import output, radio_output
+from chanmesh.cli.operator.availability import print_availability
 from chanmesh.cli.operator.connection import Endpoint, pass_client, pass_endpoint
 from chanmesh.cli.operator.verdicts import print_involved_entries
 from chanmesh.cli.parameters import add_json_option
 from chanmesh.client import AgentClient
-from chanmesh.errors import EpochUnavailableError, ExitCode, UndecidedError
+from chanmesh.errors import EpochUnavailableError, ExitCode, InputError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.glossary import AGENT_STATES, FROZEN_REMEDY, OTHER_KEY_ADVICE
@@ -151,13 +152,47 @@ def _print_explanation(explanation: Explanation, plan: BandPlan | None) -> None:
     if (hidden_count := len(parts) - MAX_SHOWN_CONTRADICTION_COUNT) > 0:
         others = output.format_count(hidden_count, "more contradiction")
         click.echo(f"\nYour entries take part in {others}. `chanmesh explain --json` has each.")
+    if explanation.cells and explanation.neighbours:
+        click.echo("`chanmesh explain --channels` shows what blocks each channel, and which are free.")
+
+
+async def _list_refuted_cells(client: AgentClient) -> list[str]:
+    """Return the saved cells that take part in a contradiction."""
+    with contextlib.suppress(EpochUnavailableError):
+        explanation, (_, document) = await client.get_explanation(), await client.get_document()
+        if cells := [name for name in explanation.cells if name in document.cells]:
+            return cells
+    raise InputError("none of your cells is known to take part in a contradiction; name the cell to check")
+
+
+async def _explain_channels(client: AgentClient, cells: Sequence[str], is_json: bool) -> None:
+    answers = [await client.find_availability(cell) for cell in cells or await _list_refuted_cells(client)]
+    if is_json:
+        output.print_json(answers)
+        return
+    plan = await client.get_band_plan()
+    for index, answer in enumerate(answers):
+        click.echo("\n" * bool(index), nl=False)
+        print_availability(answer, plan)
 
 
 @click.command("explain")
+@click.argument("cells", metavar="[CELL]...", nargs=-1)
+@click.option(
+    "--channels",
+    "lists_channels",
+    is_flag=True,
+    help="List what blocks each channel of the CELLs, by default the refuted ones, and the free channels.",
+)
 @add_json_option
 @pass_client
-async def explain_command(client: AgentClient, is_json: bool) -> ExitCode:
+async def explain_command(
+    client: AgentClient, cells: tuple[str, ...], lists_channels: bool, is_json: bool
+) -> ExitCode:
     """Show your part in an unsatisfiable change, and the neighbours to call."""
+    if lists_channels or cells:
+        await _explain_channels(client, cells, is_json)
+        return ExitCode.DONE
     explanation = await client.get_explanation()
     if is_json:
         output.print_json(explanation)

@@ -1,6 +1,7 @@
 // This operator's part in a contradiction: a table with full names and, if it is small, a graph.
 
-import { createNote, createText, renderSection } from "./common/dom.js";
+import { findAvailableChannels } from "./availability.js";
+import { createButton, createElement, createNote, createText, renderSection } from "./common/dom.js";
 import { compareNames } from "./common/format.js";
 import { createTable } from "./common/table.js";
 import { describeCell, describeRelation, listConstraints } from "./entries.js";
@@ -45,7 +46,7 @@ export function createExplanation(explanation, plan) {
   ];
 }
 
-export function renderExplanation({ result, explanation, plan }) {
+export function renderExplanation({ result, explanation, plan }, session) {
   const isOwner = result?.status === "unsatisfiable";
   const isInvolved =
     result && explanation && listRows(explanation, plan).length + explanation.neighbours.length > 0;
@@ -55,5 +56,15 @@ export function renderExplanation({ result, explanation, plan }) {
   const parts = (explanation?.contradictions ?? []).filter((part) => part.is_own === explanation.is_own);
   const shown = parts.length > 0 && parts.length <= MAX_SEPARATE_COUNT ? parts : [explanation];
   const isShown = Boolean(isOwner || isInvolved);
-  renderSection("explanation", title, isShown && shown.flatMap((part) => createExplanation(part, plan)));
+  const buttons = Object.keys(explanation?.cells ?? {})
+    .slice(0, MAX_SEPARATE_COUNT)
+    .map((cell) => createButton(`Find a channel for ${cell}`, () => findAvailableChannels(session, cell)));
+  renderSection(
+    "explanation",
+    title,
+    isShown && [
+      ...shown.flatMap((part) => createExplanation(part, plan)),
+      createElement("div", "buttons long-labels", ...buttons),
+    ],
+  );
 }

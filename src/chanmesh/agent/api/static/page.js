@@ -1,5 +1,6 @@
 // The operator's page.
 
+import { renderAvailability } from "./availability.js";
 import { renderCells, renderRetunings } from "./cells.js";
 import { ApiClient } from "./common/api.js";
 import { renderContent } from "./common/dom.js";
@@ -17,6 +18,7 @@ const RENDERERS = [
   renderRadios,
   renderCells,
   renderExplanation,
+  renderAvailability,
   renderRequests,
   renderUnbound,
   renderWhatIf,
