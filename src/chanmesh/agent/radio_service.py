@@ -37,7 +37,7 @@ def _compute_version(status: ClearanceStatus, plan: BandPlan | None, result: Res
         (name, cell.state, cell.target, cell.on_air, cell.claims, cell.may_transmit, cell.must_stop)
         for name, cell in sorted(status.cells.items())
     ]
-    encoded = msgspec.json.encode((status.sequence, cells, plan, has_channels))
+    encoded = msgspec.json.encode((status.sequence, cells, plan, status.withdrawals, has_channels))
     return hashlib.blake2b(encoded, digest_size=12).hexdigest()
 
 
@@ -124,7 +124,16 @@ class RadioService:
             if plan is not None and cell.target is not None and not plan.has_channel(cell.target)
         }
         cells, zone = status.cells | withdrawn, describe_local_zone()
-        return RadioStatus(status.mode, status.epoch, status.sequence, cells, zone, watcher, tuple(withdrawn))
+        return RadioStatus(
+            status.mode,
+            status.epoch,
+            status.sequence,
+            cells,
+            zone,
+            watcher,
+            tuple(withdrawn),
+            status.withdrawals,
+        )
 
     def _find_refusal(self) -> str | None:
         """Return why the store's channels may not be in force, or None."""

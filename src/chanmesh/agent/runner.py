@@ -226,7 +226,9 @@ class AgentRunner:
     def set_band_plan(self, published: VersionedBandPlan) -> None:
         if published.version > self.band_plan.version:
             self.band_plan = published
-            self._notify_core(lambda core: core.set_band_plan(published.plan, published.version))
+            self._notify_core(
+                lambda core: core.set_band_plan(published.plan, published.version, published.schedule)
+            )
 
     def change_follower_count(self, change: int) -> None:
         """While a long poll follows the epochs, the leader pushes each one to this agent."""
@@ -597,7 +599,7 @@ class AgentRunner:
         engine_limit = EngineLimit(lambda: (self.get_core().document, self.get_core().document_in_force))
         self.core.load.get_max_engine_count = engine_limit.get_max_count
         self.core.load.can_add_engine = engine_limit.can_add_engine
-        self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
+        self.core.set_band_plan(self.band_plan.plan, self.band_plan.version, self.band_plan.schedule)
         self._record_durable_state(self.core)
         if self._follower_count:
             self.core.session.set_following(True)

@@ -11,6 +11,7 @@ from chanmesh.clearance.groups import Groups, list_couplings
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.rows import Stage
 from chanmesh.clearance.saved_entries import SavedEntries
+from chanmesh.clearance.withdrawals import WithdrawalTracker
 from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.model.clearance import Blocker, CellState, CellStatus
 from chanmesh.model.window import Window, parse_window
@@ -29,11 +30,17 @@ def get_window(view: CommittedView, cells: OwnCells, cell: str) -> Window | None
 
 class Gate:
     def __init__(
-        self, view: CommittedView, cells: OwnCells, blockers: BlockerTable, wall_clock: Callable[[], float]
+        self,
+        view: CommittedView,
+        cells: OwnCells,
+        blockers: BlockerTable,
+        withdrawals: WithdrawalTracker,
+        wall_clock: Callable[[], float],
     ) -> None:
         self._view = view
         self._cells = cells
         self._blockers = blockers
+        self._withdrawals = withdrawals
         self._saved_entries = SavedEntries()
         self._wall_clock = wall_clock
         self._change_count = -1
@@ -69,14 +76,17 @@ class Gate:
         return min((boundary, *self._openings.values()))
 
     def _is_occupied(self, cell: str) -> bool:
-        """Return whether `cell` cannot be instructed now, whatever the neighbours do."""
+        """Return whether `cell` cannot take its target now, whatever the neighbours do."""
         row = self._cells.rows[cell]
-        return row.is_unknown or row.stage is Stage.RUNNING or cell in self._openings
+        is_delayed = cell in self._openings or cell in self._withdrawals.stops
+        return row.is_unknown or row.stage is Stage.RUNNING or is_delayed
 
     def _has_withdrawn_target(self, cell: str) -> bool:
         """A cell keeps such a target while its move is refuted or blocked."""
         target = self._cells.get_target(cell)
-        return target is not None and self._view.is_outside_band_plan(target)
+        return target is not None and (
+            self._view.is_outside_band_plan(target) or self._withdrawals.is_expired(target)
+        )
 
     def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:
         if self._has_withdrawn_target(cell):
@@ -148,9 +158,12 @@ class Gate:
         """With `has_stop`, `cell` must go off although it has a target."""
         row, target = self._cells.rows.get(cell), self._cells.get_target(cell)
         if row is None:
-            return CellStatus("on_air", target, target, True, claims=(self._cells.state.targets[cell],))
+            state: CellState = "retune_due" if has_stop else "on_air"
+            return CellStatus(
+                state, target, target, not has_stop, has_stop, claims=(self._cells.state.targets[cell],)
+            )
         if row.is_unknown:
-            return CellStatus("unknown", target, None, may_transmit=False, since=row.since)
+            return CellStatus("unknown", target, None, False, has_stop, since=row.since)
         claims = tuple(sorted(row.collect_claims()))
         is_told = row.stage in (Stage.RUNNING, Stage.DELIVERED)
         must_stop = target is None or has_stop or (is_told and row.last_channel is None)
@@ -162,7 +175,7 @@ class Gate:
         own = (Blocker(self._view.operator, each, "", "own_cell") for each in group & self._unready - {cell})
         blockers = tuple(sorted(chain(self._explain_blockers(cell), own)))
         opens_at = max((self._openings[each] for each in self._openings.keys() & group), default=None)
-        state: CellState = "waiting"
+        state = "waiting"
         if row.stage is Stage.FAILED:
             state = "failed"
         elif any(each.cause in ("consent", "no_room") for each in blockers):

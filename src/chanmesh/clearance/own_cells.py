@@ -69,6 +69,10 @@ class OwnCells:
     def get_target(self, cell: str) -> int | None:
         return self.state.targets.get(cell)
 
+    def get_row(self, cell: str) -> CellRow:
+        """Return the stored row of `cell`, or that of a cell which is on its target."""
+        return self.rows.get(cell) or CellRow(self.get_target(cell), self._wall_clock())
+
     def get_reported_channels(self, cell: str) -> set[int] | None:
         """Return the claims and the target of `cell`, or None if its channel is unknown."""
         row, target = self.rows.get(cell), self.get_target(cell)
@@ -242,7 +246,7 @@ class OwnCells:
         """Claim `channels` for a new run, and return its sequence."""
         sequence = self.header.sequence = self.header.sequence + 1
         for cell, channel in channels.items():
-            row, first_sequence = self.rows[cell], sequence
+            row, first_sequence = self.get_row(cell), sequence
             earlier = row.instructions
             if earlier and earlier[-1].channel == channel:
                 first_sequence, earlier = earlier[-1].first_sequence, earlier[:-1]
@@ -266,7 +270,7 @@ class OwnCells:
 
     def confirm_channel(self, cell: str, channel: int | None) -> None:
         """The radio is on `channel`. A run in progress can still move it."""
-        row = self.rows.get(cell) or CellRow(self.get_target(cell), self._wall_clock())
+        row = self.get_row(cell)
         is_pending = row.stage is Stage.RUNNING and row.last_channel != channel
         self._confirm_channel(cell, row, channel, row.instructions[-1:] if is_pending else ())
 

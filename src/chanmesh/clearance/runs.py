@@ -43,8 +43,8 @@ class RunScheduler:
 
     def _is_due(self, cell: str, channel: int | None, now: float) -> bool:
         """Return whether `cell` needs to be told `channel`, even if no other cell needs it to move."""
-        row = self._cells.rows[cell]
-        if row.last_channel != channel:
+        row = self._cells.get_row(cell)
+        if row.last_channel != channel or (row.is_unknown and row.stage is None):
             return row.stage is not Stage.RUNNING
         if row.stage is Stage.FAILED:
             return now >= self._failures.get(cell, (0, now))[1]
@@ -65,6 +65,6 @@ class RunScheduler:
         channels |= {cell: None for cell in stops if self._is_due(cell, None, now)}
         if not channels:
             return None
-        changes = {cell: (cells.rows[cell].confirmed, channel) for cell, channel in channels.items()}
+        changes = {cell: (cells.get_row(cell).confirmed, channel) for cell, channel in channels.items()}
         groups, sequence = gate.groups.split_run(channels), cells.issue_instructions(channels)
         return Run(sequence, changes, groups, epoch)

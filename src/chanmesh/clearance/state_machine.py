@@ -22,6 +22,7 @@ from chanmesh.clearance.overdue import Overdue, find_overdue
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.rows import PREFIX, Stage
 from chanmesh.clearance.runs import RunScheduler
+from chanmesh.clearance.withdrawals import WithdrawalTracker
 from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.transaction import MemoryRows, Transaction
@@ -45,7 +46,7 @@ from chanmesh.wire.clearance import (
 CLIENT_TIMEOUT_S = 60.0
 """For this long after a client has asked for a run, the cells count as ready to follow an instruction."""
 MAX_WINDOW_SLEEP_S = 60.0
-"""The wall clock can jump, so a window is checked at least this often."""
+"""The wall clock can jump, so a window or a deadline is checked at least this often."""
 MAX_WAITING_MESSAGE_COUNT = 50_000
 MAX_UPGRADE_LAG_S = 86_400.0
 """In a store without rows of clearance, the radios count as having followed the retunings older than this."""
@@ -72,7 +73,8 @@ class Clearance:
         self._cells = cells = OwnCells(transaction, view.get_state(), view.applied_epoch, wall_clock)
         self._neighbours = neighbours = NeighbourClaims(transaction, view)
         self._blockers = BlockerTable(view, cells, neighbours)
-        self._gate = Gate(view, cells, self._blockers, wall_clock)
+        self._withdrawals = WithdrawalTracker(view, cells, wall_clock)
+        self._gate = Gate(view, cells, self._blockers, self._withdrawals, wall_clock)
         self._runs = RunScheduler(cells, self._gate)
         self._exchange = ClaimExchange(transaction, view, cells, neighbours, self._queue_message)
         self._cycles = CycleBreaker(view, cells, neighbours, self._gate, random_bytes, self._queue_message)
@@ -127,13 +129,15 @@ class Clearance:
         self._evaluate_for_client()
         cells, header, stops = self._cells, self._cells.header, self._list_stops()
         if header.is_lost:
-            statuses = dict.fromkeys(
-                self._view.saved_document.cells, CellStatus("unknown", None, None, False)
-            )
+            names = {**self._view.saved_document.cells, **self._withdrawals.stops}
+            statuses = {name: CellStatus("unknown", None, None, False, name in stops) for name in names}
         else:
-            names = {**cells.state.targets, **cells.rows}
-            statuses = {name: self._gate.describe_cell(name, name in stops) for name in names}
-        return ClearanceStatus(header.mode, self._view.applied_epoch, header.sequence, statuses)
+            statuses = {
+                name: self._gate.describe_cell(name, name in stops)
+                for name in {**cells.state.targets, **cells.rows}
+            }
+        withdrawals = self._withdrawals.list_withdrawals()
+        return ClearanceStatus(header.mode, self._view.applied_epoch, header.sequence, statuses, withdrawals)
 
     def issue_run(
         self,
@@ -149,12 +153,13 @@ class Clearance:
         now, cells = self._clock(), self._cells
         self._client_deadline = now + CLIENT_TIMEOUT_S
         cells.set_mode("per_cell")
-        if self._is_current:
+        # A deadline needs no leader. Until one has answered, the gate clears no cell.
+        if may_instruct := self._is_current or (bool(self._withdrawals.stops) and not cells.header.is_lost):
             cells.witness_sequence(last_sequence)
             self._runs.abandon_runs(running, is_confirming)
         self._evaluate_for_client()
         epoch = self._view.applied_epoch
-        run = self._runs.issue_run(self._list_stops(), epoch, now) if self._is_current else None
+        run = self._runs.issue_run(self._list_stops(), epoch, now) if may_instruct else None
         if self._transaction.needs_sync:
             self._schedule_step()
         return run
@@ -209,7 +214,8 @@ class Clearance:
 
     def _list_stops(self) -> list[str]:
         """Return the cells that must go off although they have a target."""
-        return [*self._cycles.stops, *self._gate.list_held_cells()] if self._is_current else []
+        stops = [*self._cycles.stops, *self._gate.list_held_cells()] if self._is_current else []
+        return [*stops, *self._withdrawals.stops]
 
     def _check_state(self) -> None:
         if self._cells.header.is_lost:
@@ -244,7 +250,13 @@ class Clearance:
         """Add to the `output` of the agent's step, and return the messages that may be sent at once."""
         view, messages = self._view, self._synced_outbox
         self._apply_commits()
-        seen = (view.applied_epoch, view.is_current, view.settings_version, view.certainty_epoch)
+        seen = (
+            view.applied_epoch,
+            view.is_current,
+            view.settings_version,
+            view.certainty_epoch,
+            view.has_leader,
+        )
         if self._has_event or now >= self._wake_at or seen != self._seen:
             self._seen, self._synced_outbox = seen, []
             self._handle_events(now)
@@ -352,6 +364,7 @@ class Clearance:
         """Bring the blockers, the gate and the cycles up to date. Without a client, nothing reads them."""
         view, cells = self._view, self._cells
         retargeted, cells.retargeted_cells = cells.retargeted_cells, {}
+        is_changed = self._withdrawals.follow_session(now) or now >= self._evaluate_at
         if not cells.header.has_client:
             self._evaluate_at = inf
             return
@@ -363,7 +376,6 @@ class Clearance:
         for cell in retargeted:
             named = view.list_declared_peers(cell) if cell in cells.rows else ()
             peers |= dict.fromkeys((*named, *self._blockers.by_cell.get(cell, ())), True)
-        is_changed = now >= self._evaluate_at
         for peer, is_new_need in peers.items():
             link = view.get_link(peer)
             is_changed |= self._blockers.update_peer(peer, link) or is_new_need
@@ -377,11 +389,12 @@ class Clearance:
         inputs = (cells.change_count, view.settings_version, self._is_current, is_ready)
         if not is_changed and (inputs, len(self._cycles.stops), self._has_open_query) == self._evaluated:
             return
-        window_delay_s = self._gate.update_cells() - self._wall_clock()
+        delay_s = self._withdrawals.update_stops(now)
+        delay_s = min(delay_s, self._gate.update_cells() - self._wall_clock())
         self._cycles.update_cells(is_ready, now)
         self._evaluated = (inputs, len(self._cycles.stops), self._has_open_query)
         self._evaluate_at = min(
-            now + min(max(window_delay_s, 0.001), MAX_WINDOW_SLEEP_S) if window_delay_s < inf else inf,
+            now + min(max(delay_s, 0.001), MAX_WINDOW_SLEEP_S) if delay_s < inf else inf,
             self._runs.get_retry_time(now),
             self._client_deadline if cells.rows and now < self._client_deadline else inf,
         )

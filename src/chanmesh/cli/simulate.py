@@ -27,7 +27,7 @@ _OUTPUT_FILE = click.Path(dir_okay=False, writable=True, path_type=Path)
 _POSITIVE = NumberRange(0, 1e9, min_open=True)
 
 _FAULT_MODES = ("faults", "losses", "held", "liveness")
-_SEED_MODES = (*_FAULT_MODES, "radios")
+_SEED_MODES = (*_FAULT_MODES, "radios", "withdrawals")
 
 
 @click.command(context_settings={"show_default": True})
@@ -64,6 +64,7 @@ _SEED_MODES = (*_FAULT_MODES, "radios")
 @click.option("--held", is_flag=True, help="With --seeds: go on editing the documents that are refuted.")
 @click.option("--liveness", is_flag=True, help="With --seeds: keep faults, and time unrelated changes.")
 @click.option("--radios", is_flag=True, help="With --seeds: retune radios, and check what is on the air.")
+@click.option("--withdrawals", is_flag=True, help="With --seeds: announce band plans, with deadlines.")
 @click.option(
     "--sweep", is_flag=True, help="With --seeds: run every sequence of up to three losses for each."
 )
@@ -99,7 +100,7 @@ def simulate_command(
     elif seeds is not None:
         _reject_flags(flags.keys() - {*_SEED_MODES, "processes", "trace", "report"}, "--seeds")
         if flags["liveness"]:
-            _reject_flags({"faults", "losses", "held", "radios"}, "--liveness")
+            _reject_flags(set(_SEED_MODES) - {"liveness"}, "--liveness")
         _run_seeds(parse_seed_range(seeds), options, flags)
 
 
@@ -192,6 +193,7 @@ def _run_seeds(seeds: range, agent_options: AgentOptions, flags: dict[str, Any])
             flags["losses"],
             flags["radios"],
             flags["held"],
+            flags["withdrawals"],
         )
     _print_report(summary.build_report(), flags["report"])
     if summary.failures:

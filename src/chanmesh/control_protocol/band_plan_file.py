@@ -8,6 +8,7 @@ import msgspec
 from chanmesh.errors import ChanmeshError
 from chanmesh.files import write_private_file
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.plan_schedule import NO_SCHEDULE, PlanSchedule
 
 BAND_PLAN_FILE = "band-plan.json"
 
@@ -19,6 +20,7 @@ class VersionedBandPlan(msgspec.Struct, frozen=True):
     """None if the cooperative has published no plan, or has removed it."""
     removed_plan: BandPlan | None = None
     """After a removal: the last plan, whose unit and origin the saved channels still have."""
+    schedule: PlanSchedule = NO_SCHEDULE
 
 
 @functools.lru_cache(maxsize=2)

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from chanmesh.coordinator.leadership.rotation import Phase
 from chanmesh.core.leader.status import ChangeStatus, EpochSummary, LeaderStatus
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.plan_schedule import NO_SCHEDULE, PlanSchedule
 
 BACKUP_TIMEOUT_S = 600.0
 """For the rows to reach a following replica. The members' logs alone can hold 256 MiB."""
@@ -81,6 +82,14 @@ class PublishBandPlan(Request, frozen=True):
     """Allow a plan in which channel numbers mean other frequencies."""
     is_confirmed: bool = False
     """Allow a plan that withdraws channels. `is_forced` does too."""
+    start_at: float | None = None
+    """Until this time the plan is only announced."""
+    deadline_at: float | None = None
+    """The cells that are still outside the plan then are told to go off."""
+
+
+class CancelWithdrawal(Request, frozen=True):
+    pass
 
 
 class ConfirmRegistry(Request, frozen=True):
@@ -117,6 +126,7 @@ AnyRequest = (
     | Audit
     | ChangeSettings
     | PublishBandPlan
+    | CancelWithdrawal
     | ConfirmRegistry
     | RotateAuthority
     | ReadRows
@@ -181,6 +191,7 @@ class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     """How many members last connected with each release."""
     authority: AuthorityStatus
     band_plan: BandPlan | None
+    band_plan_schedule: PlanSchedule = NO_SCHEDULE
 
     def find_last_run(self) -> EpochSummary | None:
         return next((item for item in reversed(self.history) if item.kind in ("nightly", "cold")), None)

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from chanmesh.model.plan_schedule import Withdrawal
+
 ClearanceMode = Literal["manual", "per_cell"]
 """How the radios learn their channels.
 
@@ -50,7 +52,8 @@ class CellStatus(Struct, frozen=True):
     may_transmit: bool
     """Whether the cell may use `target` now. Outside the mode `manual`, a run must have said so."""
     must_stop: bool = False
-    """The cell must go off now: it is removed, breaks a cycle, or lacks consent and claims an old channel."""
+    """The cell must go off now: it is removed, breaks a cycle, has missed the deadline of a withdrawal, or
+    lacks consent and claims an old channel."""
     waiting_for: tuple[Blocker, ...] = ()
     since: float | None = None
     """When the cell stopped being on its target, in seconds since 1970."""
@@ -76,6 +79,7 @@ class ClearanceStatus(Struct, frozen=True):
     sequence: int
     """The number of the last run."""
     cells: dict[str, CellStatus]
+    withdrawals: tuple[Withdrawal, ...] = ()
 
 
 class Run(Struct, frozen=True):

@@ -77,6 +77,12 @@ CLEARANCE_MODES = {
     "per_cell": "each cell is cleared by itself",
 }
 
+WITHDRAWAL_OBSTACLES = {
+    "locked": "it is locked, so it does not move",
+    "no_channel": "its list has no channel that remains",
+    "window": "its window does not open before the deadline",
+}
+
 MEMBER_CONDITIONS = {
     "unavailable": "cannot write to its disk, or has lost its data",
     "outside_band_plan": "transmits on a channel outside the band plan",
@@ -99,6 +105,7 @@ GLOSSARY = {
     "RETUNING_CAUSES": RETUNING_CAUSES,
     "CELL_STATES": CELL_STATES,
     "CLEARANCE_MODES": CLEARANCE_MODES,
+    "WITHDRAWAL_OBSTACLES": WITHDRAWAL_OBSTACLES,
     "MEMBER_CONDITIONS": MEMBER_CONDITIONS,
 }
 """The exports of the pages' module /common/glossary.js."""

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from chanmesh import limits
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.clearance import CellStatus, ClearanceMode, Run, RunOutcome
+from chanmesh.model.plan_schedule import Withdrawal
 from chanmesh.model.result import Result
 
 LEASE_TIMEOUT_S = 5.0
@@ -33,6 +34,8 @@ class RadioStatus(Struct, frozen=True):
     """The kind of the watcher that gets the runs, if one is connected."""
     outside_band_plan: tuple[str, ...] = ()
     """The cells whose targets the band plan has withdrawn. None of them may transmit."""
+    withdrawals: tuple[Withdrawal, ...] = ()
+    """The withdrawals of channels that are announced, have a pending deadline, or have left cells behind."""
 
 
 class InstructionRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -6,6 +6,9 @@ only locks on channels in force. The saved document never changes, so a later pl
 
 Every revision keeps the withdrawn channel of an *immovable* cell: a private cell in force that the revision's
 own lists and rules leave no channel of the plan. A refutation would report that channel to the coordinator.
+
+An announced plan restricts a revision first, and lets each cell keep the channel that it is on. So every
+state in force stays a solution, and the announcement starts no move.
 """
 
 from collections.abc import Callable, Collection, Container, Hashable, Mapping, Sequence
@@ -16,10 +19,12 @@ from chanmesh.errors import ChanmeshError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
-from chanmesh.model.feasibility import Contradiction, solve_document
+from chanmesh.model.feasibility import Contradiction, find_start_values, solve_document
+from chanmesh.model.plan_schedule import NO_SCHEDULE
 from chanmesh.model.rules import Forbidden, Rule
 
 BAND_PLAN_RULE_PREFIX = "band plan for "
+ANNOUNCEMENT_RULE_PREFIX = "announced band plan for "
 MAX_CACHED_DOCUMENT_COUNT = 8
 """More than the revisions that an agent uses at one time."""
 _NO_VALUES: Mapping[str, int] = {}
@@ -49,14 +54,22 @@ def apply_band_plan(
 
     An explanation names the rule, and a cell with no channel left is refuted like any other.
     """
-    if plan is None:
-        return document
+    return (
+        document
+        if plan is None
+        else _forbid_channels(document, plan.has_channel, held, BAND_PLAN_RULE_PREFIX)
+    )
+
+
+def _forbid_channels(
+    document: Document, is_allowed: Callable[[int], bool], held: Mapping[str, int], prefix: str
+) -> Document:
     listed = set().union(*(cell.channels for cell in document.cells.values()))
-    withdrawn = {channel for channel in listed if not plan.has_channel(channel)}
+    withdrawn = {channel for channel in listed if not is_allowed(channel)}
     rules: dict[str, Rule] = {}
     for name, cell in document.cells.items() if withdrawn else ():
         if channels := withdrawn.intersection(cell.channels) - {held.get(name)}:
-            rule_name = BAND_PLAN_RULE_PREFIX + name
+            rule_name = prefix + name
             while rule_name in document.rules or rule_name in rules:
                 rule_name += "'"
             rules[rule_name] = Forbidden((name,), tuple((channel,) for channel in sorted(channels)))
@@ -140,11 +153,14 @@ def move_private_cells(document: Document, plan: BandPlan, values: Mapping[str, 
 class Restrictions:
     """Restricts an operator's revisions. A result is the same object for as long as it stays equal."""
 
-    __slots__ = ("_immovable", "_results", "plan", "plan_version")
+    __slots__ = ("_announced", "_immovable", "_results", "plan", "plan_version", "schedule")
 
     def __init__(self) -> None:
         self.plan: BandPlan | None = None
         self.plan_version = 0
+        self.schedule = NO_SCHEDULE
+        self._announced: dict[Hashable, tuple[Document, object, Document]] = {}
+        """Like `_results`, for `apply_announcement`."""
         self._results: dict[Hashable, tuple[Document, object, Document]] = {}
         """By revision: the document, what restricts it, and the result."""
         self._immovable: list[tuple[Document, object, dict[str, int]]] = []
@@ -158,6 +174,43 @@ class Restrictions:
             if plan is None
             else {name: each for name, each in values.items() if not plan.has_channel(each)}
         )
+
+    def apply_announcement(
+        self, revision: Hashable, document: Document, values: Mapping[str, int]
+    ) -> Document:
+        """Return `document` with a rule against each cell's announced channels, other than the one it is on.
+
+        That is its channel in `values`, or else its `current`. A `revision` of None is not cached.
+        """
+        if (announcement := self.schedule.announcement) is None:
+            return document
+        plan, announced = self.plan, announcement.plan
+
+        def is_allowed(channel: int) -> bool:  # The rule of `apply_band_plan` covers those outside `plan`.
+            return announced.has_channel(channel) or not (plan is None or plan.has_channel(channel))
+
+        channels = find_start_values(document, values).items()
+        key = (self.plan_version, held := {name: each for name, each in channels if not is_allowed(each)})
+        known = self._announced.get(revision)
+        if known is None or known[0] is not document or known[1] != key:
+            known = (document, key, _forbid_channels(document, is_allowed, held, ANNOUNCEMENT_RULE_PREFIX))
+            if revision is not None:
+                self._announced[revision] = known
+        return known[2]
+
+    def find_announced_contradiction(
+        self, document: Document, values: Mapping[str, int]
+    ) -> Contradiction | None:
+        """Return the contradiction within `document` that exists only because of the announcement, if any."""
+        if (restricted := self.apply_announcement(None, document, values)) is document:
+            return None
+        outcome = solve_document(apply_band_plan(restricted, self.plan, values), values)
+        if not isinstance(outcome, Contradiction):
+            return None
+        has_other_cause = isinstance(
+            solve_document(apply_band_plan(document, self.plan, values), values), Contradiction
+        )
+        return None if has_other_cause else outcome
 
     def find_immovable(self, document: Document, values: Mapping[str, int]) -> dict[str, int]:
         """Return the cached result of `find_immovable_cells` for the present plan."""
@@ -200,3 +253,6 @@ class Restrictions:
 
     def retain_revisions(self, revisions: Container[Hashable]) -> None:
         self._results = {revision: row for revision, row in self._results.items() if revision in revisions}
+        self._announced = {
+            revision: row for revision, row in self._announced.items() if revision in revisions
+        }

@@ -2,7 +2,7 @@
 
 import click
 
-from chanmesh.cli.cooperative import attempts, epochs, members, policy, setup
+from chanmesh.cli.cooperative import attempts, band_plans, epochs, members, policy, setup
 
 cooperative_command = click.Group(
     "cooperative",
@@ -12,7 +12,7 @@ cooperative_command = click.Group(
         "etcd-certificates": setup.etcd_certificates_command,
         "addresses": policy.addresses_command,
         "relays": policy.relays_command,
-        "band-plan": policy.band_plan_command,
+        "band-plan": band_plans.band_plan_command,
         "rotate-ca": policy.rotate_authority_command,
         "backup": setup.backup_command,
         "restore": setup.restore_command,

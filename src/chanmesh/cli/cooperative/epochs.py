@@ -9,6 +9,7 @@ import click
 import msgspec
 
 from chanmesh.cli.cooperative.attempts import print_attempts, print_changes
+from chanmesh.cli.cooperative.band_plans import describe_schedule
 from chanmesh.cli.cooperative.connection import confirm_action, pass_client
 from chanmesh.cli.cooperative.policy import describe_authority
 from chanmesh.cli.operator.output import (
@@ -154,6 +155,7 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
         "Versions": _describe_versions(status),
         "Authority": "" if status.authority.phase == "finished" else describe_authority(status),
         "Band plan": status.band_plan.describe_bands() if status.band_plan else "",
+        "Withdrawal": " ".join(describe_schedule(status.band_plan_schedule)),
         "Nightly": _describe_schedule(status),
         "Last run": _describe_last_run(status),
     }

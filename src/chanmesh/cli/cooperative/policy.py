@@ -1,18 +1,15 @@
 """Commands for what the cooperative publishes to every member."""
 
-from pathlib import Path
 from typing import Literal
 
 import click
 
 from chanmesh.cli.cooperative.connection import pass_client
-from chanmesh.cli.operator import changes
 from chanmesh.cli.operator.output import format_names, format_time, print_json, print_line
-from chanmesh.cli.parameters import EXISTING_FILE, add_json_option
+from chanmesh.cli.parameters import add_json_option
 from chanmesh.cli.settings import ADDRESS
 from chanmesh.coordinator.admin import CooperativeStatus
 from chanmesh.coordinator.api.client import CooperativeClient
-from chanmesh.model.band_plan import describe_withdrawal, load_band_plan
 
 
 def describe_authority(status: CooperativeStatus) -> str:
@@ -62,47 +59,6 @@ async def relays_command(
         print_json(settings.relays)
     else:
         print_line(" ".join(settings.relays) or "None published: agents use the replicas' embedded relays.")
-
-
-@click.command()
-@click.argument("path", metavar="[FILE]", type=EXISTING_FILE, required=False)
-@click.option("--remove", "is_removal", is_flag=True, help="Let agents accept any channel again.")
-@click.option("--force", "is_forced", is_flag=True, help="Allow another unit or origin than the present one.")
-@click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Withdraw channels without asking.")
-@add_json_option
-@pass_client
-async def band_plan_command(
-    client: CooperativeClient,
-    path: Path | None,
-    is_removal: bool,
-    is_forced: bool,
-    is_confirmed: bool,
-    is_json: bool,
-) -> None:
-    """Publish the band plan in FILE, or show the published one.
-
-    Agents then move their cells off the channels outside it, and refuse new entries with them.
-    FILE is TOML or JSON.
-    """
-    if path and is_removal:
-        raise click.UsageError("pass FILE or --remove, not both")
-    if path:
-        new, status = load_band_plan(path), await client.get_status()
-        warning = describe_withdrawal(status.band_plan, new, status.member_count)
-        if warning and not (is_confirmed or is_forced) and changes.is_interactive():
-            is_confirmed = click.confirm(f"Warning: {warning}. Publish it?", abort=True, err=True)
-        await client.publish_band_plan(new, is_forced, is_confirmed)
-    elif is_removal:
-        await client.remove_band_plan()
-    plan = (await client.get_status()).band_plan
-    if is_json:
-        print_json(plan)
-    elif plan is None:
-        print_line("No band plan is published.")
-    else:
-        print_line(f"Band plan: {plan.describe_unit()}")
-        for band in plan.bands:
-            print_line(f"  {plan.describe_band(band)}")
 
 
 @click.command()

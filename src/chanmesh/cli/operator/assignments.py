@@ -24,6 +24,7 @@ from chanmesh.cli.operator.connection import (
     wait_for_revision,
 )
 from chanmesh.cli.operator.radios import print_instructions
+from chanmesh.cli.operator.withdrawals import print_withdrawals, read_withdrawals
 from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ChanmeshError, ExitCode, InputError, UndecidedError
@@ -90,6 +91,7 @@ _LISTINGS: dict[
     "retunings": (AgentClient.list_retunings, output.print_retunings),
     "disclosure": (AgentClient.get_disclosure, lambda disclosure, _: output.print_disclosure(disclosure)),
     "draft": (AgentClient.get_draft, lambda draft, _: _print_indented(msgspec.to_builtins(draft))),
+    "withdrawals": (read_withdrawals, print_withdrawals),
     "band-plan": (AgentClient.get_band_plan, lambda plan, _: output.print_band_plan(plan)),
 }
 """The resources of `get` that are no part of the document, each with its reader and its printer."""

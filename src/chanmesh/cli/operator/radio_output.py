@@ -8,6 +8,7 @@ import click
 import msgspec
 
 from chanmesh.cli.operator import output
+from chanmesh.cli.operator.withdrawals import describe_withdrawal
 from chanmesh.client import AgentClient
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.band_plan import BandPlan
@@ -147,6 +148,7 @@ def list_warnings(radios: RadioStatus) -> Iterator[str]:
         yield f"Switch these cells off now: {names}."
     if names := _list_cells(radios, lambda cell: cell.state == "failed"):
         yield f"The retuning of these cells failed, so their old channels stay reserved: {names}."
+    yield from (describe_withdrawal(each) for each in radios.withdrawals if each.cells)
     if radios.outside_band_plan:
         yield f"The band plan has withdrawn the targets of: {output.format_names(radios.outside_band_plan)}."
     withheld = {
@@ -184,7 +186,8 @@ def add_radio_fields(value: object, radios: RadioStatus | None) -> object:
     """Return the JSON object `value` with the mode and the cells' states."""
     if radios is None:
         return value
-    return {**msgspec.to_builtins(value), "mode": radios.mode, "cells": radios.cells}
+    withdrawals = {"withdrawals": radios.withdrawals} if radios.withdrawals else {}
+    return {**msgspec.to_builtins(value), "mode": radios.mode, "cells": radios.cells, **withdrawals}
 
 
 def print_cleared_result(

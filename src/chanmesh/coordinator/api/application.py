@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import logging
 import time
+from datetime import datetime
 from types import NoneType
-from typing import TypeVar
+from typing import Annotated, TypeVar, cast
 
 import msgspec
 from aiohttp import web
@@ -19,7 +20,7 @@ from chanmesh.coordinator.backup import encode_backup
 from chanmesh.coordinator.replica.server import Replica
 from chanmesh.errors import InputError, UndecidedError
 from chanmesh.model.band_plan import parse_band_plan
-from chanmesh.model.parsing import decode_json
+from chanmesh.model.parsing import decode_json, decode_toml
 from chanmesh.net.http_tokens import enable_signed_requests, is_authorized, read_verified_body
 from chanmesh.net.rate_limit import RateLimit
 from chanmesh.net.responses import create_json_response, translate_errors
@@ -58,6 +59,8 @@ class CooperativeApi:
             ("GET", "/v1/band-plan", self._get_band_plan),
             ("PUT", "/v1/band-plan", self._publish_band_plan),
             ("DELETE", "/v1/band-plan", self._publish_band_plan),
+            ("GET", "/v1/band-plan/withdrawal", self._get_schedule),
+            ("DELETE", "/v1/band-plan/withdrawal", self._cancel_withdrawal),
             ("POST", "/v1/registry/confirmation", self._confirm_registry),
             ("POST", "/v1/authority/rotation", self._rotate_authority),
             ("GET", "/v1/backup", self._create_backup),
@@ -144,15 +147,28 @@ class CooperativeApi:
         return create_json_response(status.band_plan)
 
     async def _publish_band_plan(self, request: web.Request) -> web.Response:
+        if unknown := sorted(request.query.keys() - {"force", "confirm", "start", "deadline"}):
+            raise InputError(f"unknown query parameter {unknown[0][:40]!r}")
         plan = None
         if request.method == "PUT":
-            plan = parse_band_plan(
-                decode_json(await read_verified_body(request), "request body"), "request body"
-            )
+            decode = decode_toml if request.content_type == "application/toml" else decode_json
+            plan = parse_band_plan(decode(await read_verified_body(request), "request body"), "request body")
+        times = [_parse_time(request, name) for name in ("start", "deadline")]
+        if plan is None and times != [None, None]:
+            raise InputError("a removal has no start and no deadline")
         is_forced, is_confirmed = (_parse_query(request, name, bool, False) for name in ("force", "confirm"))
-        await self._call_leader(admin.PublishBandPlan(plan, is_forced, is_confirmed), NoneType)
+        await self._call_leader(admin.PublishBandPlan(plan, is_forced, is_confirmed, *times), NoneType)
         logger.info("band plan removed" if plan is None else "band plan published")
         return create_json_response(plan)
+
+    async def _get_schedule(self, request: web.Request) -> web.Response:
+        status = await self._call_leader(admin.GetStatus(), admin.CooperativeStatus)
+        return create_json_response(status.band_plan_schedule)
+
+    async def _cancel_withdrawal(self, request: web.Request) -> web.Response:
+        await self._call_leader(admin.CancelWithdrawal(), NoneType)
+        logger.info("withdrawal cancelled")
+        return await self._get_schedule(request)
 
     async def _confirm_registry(self, request: web.Request) -> web.Response:
         await self._call_leader(admin.ConfirmRegistry(), NoneType)
@@ -184,6 +200,14 @@ async def _parse_body(request: web.Request, body_type: type[Body]) -> Body:
         return msgspec.convert(decode_json(await read_verified_body(request), "request body"), body_type)
     except (msgspec.ValidationError, UnicodeError, web.RequestPayloadError) as error:
         raise InputError(f"request body: {error}") from error
+
+
+def _parse_time(request: web.Request, name: str) -> float | None:
+    """Return the parameter `name`, which is RFC 3339 with an offset, or seconds since 1970."""
+    if name not in request.query:
+        return None
+    time_type = cast(type[datetime], Annotated[datetime, msgspec.Meta(tz=True)])
+    return _parse_query(request, name, time_type, datetime.min).timestamp()
 
 
 def _parse_query(request: web.Request, name: str, value_type: type[Body], default: Body) -> Body:

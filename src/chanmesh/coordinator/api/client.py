@@ -114,9 +114,23 @@ class CooperativeClient:
         return await self._call("PATCH", "settings", admin.Settings, changes)
 
     async def publish_band_plan(
-        self, plan: BandPlan, is_forced: bool = False, is_confirmed: bool = False
+        self,
+        plan: BandPlan,
+        is_forced: bool = False,
+        is_confirmed: bool = False,
+        start_at: float | None = None,
+        deadline_at: float | None = None,
     ) -> None:
-        await self._send_request("PUT", f"band-plan?force={int(is_forced)}&confirm={int(is_confirmed)}", plan)
+        """Until `start_at`, the plan is only announced. Both times are in seconds since 1970."""
+        times = {"start": start_at, "deadline": deadline_at}
+        query = "".join(f"&{name}={each:.3f}" for name, each in times.items() if each is not None)
+        await self._send_request(
+            "PUT", f"band-plan?force={int(is_forced)}&confirm={int(is_confirmed)}{query}", plan
+        )
+
+    async def cancel_withdrawal(self) -> None:
+        """Take back the announced plan or, if there is none, the withdrawal whose deadline is pending."""
+        await self._send_request("DELETE", "band-plan/withdrawal", None)
 
     async def remove_band_plan(self) -> None:
         await self._send_request("DELETE", "band-plan", None)

@@ -7,14 +7,13 @@ from chanmesh import limits
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
 from chanmesh.control_protocol.policy import Policy
 from chanmesh.coordinator import admin
+from chanmesh.coordinator.leadership.band_plans import BandPlanRecord
 from chanmesh.coordinator.leadership.known_replicas import KnownReplicas
 from chanmesh.coordinator.leadership.member_health import ACTIVITY_INTERVAL_S, MemberHealth, Requirements
-from chanmesh.coordinator.leadership.membership import MICROSECONDS_PER_S, Membership
+from chanmesh.coordinator.leadership.membership import Membership
 from chanmesh.coordinator.leadership.rotation import RotationRecord
 from chanmesh.coordinator.leadership.schedule import Schedule
-from chanmesh.coordinator.leadership.tables import Table
 from chanmesh.errors import ConflictError
-from chanmesh.model.band_plan import describe_withdrawal
 from chanmesh.net import pki
 
 _MAX_NAMED_COUNT = 10
@@ -34,17 +33,16 @@ class Administration:
         self.schedule = Schedule(stored, writes, time.time())
         self.rotation = RotationRecord(stored, writes, authority, time.monotonic())
         self.membership.assume_renewals(self.rotation.unrecorded_retirements)
-        self._band_plans = Table("band-plan", VersionedBandPlan, stored, writes)
+        self._band_plans = BandPlanRecord(stored, writes, time.monotonic())
         self.replicas = KnownReplicas(stored, writes)
         self._activity_due_at = time.monotonic() + ACTIVITY_INTERVAL_S
 
     @property
     def band_plan(self) -> VersionedBandPlan:
-        return self._band_plans["current"] if self._band_plans else VersionedBandPlan()
+        return self._band_plans.latest
 
     def merge_band_plan(self, copy: VersionedBandPlan) -> None:
-        if copy.version > self.band_plan.version:
-            self._band_plans["current"] = copy
+        self._band_plans.merge_copy(copy)
 
     @property
     def requirements(self) -> Requirements:
@@ -75,6 +73,7 @@ class Administration:
     def run_maintenance(self, online: Container[str]) -> None:
         now = time.monotonic()
         self.rotation.advance_phase(now)
+        self._band_plans.advance_schedule(now, time.time())
         if now >= self._activity_due_at:
             self._activity_due_at = now + ACTIVITY_INTERVAL_S
             self.health.record_activity(online, time.time())
@@ -99,28 +98,16 @@ class Administration:
                     self.replicas.remove_others({*connected, *self.schedule.settings.addresses})
                 return self.schedule.settings
             case admin.PublishBandPlan():
-                self._publish_band_plan(request, now)
+                member_count = len(membership.members) + len(membership.list_unrecorded_members())
+                self._band_plans.publish_plan(request, member_count, now)
+            case admin.CancelWithdrawal():
+                self._band_plans.cancel_withdrawal(now)
             case admin.RotateAuthority():
                 self._rotate_authority(request, now)
                 return self.get_authority_status()
             case _:
                 raise TypeError(f"{type(request).__name__} is not an administrative request")
         return None
-
-    def _publish_band_plan(self, request: admin.PublishBandPlan, now: float) -> None:
-        old, new = self.band_plan.plan, request.plan
-        last = old or self.band_plan.removed_plan
-        if last and new and not last.has_same_frequencies(new) and not request.is_forced:
-            raise ConflictError(
-                f"every saved channel would change its frequency: {last.describe_unit()} today, and "
-                f"{new.describe_unit()} in the new plan; to publish it anyway, use --force"
-            )
-        member_count = len(self.membership.members) + len(self.membership.list_unrecorded_members())
-        warning = None if new is None else describe_withdrawal(old, new, member_count)
-        if warning and not (request.is_confirmed or request.is_forced):
-            raise ConflictError(f"{warning}; to publish it, use --yes (confirm=1 in the API)")
-        version = max(int(now * MICROSECONDS_PER_S), self.band_plan.version + 1)
-        self._band_plans["current"] = VersionedBandPlan(version, new, None if new else last)
 
     def _rotate_authority(self, request: admin.RotateAuthority, now: float) -> None:
         if request.action == "start":

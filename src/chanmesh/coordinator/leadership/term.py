@@ -200,6 +200,7 @@ class Leadership:
             versions=health.versions,
             authority=administration.get_authority_status(),
             band_plan=administration.band_plan.plan,
+            band_plan_schedule=administration.band_plan.schedule,
         )
 
     def count_operators(self) -> dict[str, int]:
@@ -216,7 +217,9 @@ class Leadership:
             self._run_maintenance(now)
         self._handle_events()
         published = self._administration.band_plan
-        self._core.set_band_plan(published.plan, published.version)
+        self._core.set_band_plan(
+            published.plan, published.version, published.schedule.announcement is not None
+        )
         output = await self._step_core(now)
         self._handle_cold_start()
         self._prepare_publications(output)

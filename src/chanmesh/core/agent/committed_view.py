@@ -12,6 +12,7 @@ from chanmesh.core.agent.storage.commit_feed import OwnState
 from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Document
+from chanmesh.model.plan_schedule import ScheduledPlan
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import have_same_terms
 from chanmesh.search.interface import BoundConstraint
@@ -116,6 +117,19 @@ class CommittedView:
     def is_outside_band_plan(self, channel: int) -> bool:
         plan = self._committed.restrictions.plan
         return plan is not None and not plan.has_channel(channel)
+
+    @property
+    def scheduled_plan(self) -> ScheduledPlan:
+        return ScheduledPlan(self._committed.restrictions.plan, self._committed.restrictions.schedule)
+
+    @property
+    def has_leader(self) -> bool:
+        """Whether a leader has answered on the present connection."""
+        return self._session.is_answered
+
+    @property
+    def last_known_channels(self) -> Mapping[str, int]:
+        return self._committed.last_known_values
 
     @property
     def saved_document(self) -> Document:

@@ -101,6 +101,8 @@ class DocumentEditor:
             return WriteReply(agent.operator, revision, changes=self._effects.get(revision, ()))
         self._check_preconditions(edit)
         document, diff, changes = self.check_edit(edit, has_current_links)
+        if self._restrictions.schedule.announcement is not None and not agent.is_frozen:
+            self._check_announcement(document)
         if "accepted" in edit.kept_sections and agent.needs_replacement and not edit.defers_offline:
             self._require_known_acceptances(document)
         if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
@@ -163,6 +165,16 @@ class DocumentEditor:
     def find_repeat(self, idempotency: Idempotency | None) -> int | None:
         """Return the revision that the same request has saved."""
         return None if idempotency is None else self._agent.revisions.find_idempotent_revision(*idempotency)
+
+    def _check_announcement(self, document: Document) -> None:
+        """Raise if `document` needs an announced channel. A refutation would tell the coordinator that."""
+        find, values = self._restrictions.find_announced_contradiction, self._committed.last_known_values
+        if (contradiction := find(document, values)) is not None and not find(self._agent.document, values):
+            raise ConflictError(
+                f"one of the cells {', '.join(map(repr, contradiction.cells[:10]))} would have to move onto "
+                "a channel that the announced band plan withdraws; nothing was saved. "
+                "`chanmesh get withdrawals` shows that plan"
+            )
 
     def _check_replaceable(self, edit: Edit) -> None:
         if self._agent.needs_replacement and not edit.is_replacement:

@@ -45,6 +45,7 @@ from chanmesh.model.consent import CellDisclosure
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.glossary import FROZEN_REASON
+from chanmesh.model.plan_schedule import NO_SCHEDULE, PlanSchedule
 from chanmesh.model.replies import WriteReply
 from chanmesh.model.restrictions import find_held_locks
 from chanmesh.model.result import AgentState, AgentStatus, InForce, Result
@@ -166,10 +167,12 @@ class Agent:
             self._committed.header.is_key_replaced = self._context.has_event = True
             self._context.transaction.require_sync()
 
-    def set_band_plan(self, plan: BandPlan | None, version: int) -> None:
+    def set_band_plan(
+        self, plan: BandPlan | None, version: int, schedule: PlanSchedule = NO_SCHEDULE
+    ) -> None:
         """Call it after each start too. A lower `version` than the present one is ignored."""
         if version > (restrictions := self._committed.restrictions).plan_version:
-            restrictions.plan, restrictions.plan_version = plan, version
+            restrictions.plan, restrictions.plan_version, restrictions.schedule = plan, version, schedule
             self._committed.apply_restrictions(has_new_plan=True)
             self._context.has_event = True
 

@@ -84,6 +84,7 @@ class WhatIfTable:
         """Return `document` as `plan` would restrict it after a save."""
         committed = self._context.committed
         values = committed.header.values if committed.is_in_force else {}
+        document = committed.restrictions.apply_announcement(None, document, committed.last_known_values)
         return apply_band_plan(document, plan, find_immovable_cells(document, plan, values) if plan else {})
 
     def derive_index(self, document: Document) -> DeclarationIndex:

@@ -34,11 +34,20 @@ class BandPlanTable:
         self._superset_versions: set[int] = set()
         """The versions of the stored plans that have every channel of the present one."""
 
-    def set_plan(self, version: int, bands: Sequence[range] | None, used_versions: Container[int]) -> None:
-        """Keep the plans of `used_versions`, and the previous one, for which a report may be in transit."""
+    def set_plan(
+        self,
+        version: int,
+        bands: Sequence[range] | None,
+        used_versions: Container[int],
+        has_announcement: bool = False,
+    ) -> None:
+        """Keep the plans of `used_versions`, and the previous one, for which a report may be in transit.
+
+        With `has_announcement`, a proof may use fewer channels than `bands`, so each later plan outdates it.
+        """
         plans, kept = self._plans, (self.version, version)
         plans.remove(*[each for each in plans if each not in used_versions and each not in kept])
-        if bands is not None and version not in plans:
+        if bands is not None and version not in plans and not has_announcement:
             plans.put(version, [(band.start, band.stop, band.step) for band in bands])
         self.version = version
         self._superset_versions = {

@@ -147,9 +147,9 @@ class ProofTable:
     def _list_outdated_members(self, proof: ProofRecord) -> list[str]:
         return [name for name, each in proof.plan_versions.items() if self._plans.is_outdated(each)]
 
-    def set_band_plan(self, bands: list[range] | None, version: int) -> None:
+    def set_band_plan(self, bands: list[range] | None, version: int, has_announcement: bool) -> None:
         used_versions = {each for proof in self.proofs.values() for each in proof.plan_versions.values()}
-        self._plans.set_plan(version, bands, used_versions)
+        self._plans.set_plan(version, bands, used_versions, has_announcement)
         self._unchecked = set(self.proofs)
 
     def apply_band_plan_version(self) -> None:

@@ -65,9 +65,9 @@ export class ApiClient {
     return response;
   }
 
-  // Resolve to { body, revision }. The option `body` is JSON text, and `revision` becomes If-Match.
-  async sendRequest(method, resource, { body, revision, timeoutMs = DEFAULT_TIMEOUT_MS } = {}) {
-    const headers = { "Content-Type": "application/json" };
+  // Resolve to { body, revision }. The option `body` is text, by default JSON, and `revision` becomes If-Match.
+  async sendRequest(method, resource, { body, contentType, revision, timeoutMs = DEFAULT_TIMEOUT_MS } = {}) {
+    const headers = { "Content-Type": contentType ?? "application/json" };
     if (revision !== undefined) headers["If-Match"] = `"${revision}"`;
     if (method !== "GET") headers["Idempotency-Key"] = formatHex(crypto.getRandomValues(new Uint8Array(16)));
     let mayBeRepeat = false;

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from chanmesh.testing.air.deadlines import check_deadlines
 from chanmesh.testing.air.log import AirLog
 from chanmesh.testing.air.progress import StopChecker, check_targets
 from chanmesh.testing.air.relations import Timeline
@@ -17,3 +18,4 @@ def check_air(log: AirLog | None) -> Iterator[str]:
         yield from StopChecker(log, timeline).check_log()
     if log.is_settled:
         yield from check_targets(log, timeline)
+        yield from check_deadlines(log)

@@ -85,6 +85,10 @@ class AirLog:
     """Those that have lost a store, and whose agents give no channels for the last epoch."""
     withdrawn_channels: frozenset[int] = frozenset()
     """Those that the last band plan lacks."""
+    band_plans: list[tuple[float, frozenset[int]]] = field(default_factory=list)
+    """The time of each publication, with the channels that it lacks."""
+    expirations: list[tuple[float, frozenset[int]]] = field(default_factory=list)
+    """From each time on: the channels whose deadline has passed."""
     excluded_from: dict[str, float] = field(default_factory=dict)
     """For each operator whose store went back in a way that no process can detect: the time of that fault."""
     is_fault_free: bool = False

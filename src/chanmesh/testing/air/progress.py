@@ -5,6 +5,7 @@ from itertools import pairwise
 from math import inf
 
 from chanmesh.checkers.problem import is_shared
+from chanmesh.testing.air.deadlines import is_past_deadline
 from chanmesh.testing.air.log import AirLog, Cell, Confirmation, Order, Tuning
 from chanmesh.testing.air.relations import EpochRelations, Timeline, find_unbound_cells
 
@@ -130,12 +131,14 @@ class StopChecker:
     def _is_stop_needed(self, cell: Cell, order: Order) -> bool:
         """The reason may be that of any epoch from the order's on, because no later one recalls it."""
         timeline, possible = self._timeline, self._collect_possible_channels()
-        return any(
+        withdrawn = {channel for time, each in self._log.band_plans if time <= order.time for channel in each}
+        return is_past_deadline(self._log, possible.get(cell, set()), order.time) or any(
             cell not in timeline.epochs[index].targets
             or (
                 cell not in self._confirmed
                 and cell in find_unbound_cells(self._log, timeline, index, order.time)
             )
+            or (cell not in self._confirmed and timeline.epochs[index].targets[cell] in withdrawn)
             or _is_on_cycle(cell, possible, timeline, index)
             for index in range(timeline.get_index(order.epoch), timeline.get_index_at(order.time) + 1)
         )

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from math import inf
 
 from chanmesh.checkers.problem import is_shared
+from chanmesh.testing.air.deadlines import is_past_deadline
 from chanmesh.testing.air.log import AirLog, Cell, Completion, Order, Tuning
 from chanmesh.testing.air.relations import Relation, Timeline, find_saved_cells
 
@@ -25,7 +26,7 @@ def check_safety(log: AirLog, timeline: Timeline) -> Iterator[str]:
             tunings[event.cell] = event
             aired.update(() if event.channel is None else (event.cell,))
         elif isinstance(event, Order):
-            yield from _check_order(event, tunings, timeline)
+            yield from _check_order(event, tunings, timeline, log)
             yield from _check_saved_entries(event, aired, timeline, log)
         elif isinstance(event, Completion):
             yield from _check_rules(event, tunings, timeline)
@@ -68,13 +69,23 @@ def _check_start(
             )
 
 
-def _check_order(order: Order, tunings: dict[Cell, Tuning], timeline: Timeline) -> Iterator[str]:
+def _check_order(order: Order, tunings: dict[Cell, Tuning], timeline: Timeline, log: AirLog) -> Iterator[str]:
     targets = timeline.epochs[timeline.get_index(order.epoch)].targets
     for name, channel in order.channels.items():
         if channel is not None and channel != targets.get((order.operator, name)):
             yield f"mixed epochs: {order.operator}/{name} is told {channel}, which epoch {order.epoch} lacks"
     for name in order.closed_cells.intersection(order.channels):
-        last = tunings.get((order.operator, name))
+        last, cell = tunings.get((order.operator, name)), (order.operator, name)
+        if order.channels[name] is None:
+            channels = {
+                each.targets[cell]
+                for each in timeline.epochs
+                if each.number <= order.epoch and cell in each.targets
+            }
+            if is_past_deadline(
+                log, channels.union([last.channel] if last and last.channel is not None else []), order.time
+            ):
+                continue  # A deadline does not wait for the window.
         is_moved = last is not None and last.channel not in (None, order.channels[name])
         if is_moved and (order.operator, name) in timeline.epochs[timeline.get_index_at(order.time)].targets:
             yield f"window: {order.operator}/{name} is told {order.channels[name]} at {order.time}"

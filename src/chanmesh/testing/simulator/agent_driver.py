@@ -16,6 +16,7 @@ from chanmesh.core.io import DATAGRAM_PREFIX, AgentOutput, is_batched
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CHANGE_KINDS
 from chanmesh.model.document import Document
+from chanmesh.model.plan_schedule import NO_SCHEDULE, PlanSchedule
 from chanmesh.model.replies import WriteReply
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
@@ -53,8 +54,9 @@ class AgentDriver(Process):
         self.session: LeaderDriver | None = None
         self.presence_overrides: dict[str, Presence] = {}
         """Presence that replaces the directory's: an unreachable peer, or wrong advice."""
-        self.band_plan: tuple[BandPlan | None, int] = (None, 0)
+        self.band_plan: tuple[BandPlan | None, int, PlanSchedule] = (None, 0, NO_SCHEDULE)
         """The agent's copy, with its version."""
+        self.wall_clock_error_s = 0.0
         self.fails_next_write = False
         self.disk_full_until = 0.0
         self.sent_count = 0
@@ -81,7 +83,7 @@ class AgentDriver(Process):
             self._request_vote,
             has_failed_write=has_failed_write,
         )
-        clocks = (self.read_clock, lambda: self.scheduler.now)
+        clocks = (self.read_clock, lambda: self.scheduler.now + self.wall_clock_error_s)
         self.clearance = Clearance(
             self.agent.view, self.store, self.request_step, *clocks, cluster.random.randbytes
         )
@@ -209,7 +211,7 @@ class AgentDriver(Process):
         """The plan arrives over the control session. An agent without one gets it with the next."""
         cluster = self.cluster
         if self.session is not None and self.band_plan[1] < cluster.band_plan_version:
-            self.band_plan = (cluster.band_plan, cluster.band_plan_version)
+            self.band_plan = (cluster.band_plan, cluster.band_plan_version, cluster.band_plan_schedule)
             self.agent.set_band_plan(*self.band_plan)
             self.request_step()
 

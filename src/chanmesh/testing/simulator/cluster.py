@@ -9,6 +9,7 @@ from chanmesh.core.agent.storage.marks import build_join_rows, create_recovery_k
 from chanmesh.core.leader.term_start import DatedRevision, Removal, StartKind
 from chanmesh.core.options import AgentOptions, LeaderOptions
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.plan_schedule import NO_SCHEDULE, PlanSchedule
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.leader_driver import LeaderDriver
 from chanmesh.testing.simulator.network import Network
@@ -72,6 +73,7 @@ class Cluster:
         """How the next leader starts. Only a leader that has committed gives its successor continuity."""
         self.band_plan: BandPlan | None = None
         self.band_plan_version = 0
+        self.band_plan_schedule = NO_SCHEDULE
         self.counters: Counter[str] = Counter()
         self._watchers: defaultdict[str, dict[AgentDriver, None]] = defaultdict(dict)
         self.leaders = [LeaderDriver(self)]
@@ -106,9 +108,10 @@ class Cluster:
         if self.leader.is_running:
             self.leader.enrol_member(operator)
 
-    def publish_band_plan(self, plan: BandPlan) -> None:
+    def publish_band_plan(self, plan: BandPlan | None, schedule: PlanSchedule = NO_SCHEDULE) -> None:
         """No fault loses the plan."""
         self.band_plan, self.band_plan_version = plan, self.band_plan_version + 1
+        self.band_plan_schedule = schedule
         for driver in self.agents.values():
             self.scheduler.call_later(self.random.random(), driver.fetch_band_plan)
 

@@ -256,6 +256,12 @@ class History:
     """Agents and registries that found their state behind, although no disk was replaced."""
     band_plans: list[tuple[float, frozenset[int]]] = field(default_factory=lambda: [(0.0, frozenset())])
     """The time of each publication, with the channels that the plan lacks."""
+    announcements: list[tuple[float, frozenset[int]]] = field(default_factory=list)
+    """From each time on: the channels that an announced plan lacks."""
+    expirations: list[tuple[float, frozenset[int]]] = field(default_factory=lambda: [(0.0, frozenset())])
+    """From each time on: the channels whose deadline has passed."""
+    cancelled_announcements: list[tuple[Snapshot, Snapshot]] = field(default_factory=list)
+    """The settled cooperative before an announcement, and after its cancellation."""
     disk_faults: dict[str, list[DiskFault]] = field(default_factory=dict)
     registry_faults: list[RegistryFault] = field(default_factory=list)
     cold_starts: list[float] = field(default_factory=list)

@@ -110,7 +110,8 @@ class LeaderDriver(Process):
 
     def _step(self) -> None:
         started_at = perf_counter()
-        self.leader.set_band_plan(self.cluster.band_plan, self.cluster.band_plan_version)
+        has_announcement = self.cluster.band_plan_schedule.announcement is not None
+        self.leader.set_band_plan(self.cluster.band_plan, self.cluster.band_plan_version, has_announcement)
         output = self.leader.step(self.read_clock())
         self.cpu_s += perf_counter() - started_at
         self._set_timer(output.wake_at)

@@ -12,6 +12,7 @@ from chanmesh.core.agent.storage.marks import (
     read_recovery_key,
 )
 from chanmesh.core.leader.term_start import StartKind, mark_restored
+from chanmesh.model.plan_schedule import NO_SCHEDULE
 from chanmesh.testing.simulator.cluster import Cluster, ReplicaFiles
 from chanmesh.testing.simulator.history import DiskFault, RegistryFault
 from chanmesh.testing.simulator.recorder import Recorder
@@ -55,7 +56,7 @@ class Losses:
     def _replace_store(self, operator: str, rows: Mapping[str, bytes], fault: DiskFault) -> None:
         driver = self._cluster.agents[operator]
         assert not driver.is_running, f"the agent of {operator} is running"
-        driver.store, driver.band_plan = SimulatedStore(rows), (None, 0)
+        driver.store, driver.band_plan = SimulatedStore(rows), (None, 0, NO_SCHEDULE)
         self._recorder.record_disk_fault(operator, fault)
 
     def take_registry_backup(self) -> RegistryBackup:

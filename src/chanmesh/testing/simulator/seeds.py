@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from random import Random
 from time import perf_counter
 from typing import Any, NamedTuple, Protocol, TypeVar
 
@@ -19,6 +20,7 @@ from chanmesh.testing.simulator.radios.run import RadioRun
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scenario import summarize_latencies
 from chanmesh.testing.simulator.seed_run import SeedRun
+from chanmesh.testing.simulator.withdrawal_runs import WithdrawalRadioRun, WithdrawalSeedRun
 
 Item = TypeVar("Item")
 Value = TypeVar("Value")
@@ -87,9 +89,18 @@ def run_seed(
     has_losses: bool = False,
     has_radios: bool = False,
     has_held_saves: bool = False,
+    has_withdrawals: bool = False,
 ) -> Outcome:
     arguments = (seed, has_faults, agent_options, trace)
-    if has_radios and not (has_losses or has_held_saves):
+    is_radio_mix = has_radios and not (has_losses or has_held_saves)
+    if has_withdrawals:
+        run = (
+            WithdrawalRadioRun(*arguments)
+            if is_radio_mix
+            else WithdrawalSeedRun(*arguments, has_losses, has_radios, has_held_saves)
+        )
+        return check_run(run.add_withdrawals(Random(f"{seed} withdrawals")))
+    if is_radio_mix:
         return check_run(RadioRun(*arguments))
     if is_liveness:
         return check_run(LivenessRun(*arguments))
@@ -133,6 +144,7 @@ def run_seeds(
     has_losses: bool = False,
     has_radios: bool = False,
     has_held_saves: bool = False,
+    has_withdrawals: bool = False,
 ) -> Summary:
     summary, started_at = Summary(), perf_counter()
     run = partial(
@@ -144,6 +156,7 @@ def run_seeds(
         has_losses=has_losses,
         has_radios=has_radios,
         has_held_saves=has_held_saves,
+        has_withdrawals=has_withdrawals,
     )
     for seed, outcome in zip(seeds, map_over_processes(run, seeds, process_count), strict=True):
         summary.add_outcome(seed, outcome)

@@ -12,9 +12,11 @@ import { renderRadios } from "./radios.js";
 import { loadState } from "./state.js";
 import { renderSummary } from "./summary.js";
 import { renderWhatIf } from "./what-if.js";
+import { renderWithdrawals } from "./withdrawals.js";
 
 const RENDERERS = [
   renderSummary,
+  renderWithdrawals,
   renderRadios,
   renderCells,
   renderExplanation,

@@ -7,6 +7,7 @@ import { renderHistory } from "./history.js";
 import { MAX_FOUND_COUNT, renderMembers, renderReplicas } from "./members.js";
 import { renderAttempts, renderChanges } from "./progress.js";
 import { renderSummary } from "./summary.js";
+import { renderWithdrawal } from "./withdrawal.js";
 
 // The status names only the members that need attention, so the search asks for the others.
 async function loadState(client) {
@@ -26,6 +27,7 @@ startPage({
     renderSummary(status, isStale);
     renderChanges(status);
     renderAttempts(status, session);
+    renderWithdrawal(status, session);
     renderMembers(status);
     renderReplicas(status);
     renderHistory(status);

@@ -215,7 +215,8 @@ class Auditor:
         revisions = dict.fromkeys((self._base_revision, *pending, self._context.revisions.saved))
         indexes = [(each, self._find_index(each)) for each in revisions] if self._reports else []
         # The rules of a core may be about a private cell.
-        uses_band_plan = committed.restrictions.plan is not None
+        restrictions = committed.restrictions
+        uses_band_plan = restrictions.plan is not None or restrictions.schedule.announcement is not None
 
         def build_report(number: int) -> ProofReport | None:
             proof = self.proofs[number]

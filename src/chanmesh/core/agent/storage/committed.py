@@ -134,6 +134,11 @@ class CommittedState:
         return in_force if is_held else NO_REVISION
 
     @property
+    def last_known_values(self) -> Mapping[str, int]:
+        """The channels of the last state that this store knows, unless an epoch has taken it out of force."""
+        return {} if self.header.is_removed else self.header.values
+
+    @property
     def is_partial(self) -> bool:
         """Whether the revision in force holds an entry, or a move into the band plan."""
         return (
@@ -212,6 +217,7 @@ class CommittedState:
     def restrict_document(self, revision: Revision, document: Document, variant: Variant | None) -> Document:
         """Return `document`, which is that of `revision`, as the band plan and the saved locks limit it."""
         header = self.header
+        document = self.restrictions.apply_announcement(revision, document, self.last_known_values)
         # Completing the revision in force changes only its `deferred`.
         is_held = (revision.number, revision.variant) == (header.in_force.number, header.in_force.variant)
         # The last known channels of a lost state still show which locks were held.

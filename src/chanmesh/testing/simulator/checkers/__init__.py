@@ -16,6 +16,7 @@ from chanmesh.testing.simulator.checkers.refutation import check_refutations
 from chanmesh.testing.simulator.checkers.retuning import check_retuning
 from chanmesh.testing.simulator.checkers.validity import check_validity
 from chanmesh.testing.simulator.checkers.what_if import check_what_ifs
+from chanmesh.testing.simulator.checkers.withdrawals import check_announcements
 from chanmesh.testing.simulator.history import History
 
 _CHECKERS: dict[str, Callable[[History], Iterable[str]]] = {
@@ -31,6 +32,7 @@ _CHECKERS: dict[str, Callable[[History], Iterable[str]]] = {
     "P11": check_consent,
     "P12": check_protection,
     "P13": lambda history: check_air(history.air),
+    "announcement": check_announcements,
     "freeze": check_freezes,
     "what-if": check_what_ifs,
 }

@@ -28,7 +28,8 @@ def has_contradiction_in_force(history: History, epoch: Epoch, operator: str) ->
 
 
 def _list_withdrawn(history: History, epoch: Epoch) -> set[int]:
-    return {channel for time, channels in history.band_plans if time <= epoch.time for channel in channels}
+    plans = chain(history.band_plans, history.announcements)
+    return {channel for time, channels in plans if time <= epoch.time for channel in channels}
 
 
 def _list_in_force(history: History, epoch: Epoch) -> dict[str, JsonObject]:

@@ -120,6 +120,7 @@ class Fleet:
             if all(each.channels is None for each in history.results.get((name, epoch.number), ()))
         }
         log.withdrawn_channels = history.band_plans[-1][1]
+        log.band_plans, log.expirations = history.band_plans, history.expirations
         excluded = (each for each in reversed(faults) if is_undetectable(history, *each))
         log.excluded_from = {operator: fault.time for operator, fault in excluded}
 

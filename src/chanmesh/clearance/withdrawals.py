@@ -1,0 +1,118 @@
+"""Finds the cells that a withdrawal of channels affects, and those that its deadline switches off.
+
+The leader publishes that a deadline has passed, so a wrong clock of a connected agent stops no radio.
+An agent that is cut off from the leader follows the schedule by its own clock.
+"""
+
+from collections.abc import Callable, Collection, Iterator, Mapping
+from math import inf
+
+from chanmesh.clearance.own_cells import OwnCells
+from chanmesh.core.agent.committed_view import CommittedView
+from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.document import Cell
+from chanmesh.model.plan_schedule import NO_SCHEDULE, AffectedCell, Obstacle, PlanSchedule, Withdrawal
+from chanmesh.model.window import parse_window
+
+ISOLATION_TIMEOUT_S = 30.0
+"""Longer than a failover or a restart. After this long without a leader, the own clock decides."""
+
+
+def _find_obstacle(
+    cell: Cell | None, target: int | None, plan: BandPlan, start_at: float, deadline_at: float | None
+) -> Obstacle | None:
+    if cell is None:
+        return None
+    if target is not None and not plan.has_channel(target) and not any(map(plan.has_channel, cell.domain)):
+        return "no_channel" if cell.locked is None else "locked"
+    if cell.window is None or deadline_at is None:
+        return None
+    window = parse_window(cell.window)
+    return None if window.is_open(start_at) or window.get_next_opening(start_at) < deadline_at else "window"
+
+
+class WithdrawalTracker:
+    def __init__(self, view: CommittedView, cells: OwnCells, wall_clock: Callable[[], float]) -> None:
+        self._view = view
+        self._cells = cells
+        self._wall_clock = wall_clock
+        self._isolated_at = inf
+        """From when the agent counts as cut off. Infinite while a leader answers."""
+        self._local = self._binding = NO_SCHEDULE
+        """The schedule as the own clock advances it, and the one that switches cells off."""
+        self.stops: dict[str, None] = {}
+        """The cells that may be on a channel whose deadline has passed."""
+
+    def follow_session(self, now: float) -> bool:
+        """Return whether `update_stops` may have another result, because a leader was lost or regained."""
+        previous = self._isolated_at
+        self._isolated_at = inf if self._view.has_leader else min(previous, now + ISOLATION_TIMEOUT_S)
+        return previous != self._isolated_at and self._view.scheduled_plan.schedule != NO_SCHEDULE
+
+    def update_stops(self, now: float) -> float:
+        """Return the delay after which `stops` may change without an event."""
+        published, wall_time = self._view.scheduled_plan, self._wall_clock()
+        self._local = [published, *published.iterate_steps(wall_time)][-1].schedule
+        self._binding = self._local if now >= self._isolated_at else published.schedule
+        self.stops = self._find_stops(self._binding) if self._binding.transmit_plans else {}
+        if self._local is not self._binding and self._isolated_at < inf:
+            return self._isolated_at - now
+        return inf if (step_at := self._local.get_next_time()) is None else step_at - wall_time
+
+    def is_expired(self, channel: int) -> bool:
+        """Return whether the leader's clock or the own one forbids a start on `channel`."""
+        return self._local.is_expired(channel)
+
+    def _find_stops(self, schedule: PlanSchedule) -> dict[str, None]:
+        return {
+            name: None for name, claims in self._iterate_claims() if any(map(schedule.is_expired, claims))
+        }
+
+    def _get_targets(self) -> Mapping[str, int]:
+        return self._view.last_known_channels if self._cells.header.is_lost else self._cells.state.targets
+
+    def _iterate_claims(self) -> Iterator[tuple[str, Collection[int]]]:
+        """A cell whose channel is unknown is assumed to be on its target."""
+        targets, rows = self._get_targets(), {} if self._cells.header.is_lost else self._cells.rows
+        for name in sorted({*targets, *rows}):
+            if (row := rows.get(name)) is not None and not row.is_unknown:
+                yield name, row.collect_claims()
+            elif name in targets:
+                yield name, (targets[name],)
+
+    def list_withdrawals(self) -> tuple[Withdrawal, ...]:
+        """Return the ended withdrawals as one, if they affect a cell, and then the others in their order."""
+        plan, schedule = self._view.scheduled_plan
+        if schedule == NO_SCHEDULE:
+            return ()
+        targets, saved, wall_time = self._get_targets(), self._view.saved_document.cells, self._wall_clock()
+        remaining = {name: set(claims) for name, claims in self._iterate_claims()}
+        for name, target in targets.items():
+            remaining[name].add(target)
+
+        def take_cells(
+            is_kept: Callable[[int], bool], next_plan: BandPlan, start_at: float, deadline_at: float | None
+        ) -> dict[str, AffectedCell]:
+            affected = {}
+            for name, channels in remaining.items():
+                if withdrawn := sorted(each for each in channels if not is_kept(each)):
+                    channels.difference_update(withdrawn)
+                    obstacle = _find_obstacle(
+                        saved.get(name), targets.get(name), next_plan, start_at, deadline_at
+                    )
+                    affected[name] = AffectedCell(tuple(withdrawn), obstacle)
+            return affected
+
+        withdrawals, binding = [], self._binding
+        if binding.transmit_plans:
+            last_plan = binding.transmit_plans[-1]
+            if cells := take_cells(lambda each: not binding.is_expired(each), last_plan, wall_time, None):
+                withdrawals.append(Withdrawal("ended", None, None, last_plan, cells))
+        if plan is not None and (deadline := binding.deadline and schedule.deadline) is not None:
+            cells = take_cells(plan.has_channel, plan, wall_time, deadline.at)
+            withdrawals.append(Withdrawal("moving", None, deadline.at, plan, cells))
+        if (announced := schedule.announcement) is not None and binding.get_next_time() is not None:
+            times = (announced.start_at, announced.deadline_at)
+            cells = take_cells(announced.plan.has_channel, announced.plan, *times)
+            withdrawals.append(Withdrawal("announced", *times, announced.plan, cells))
+        return tuple(withdrawals)

@@ -1,0 +1,153 @@
+"""The schedule of a withdrawal of channels: its announcement, its start and its deadline.
+
+The leader's clock advances the schedule, and each step is published as a new version of the band plan.
+Times are in seconds since 1970.
+"""
+
+from collections.abc import Iterator
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from chanmesh.errors import ConflictError, InputError
+from chanmesh.model.band_plan import BandPlan
+
+WithdrawalPhase = Literal["announced", "moving", "ended"]
+Obstacle = Literal["locked", "no_channel", "window"]
+
+
+class Announcement(Struct, frozen=True):
+    """A plan that is not in force yet. No cell may move onto a channel that it lacks."""
+
+    plan: BandPlan
+    start_at: float
+    deadline_at: float | None = None
+
+
+class Deadline(Struct, frozen=True):
+    """The time at which the cells outside the plan in force must go off."""
+
+    at: float
+    previous_plan: BandPlan | None
+    """The plan before the withdrawal, which a cancellation restores."""
+
+
+class PlanSchedule(Struct, frozen=True, omit_defaults=True):
+    announcement: Announcement | None = None
+    deadline: Deadline | None = None
+    """It has not passed, and precedes the start of `announcement`."""
+    transmit_plans: tuple[BandPlan, ...] = ()
+    """The plans in force since the last deadline that has passed. Empty if none has passed."""
+
+    def is_expired(self, channel: int) -> bool:
+        """Return whether a deadline has ended all transmission on `channel`."""
+        return bool(self.transmit_plans) and not any(
+            each.has_channel(channel) for each in self.transmit_plans
+        )
+
+    def get_next_time(self) -> float | None:
+        """Return the time of the next step, if there is one."""
+        if self.deadline is not None:
+            return self.deadline.at
+        return None if self.announcement is None else self.announcement.start_at
+
+
+NO_SCHEDULE = PlanSchedule()
+
+
+class AffectedCell(Struct, frozen=True):
+    channels: tuple[int, ...]
+    """The withdrawn channels that are the cell's target, or that its radio may be on."""
+    obstacle: Obstacle | None = None
+    """What in the saved document keeps the cell from moving in time. `model.glossary` describes each."""
+
+
+class Withdrawal(Struct, frozen=True):
+    """One withdrawal as it concerns one operator. Only that operator's agent knows `cells`."""
+
+    phase: WithdrawalPhase
+    start_at: float | None
+    """None once it has started."""
+    deadline_at: float | None
+    """None if it has no deadline, or that has passed."""
+    plan: BandPlan
+    """It has the channels that remain."""
+    cells: dict[str, AffectedCell]
+
+
+class ScheduledPlan(NamedTuple):
+    """The plan in force with its schedule."""
+
+    plan: BandPlan | None
+    schedule: PlanSchedule = NO_SCHEDULE
+
+    def iterate_steps(self, time: float) -> Iterator["ScheduledPlan"]:
+        """Yield the state after each start and each deadline that is due at `time`."""
+        state = self
+        while (step_at := state.schedule.get_next_time()) is not None and step_at <= time:
+            plan, schedule = state
+            if schedule.deadline is not None and plan is not None:
+                state = ScheduledPlan(plan, replace(schedule, deadline=None, transmit_plans=(plan,)))
+            else:
+                assert schedule.announcement is not None
+                state = state._start_plan(schedule.announcement.plan, schedule.announcement.deadline_at)
+            yield state
+
+    def _start_plan(self, plan: BandPlan | None, deadline_at: float | None) -> "ScheduledPlan":
+        """Put `plan` into force, which ends the announcement and replaces the deadline."""
+        schedule, previous = self.schedule, self.plan
+        transmit_plans: tuple[BandPlan, ...] = ()
+        if plan is not None and previous is not None and previous.has_same_frequencies(plan):
+            kept = (each for each in schedule.transmit_plans if plan.find_withdrawn_channel(each) is not None)
+            transmit_plans = (*kept, plan) if schedule.transmit_plans else ()
+        previous = previous if schedule.deadline is None else schedule.deadline.previous_plan
+        deadline = None if deadline_at is None else Deadline(deadline_at, previous)
+        return ScheduledPlan(
+            plan, replace(schedule, announcement=None, deadline=deadline, transmit_plans=transmit_plans)
+        )
+
+    def publish_plan(
+        self, plan: BandPlan | None, start_at: float | None, deadline_at: float | None, time: float
+    ) -> "ScheduledPlan":
+        """Return the state after a publication at `time`. It replaces any announcement."""
+        pending, is_announced = self.schedule.deadline, start_at is not None and start_at > time
+        if plan is None:
+            return self._start_plan(None, None)
+        if deadline_at is not None and deadline_at <= max(start_at or time, time):
+            raise InputError(
+                f"the deadline must be after {'the start' if is_announced else 'the present time'}"
+            )
+        is_renumbered = self.plan is not None and not self.plan.has_same_frequencies(plan)
+        if is_renumbered and (is_announced or deadline_at is not None or pending is not None):
+            raise ConflictError(
+                "a plan with another unit or origin cannot be combined with a start or deadline"
+            )
+        if start_at is not None and is_announced:
+            if pending is not None and start_at < pending.at:
+                raise ConflictError(
+                    "the start precedes the deadline of the withdrawal in progress; choose a later start, or "
+                    "publish the plan without one"
+                )
+            announcement = Announcement(plan, start_at, deadline_at)
+            return ScheduledPlan(self.plan, replace(self.schedule, announcement=announcement))
+        if deadline_at is None and pending is not None:
+            if plan.find_withdrawn_channel(pending.previous_plan) is None:
+                return self._start_plan(plan, None)
+            if plan.find_withdrawn_channel(self.plan) is not None:
+                raise ConflictError(
+                    "the deadline of the withdrawal in progress would apply to further channels; state it, or "
+                    "another one, with --deadline"
+                )
+            deadline_at = pending.at
+        return self._start_plan(plan, deadline_at)
+
+    def cancel_withdrawal(self) -> "ScheduledPlan":
+        """Take back the announcement or, if there is none, the withdrawal whose deadline is pending."""
+        if self.schedule.announcement is not None:
+            return ScheduledPlan(self.plan, replace(self.schedule, announcement=None))
+        if self.schedule.deadline is None:
+            raise ConflictError(
+                "no plan is announced and no deadline is pending; publish a plan instead"
+            )
+        return self._start_plan(self.schedule.deadline.previous_plan, None)

@@ -1,0 +1,45 @@
+"""The withdrawal mix passes, and its checkers find an agent that ignores the schedule."""
+
+import pytest
+
+from chanmesh.clearance.withdrawals import WithdrawalTracker
+from chanmesh.core.agent import Agent
+from chanmesh.model.restrictions import Restrictions
+from chanmesh.testing.simulator.seeds import run_seed
+
+
+@pytest.mark.parametrize("mix", [{"has_losses": True}, {"has_radios": True}], ids=str)
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_seed_keeps_the_promises(seed, mix):
+    assert run_seed(seed, has_faults=True, has_withdrawals=True, **mix).violations == []
+
+
+def find_violation(text, **mix):
+    outcomes = (run_seed(seed, has_withdrawals=True, **mix) for seed in range(1, 200))
+    return any(text in violation for outcome in outcomes for violation in outcome.violations)
+
+
+def test_move_onto_an_announced_channel_is_found(monkeypatch):
+    monkeypatch.setattr(Restrictions, "apply_announcement", lambda self, revision, document, values: document)
+    assert find_violation("onto the announced channel", has_radios=True)
+
+
+def test_move_off_an_announced_channel_is_found(monkeypatch):
+    set_band_plan = Agent.set_band_plan
+
+    def start_at_once(agent, plan, version, schedule):
+        set_band_plan(agent, schedule.announcement.plan if schedule.announcement else plan, version)
+
+    monkeypatch.setattr(Agent, "set_band_plan", start_at_once)
+    assert find_violation("an announcement that was taken back changed")
+
+
+def test_missed_deadline_is_found(monkeypatch):
+    monkeypatch.setattr(WithdrawalTracker, "_find_stops", lambda self, schedule: {})
+    assert find_violation("is still on the withdrawn channel", has_radios=True)
+
+
+def test_stop_by_a_wrong_clock_is_found(monkeypatch):
+    monkeypatch.setattr("chanmesh.core.agent.committed_view.CommittedView.has_leader", False)
+    monkeypatch.setattr("chanmesh.clearance.withdrawals.ISOLATION_TIMEOUT_S", 0.0)
+    assert find_violation("off without a cycle", has_radios=True)
