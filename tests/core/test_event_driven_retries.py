@@ -4,7 +4,7 @@ import pytest
 
 from chanmesh.core.agent.editing import Edit
 from chanmesh.model.parsing import apply_patch
-from chanmesh.wire.control import Presence, Sync
+from chanmesh.wire.control import Presence, Sync, Vote
 from chanmesh.wire.peer import Frame, Ping
 from tests.support.cooperative import (
     DELAY_S,
@@ -203,3 +203,12 @@ def test_only_a_forced_removal_of_own_constraints_skips_the_read_of_the_links(pa
     assert cooperative.wait_for_commit("a", PROMPT_S)
     edit = Edit(lambda saved: apply_patch(saved, patch), confirmed=confirmed)
     assert cooperative.agents["a"].agent.needs_current_links(edit) == expected
+
+
+def test_one_update_answers_the_vote_and_the_sync_of_a_change():
+    cooperative = create_pair()
+    cooperative.run_for(1)
+    cooperative.network.sent.clear()
+    cooperative.set_channels("a", [3])
+    assert cooperative.wait_for_commit("a", 1)
+    assert [type(each) for each in cooperative.list_messages(Sync | Vote)] == [Vote, Sync]

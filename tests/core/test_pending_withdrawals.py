@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from chanmesh.core.consent import grants
+from chanmesh.core.consent import grants, pending_withdrawals
 from chanmesh.wire.control import Vote
 from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation
 
@@ -71,6 +71,7 @@ def test_save_compares_only_the_grants_of_its_own_peers(monkeypatch):
         *(create_document(peer, CHANNELS, "a") for peer in peers),
     )
     editor, collect_grants, compared = cooperative.agents["a"].agent.editor, grants.collect_grants, []
+    monkeypatch.setattr(pending_withdrawals, "_may_withdraw", lambda *_: True)
     monkeypatch.setattr(
         grants, "collect_grants", lambda peer, *ends: compared.append(peer) or collect_grants(peer, *ends)
     )
@@ -79,3 +80,20 @@ def test_save_compares_only_the_grants_of_its_own_peers(monkeypatch):
         compared.clear()
         assert editor.list_pending_withdrawals() == []
         assert set(compared) == {peer}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_withdrawn_cells_of_the_pins_equal_a_full_comparison(seed):
+    random, peers = Random(seed), {"a": "bcd", "b": "a", "c": "a", "d": "a"}
+    cooperative = Cooperative(*(create_random_document(random, *each) for each in peers.items()))
+    agent, results = cooperative.agents["a"].agent, set()
+    for _ in range(60):
+        operator = random.choice("aaabcd")
+        cooperative.clients.save_document(create_random_document(random, operator, peers[operator]))
+        cooperative.run_for(random.choice((0, 0.01, 0.05, 1)))
+        committed = agent._committed
+        expected = grants.diff_indexes(committed.index, agent.declarations, agent.links).list_withdrawals()
+        cells = committed.withdrawals.collect_cells(committed.index, agent.declarations)
+        assert cells == {grant.cell for grant in expected}
+        results.add(len(cells))
+    assert results == {0, 1}

@@ -39,6 +39,8 @@ _MIN_CHECKED_ENGINE_BYTES = 2**18
 _ENGINE_CHECK_INTERVAL_S = 1.0
 _REGULAR_ENGINE_FRACTION = 2 / 3
 """The remaining memory is for the exempt and extra engines of `SearchPool`."""
+_UNCHECKED_ENGINE_DIVISOR = 16
+"""One check of the memory admits this fraction of the engines that would fit."""
 _RESERVED_BYTES = 8 * 2**20
 """A new engine leaves this much for messages, votes and commits."""
 
@@ -127,16 +129,21 @@ class EngineLimit:
         self._max_count = sys.maxsize
         self._check_at = 0.0
         self._engine_bytes = 0
-        self._last_check: tuple[int, bool] | None = None
-        """The latest argument and result of `can_add_engine`, until `_check_at`."""
+        self._fitting_count = 0
+        self._refused_count = -1
+        """Until `_check_at`, `can_add_engine` is true below `_fitting_count`, and false for this count."""
 
     def can_add_engine(self, engine_count: int) -> bool:
         """Return whether one more engine fits into memory now, besides the `engine_count` that exist."""
         if engine_count < _MIN_ENGINE_COUNT or self.get_max_count(engine_count) == sys.maxsize:
             return True
-        if self._last_check is None or self._last_check[0] != engine_count:
-            self._last_check = (engine_count, get_available_bytes() >= self._engine_bytes + _RESERVED_BYTES)
-        return self._last_check[1]
+        if engine_count >= self._fitting_count and engine_count != self._refused_count:
+            spare_count = (get_available_bytes() - _RESERVED_BYTES) // self._engine_bytes
+            if spare_count > 0:
+                self._fitting_count = engine_count + 1 + spare_count // _UNCHECKED_ENGINE_DIVISOR
+            else:
+                self._refused_count = engine_count
+        return engine_count < self._fitting_count
 
     def get_max_count(self, engine_count: int) -> int:
         """Return how many regular engines fit into memory, including the `engine_count` that exist."""
@@ -151,7 +158,7 @@ class EngineLimit:
         documents = {id(each): each for each in self._get_documents()}.values()
         rule_bytes = max(map(_estimate_problem_bytes, documents))
         engine_bytes = rule_bytes + max(map(_estimate_solver_bytes, documents))
-        self._engine_bytes, self._last_check = engine_bytes, None
+        self._engine_bytes, self._fitting_count, self._refused_count = engine_bytes, 0, -1
         if engine_bytes < _MIN_CHECKED_ENGINE_BYTES:
             return sys.maxsize
         # The existing engines have their rules, and may still build their solvers.

@@ -34,11 +34,14 @@ async def establish_read(
             while True:
                 if runner.core is None or runner.core is not core:
                     core = await runner.wait_for_core()
-                    ticket = core.session.request_verdict_read() if awaits_verdict else core.request_read()
-                    runner.request_step()
+                    if awaits_verdict:
+                        ticket = runner.request_verdict_read(core)
+                    else:
+                        ticket = core.request_read()
+                        runner.request_step()
                 if core.completed_read >= ticket:
                     return core
-                await runner.wait_for_progress()
+                await runner.wait_for_progress(ticket)
     except TimeoutError:
         runner.get_core()  # Raises the failure that keeps the agent down, if there is one.
         raise UndecidedError(
@@ -118,13 +121,14 @@ async def _find_result(
 
     # The leader pushes a revision's verdict anyway. Only the wait for an unrelated epoch has to follow them.
     is_verdict_enough = revision is not None and minimum_revision > 0
+    awaited = 0 if revision is None else revision or minimum_revision
     if after is None or (is_verdict_enough and after < max(runner.get_core().applied_epoch, 1)):
         timeout_s = timeout_s or POLL_TIMEOUT_S
         awaits_verdict = is_verdict_enough and timeout_s >= READ_TIMEOUT_S
-        return await _poll_result(runner, find_result, is_covered, timeout_s, awaits_verdict)
+        return await _poll_result(runner, find_result, is_covered, awaited, timeout_s, awaits_verdict)
     runner.change_follower_count(1)
     try:
-        return await _poll_result(runner, find_result, is_covered, timeout_s or POLL_TIMEOUT_S)
+        return await _poll_result(runner, find_result, is_covered, awaited, timeout_s or POLL_TIMEOUT_S)
     finally:
         runner.change_follower_count(-1)
 
@@ -133,9 +137,11 @@ async def _poll_result(
     runner: AgentRunner,
     find_result: Callable[[Agent], Result | None],
     is_covered: Callable[[Agent], bool],
+    awaited_revision: int,
     timeout_s: float,
     awaits_verdict: bool = False,
 ) -> Result:
+    """Neither `find_result` nor `is_covered` succeeds before the latest result covers `awaited_revision`."""
     loop = asyncio.get_running_loop()
     deadline = loop.time() + timeout_s
     core = await establish_read(runner, max(timeout_s, MIN_POLL_READ_TIMEOUT_S), awaits_verdict)
@@ -146,7 +152,7 @@ async def _poll_result(
                     return result
                 if is_covered(core):
                     timeout.reschedule(deadline := min(deadline, loop.time() + LATER_REVISION_TIMEOUT_S))
-                await runner.wait_for_progress()
+                await runner.wait_for_progress(revision=awaited_revision)
                 if runner.core is not core:
                     core = await establish_read(runner, timeout_s)
     if runner.core is not core or not core.is_ready:

@@ -58,6 +58,8 @@ MAX_LAZY_COMMIT_DELAY_S = 30.0
 """During an attempt they wait this long, because the agent cannot apply the decision while it commits."""
 UNFOLLOW_DELAY_S = 0.25
 """A client that polls again within this time saves two exchanges with the leader."""
+READ_DELAY_S = 0.01
+"""A save's sync waits this long for the client's request of the verdict, which then needs no other sync."""
 COMMIT_TIMEOUT_S = 5.0
 MAX_STAGED_BYTES = 4 << 20
 RESTART_BACKOFF = Backoff(0.05, 5.0)
@@ -113,6 +115,9 @@ class AgentRunner:
         self._vote_job = Job(self._step_with_vote, is_background=True)
         self._unfollow_job = Job(self._update_following, is_background=True)
         self._commit_timeout_job = Job(self._report_stuck_commit)
+        self._release_job = Job(self._release_messages)
+        self._held_messages: list[AgentMessage] = []
+        """See `READ_DELAY_S`."""
         self._last_sync: Sync | None = None
         self._is_session_expedited = False
         self._is_committing = self._is_vote_granted = self._has_tick = False
@@ -120,8 +125,9 @@ class AgentRunner:
         self._sync_waiters: list[asyncio.Future[None]] = []
         self._committing_waiters: list[asyncio.Future[None]] = []
         self._progress: tuple[object, ...] = ()
-        self._progress_waiters: set[asyncio.Future[None]] = set()
-        self._follower_count = self._failure_count = self._durable_epoch = 0
+        self._progress_waiters: dict[asyncio.Future[None], tuple[int, int]] = {}
+        """With the arguments of `wait_for_progress`."""
+        self._follower_count = self._failure_count = self._durable_epoch = self._durable_revision = 0
         self._durable_state: InForce | None = None
         self._history: History | None = None
         """That of the last core."""
@@ -241,6 +247,17 @@ class AgentRunner:
     def request_step(self) -> None:
         self._runtime.scheduler.enqueue(self._step_job, is_urgent=True)
 
+    def request_verdict_read(self, core: Agent) -> int:
+        """Return a ticket like `Agent.request_read`. Any sync that leaves after this call can answer it."""
+        for message in self._held_messages:
+            if isinstance(message, Sync):
+                self._release_messages()
+                return message.sequence
+        ticket = core.session.request_verdict_read()
+        if core.session.is_sync_requested:
+            self.request_step()
+        return ticket
+
     async def wait_until_durable(self) -> None:
         """Return once everything that the current core has accepted is on disk."""
         waiter = asyncio.get_running_loop().create_future()
@@ -275,15 +292,19 @@ class AgentRunner:
 
     def _record_durable_state(self, core: Agent) -> None:
         self._durable_epoch, self._durable_state = core.applied_epoch, core.in_force
+        self._durable_revision = core.saved_revision
 
-    async def wait_for_progress(self) -> None:
-        """Return when the epoch, read index, revision, session or a cell changes, or the core is replaced."""
+    async def wait_for_progress(self, ticket: int = 0, revision: int = 0) -> None:
+        """Return when the epoch, read index, revision, session or a cell changes, or the core is replaced.
+
+        Changes are ignored until the read with `ticket` is complete, and the latest result covers `revision`.
+        """
         waiter = asyncio.get_running_loop().create_future()
-        self._progress_waiters.add(waiter)
+        self._progress_waiters[waiter] = ticket, revision
         try:
             await waiter
         finally:
-            self._progress_waiters.discard(waiter)
+            del self._progress_waiters[waiter]
 
     async def wait_for_core(self) -> Agent:
         while self.core is None and not self._is_closed:
@@ -415,7 +436,15 @@ class AgentRunner:
         )
         if progress != self._progress:
             self._progress = progress
-            _resolve_waiters(self._progress_waiters)
+            if self._progress_waiters:
+                self._wake_waiters(core)
+
+    def _wake_waiters(self, core: Agent) -> None:
+        read_index, covered = core.completed_read, core.history.find_covered_number(core.applied_epoch)
+        waiters = self._progress_waiters.items()
+        _resolve_waiters(
+            [each for each, (ticket, number) in waiters if ticket <= read_index and number <= covered]
+        )
 
     def _drain_inbox(self, core: Agent) -> None:
         inbox = self.inbox
@@ -477,10 +506,17 @@ class AgentRunner:
         transport = self._runtime.transport
         for receiver, peer_message in peer:
             transport.send_peer(self.operator, receiver, _encoder.encode(peer_message))
+        if control and self._held_messages:
+            self._release_messages()
         for control_message in control:
             transport.send_control(self.operator, control_message)
             if isinstance(control_message, Sync):
                 self._last_sync = control_message
+
+    def _release_messages(self) -> None:
+        messages, self._held_messages = self._held_messages, []
+        self._runtime.scheduler.set_timer(self._release_job, None)
+        self._send_messages([], messages)
 
     @property
     def _is_deletion_due(self) -> bool:
@@ -535,11 +571,15 @@ class AgentRunner:
                 raise commit_error
             _resolve_waiters(waiters)
             if self.core is not None:
-                self._failure_count = 0
+                self._failure_count, has_saved = 0, self.core.saved_revision != self._durable_revision
                 self._record_durable_state(self.core)
                 if output.delays_peer_messages:
                     self._send_peer_output(output)
-                self._send_messages([], output.synced_control_messages)
+                if has_saved and output.synced_control_messages and not self._held_messages:
+                    self._held_messages = output.synced_control_messages
+                    self._runtime.scheduler.set_timer(self._release_job, time.monotonic() + READ_DELAY_S)
+                else:
+                    self._send_messages([], output.synced_control_messages)
                 self._publish_progress(self.core)
         except Exception as error:
             self._sync_waiters += waiters
@@ -572,6 +612,7 @@ class AgentRunner:
 
     def _retire_core(self, error: ChanmeshError) -> None:
         self._retired_counters = self.counters
+        self._release_messages()
         self.core, self._error, self._progress = None, error, ()
         _resolve_waiters(self._sync_waiters, error)
         self._sync_waiters = []

@@ -90,6 +90,8 @@ class ChangeScheduler:
         """The number of the last repair at such a variant."""
         self._attempts = attempts
         self._has_session = False
+        self._connected_numbers: set[int] = set()
+        """The attempts at saved revisions that have had a session since their start."""
         self._change = _Change(context.revisions.saved)
         self._cancelled = context.transaction.load(_CANCELLED_KEY, Revision)
         """The revision whose attempt the cooperative has cancelled since the last nightly run."""
@@ -291,6 +293,7 @@ class ChangeScheduler:
     def schedule_attempts(self, now: float, has_session: bool) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
         self._has_session = has_session
+        self._connected_numbers.intersection_update(self._attempts.open if has_session else ())
         self._leave_withdrawn_grants()
         if self._pinning_revision != self._context.revisions.saved:
             self._pinning_revision = self._context.revisions.saved
@@ -321,15 +324,34 @@ class ChangeScheduler:
             if attempt.revision.number < saved.number and attempt.revision.is_newer_than(
                 committed.header.in_force if committed.is_in_force else committed.select_repair_revision()
             ):
-                indexes = (attempt.index, committed.index, committed.get_index(saved))
-                peers = list(attempt.index.find_changed_peers(indexes[-1]))
-                if attempt.id.number == self._repair_number:  # Its vote skips a name without a state.
-                    peers = [peer for peer in peers if not self._context.peers.is_absent(peer)]
                 is_undone = not self._has_session and self._is_superseded(attempt.revision)
-                if (is_undone and attempt.id.number != self._repair_number) or any(
-                    has_withdrawn_grant(peer, committed.links.get(peer), *indexes) for peer in peers
+                if (is_undone and attempt.id.number != self._repair_number) or self._has_withdrawn_grant(
+                    attempt
                 ):
                     self._attempts.leave_attempt(attempt.id.number)
+
+    def _has_withdrawn_grant(self, attempt: AttemptState) -> bool:
+        """A connected attempt may still show a reachable peer a cell that only own constraints had shared.
+
+        Its frames or its vote are on their way, and continual saves would otherwise end every attempt.
+        """
+        committed, directory = self._context.committed, self._context.peers
+        saved = committed.get_index(self._context.revisions.saved)
+        indexes, is_connected = (
+            (attempt.index, committed.index, saved),
+            attempt.id.number in self._connected_numbers,
+        )
+        if is_connected and any(
+            has_withdrawn_grant(peer, committed.links.get(peer), *indexes, ("declared", "shown"))
+            for peer in committed.withdrawals.list_reduced_peers(attempt.index, saved)
+        ):
+            return True
+        peers = attempt.index.find_changed_peers(saved) if directory.unreachable or not is_connected else []
+        if is_connected:
+            peers = list(filter(directory.unreachable.__contains__, peers))
+        if attempt.id.number == self._repair_number:  # Its vote skips a name without a state.
+            peers = [peer for peer in peers if not directory.is_absent(peer)]
+        return any(has_withdrawn_grant(peer, committed.links.get(peer), *indexes) for peer in peers)
 
     def _is_superseded(self, revision: Revision) -> bool:
         revisions = self._context.revisions
@@ -372,7 +394,10 @@ class ChangeScheduler:
             index = max(range(1, len(own)), key=lambda index: ages[index] / ages[index - 1], default=0)
             self._attempts.leave_attempt(own[index].id.number)
         change.state, kind = _SEARCHING, AttemptKind.CHANGE
-        self._attempts.start_attempt(kind, revision, change.retry_count, now, None, self._yield_count)
+        attempt = self._attempts.start_attempt(
+            kind, revision, change.retry_count, now, None, self._yield_count
+        )
+        self._connected_numbers.add(attempt.id.number)
         return inf
 
     def _relax_beside_proofs(self, attempts: list[AttemptState], now: float) -> float:

@@ -3,7 +3,7 @@
 Withdrawals, the guards of a write and the confirmation after a loss are all derived from `GrantDiff`.
 """
 
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Container, Hashable, Iterable, Mapping
 from typing import Literal, NamedTuple, Protocol
 
 from chanmesh.core.consent.binding import bind_constraints
@@ -160,6 +160,7 @@ def has_withdrawn_grant(
     older: DeclarationIndex,
     in_force: DeclarationIndex,
     saved: DeclarationIndex,
+    ignored_kinds: Container[GrantKind] = ("declared",),
 ) -> bool:
     """Return whether `older` shows or consents to something that neither `in_force` nor `saved` does."""
     end, others = older.get_declaration(peer), [each.get_declaration(peer) for each in (in_force, saved)]
@@ -169,4 +170,4 @@ def has_withdrawn_grant(
     grants = collect_grants(peer, end, other).difference(
         *(collect_grants(peer, each, other) for each in others)
     )
-    return any(grant.kind != "declared" for grant in grants)
+    return any(grant.kind not in ignored_kinds for grant in grants)

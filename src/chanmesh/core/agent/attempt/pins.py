@@ -12,7 +12,6 @@ from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.consent.binding import find_unbound
 from chanmesh.core.consent.declarations import DeclarationIndex
-from chanmesh.core.consent.grants import diff_indexes
 from chanmesh.model.terms import have_same_terms
 from chanmesh.wire.fields import PIN_SUFFIX
 from chanmesh.wire.peer import AttemptId, AttemptKind
@@ -39,11 +38,12 @@ def find_pins(context: AgentContext, attempt: AttemptId, index: DeclarationIndex
     is_unsaved = is_initiator and attempt.kind is AttemptKind.WHAT_IF
     if is_unsaved or not committed.is_in_force or saved == committed.header.in_force:
         return {}
-    values, cells = committed.header.values, index.document.cells
-    diff = diff_indexes(index, committed.get_index(saved), committed.links)
-    withdrawn = {grant.cell for grant in diff.list_withdrawals()}
-    for peer in index.declarations.keys() & attempt.initiators:
-        withdrawn.update(_iterate_dropped_requests(committed, peer, index, committed.get_index(saved)))
+    values, cells, saved_index = committed.header.values, index.document.cells, committed.get_index(saved)
+    if index is saved_index:
+        return {}
+    withdrawn = committed.withdrawals.collect_cells(index, saved_index)
+    for peer in filter(index.declarations.__contains__, attempt.initiators):
+        withdrawn.update(_iterate_dropped_requests(committed, peer, index, saved_index))
     pins = {cell: values[cell] for cell in sorted(withdrawn) if values.get(cell) in cells[cell].domain}
     outside = committed.restrictions.find_withdrawn(pins) if is_initiator else {}
     return {cell: channel for cell, channel in pins.items() if cell not in outside}

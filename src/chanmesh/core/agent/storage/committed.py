@@ -38,6 +38,7 @@ from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.core.consent.binding import bind_constraints, find_unbound
 from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.core.consent.pending_withdrawals import PendingWithdrawals
 from chanmesh.core.recovery.draft import DraftEnds
 from chanmesh.core.recovery.record import RecordedIndex, RecordSealer
 from chanmesh.core.recovery.stamps import StampLog
@@ -67,7 +68,9 @@ class CommittedState:
         self.header = header or Header(FORMAT_VERSION, random_bytes(RECOVERY_KEY_BYTES))
         self._stored_header = copy(header)
         self.links = Table(transaction, LINK_PREFIX, str, Link)
-        self.link_listeners: list[Callable[[str], None]] = []
+        self.withdrawals = PendingWithdrawals(self.links)
+        """From the indexes of the open attempts."""
+        self.link_listeners: list[Callable[[str], None]] = [self.withdrawals.invalidate_peer]
         """Each is called with the peer of every write to `links`."""
         self.feed = CommitFeed()
         self.candidates = Table(transaction, VOTE_PREFIX, bytes.fromhex, Candidate)
@@ -302,6 +305,7 @@ class CommittedState:
         self._revisions.prune(self.header.in_force.number, numbers)
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
         self.restrictions.retain_revisions(self._indexes)
+        self.withdrawals.retain_indexes(self._indexes.values())
         self._disclosure.prune_removed_cells([self.index.document, *self._revisions.rows.documents.values()])
 
     def collect_verified_declarations(self) -> dict[str, Declaration]:

@@ -98,6 +98,11 @@ class History:
                 self._kept.put(epoch, result)
         self._kept.remove(*sorted(self._kept)[: -self._length])
 
+    def find_covered_number(self, epoch: int) -> int:
+        """Return an upper bound of the revision in the result of `epoch`, which is the latest."""
+        entry, kept = self.last_entry, self._kept.get(epoch)
+        return max(entry.revision, entry.refuted_revision, kept.revision if kept else 0)
+
     def find_result(self, epoch: int) -> Result | None:
         result = self._build_result(epoch) or self._kept.get(epoch)
         if result is not None and self._found is not None:

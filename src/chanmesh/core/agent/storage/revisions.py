@@ -28,6 +28,7 @@ class RevisionLog:
         self._reduced: dict[Revision, Document] = {}
         self._requests = Table(transaction, "idempotency/", int, tuple[str, bytes])
         """The key and fingerprint of the request that saved each revision."""
+        self._numbers_by_key = {key: number for number, (key, _) in reversed(self._requests.items())}
         number = max(self._identifiers, default=0)
         self.saved = Revision(number, self._identifiers.get(number, b""))
 
@@ -71,8 +72,11 @@ class RevisionLog:
         self.rows.add_document(number, document)
         if idempotency is not None:
             self._requests.put(number, idempotency)
+            self._numbers_by_key.setdefault(idempotency[0], number)
             if len(self._requests) > IDEMPOTENCY_KEY_COUNT:
-                self._requests.remove(next(iter(self._requests)))
+                oldest, (key, _) = next(iter(self._requests.items()))
+                self._numbers_by_key.pop(key, None)
+                self._requests.remove(oldest)
         self._transaction.require_sync(delays_report=True)
 
     def rewrite_document(self, number: int, document: Document) -> None:
@@ -84,7 +88,7 @@ class RevisionLog:
         self._reduced = {}
 
     def find_idempotent_revision(self, key: str, fingerprint: bytes) -> int | None:
-        number = next((number for number, (name, _) in self._requests.items() if name == key), None)
+        number = self._numbers_by_key.get(key)
         if number is None or self._requests[number][1] == fingerprint:
             return number
         raise ConflictError(f"Idempotency-Key {key!r} was used for a different request, revision {number}")
