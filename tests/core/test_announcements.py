@@ -65,6 +65,23 @@ def test_no_message_depends_on_an_announcement_beside_a_held_save():
     assert record_messages(WITHOUT_ONE) == record_messages(frozenset({9}))
 
 
+def test_no_message_depends_on_an_announcement_beside_a_held_move():
+    def record_messages(withdrawn):
+        """p has to leave 2 for 5, which needs x on 1. The constraint refutes that."""
+        cooperative = create_cooperative(x={"channels": [1, 5], "current": 5}, p={"channels": [2, 5]})
+        forbidden = {"type": "forbidden", "cells": ["x", "b/x"], "tuples": [[1, 6]]}
+        cooperative.patch_document(
+            "a", {"rules": {"r": create_separation("p", "x")}, "constraints": {"k": forbidden}}
+        )
+        cooperative.run_for(5)
+        schedule_withdrawal(cooperative, frozenset({2}), None, None)
+        cooperative.run_for(10)
+        assert cooperative.list_refuted() == "a"
+        return record_announcement(cooperative, withdrawn)
+
+    assert record_messages(frozenset({1, 2})) == record_messages(frozenset({2, 9}))
+
+
 def test_private_cell_whose_last_channel_is_announced_stays_without_a_refutation():
     cooperative = create_cooperative(p={"channels": [1, 2], "current": 2})
     cooperative.stop_agent("a")

@@ -129,8 +129,20 @@ def _restrict_domains(document: Document, plan: BandPlan) -> dict[str, Sequence[
 def find_immovable_cells(document: Document, plan: BandPlan, values: Mapping[str, int]) -> dict[str, int]:
     """Return the private cells that `document` leaves no channel of `plan`, with their channels in `values`.
 
-    The shared cells choose first, so that no private cell makes their moves unsatisfiable.
+    The shared cells choose first, so that no private cell makes their moves unsatisfiable. An announcement
+    adds only the cells whose private moves it prevents, so it starts and ends no move of a shared cell.
     """
+    rules = {
+        name: each for name, each in document.rules.items() if not name.startswith(ANNOUNCEMENT_RULE_PREFIX)
+    }
+    if len(rules) < len(document.rules):
+        unannounced = replace(document, rules=rules)
+        staying, remaining = (
+            _find_outside_cells(document, plan, move_private_cells(each, plan, values))
+            for each in (unannounced, document)
+        )
+        prevented = {name: channel for name, channel in remaining.items() if name not in staying}
+        return find_immovable_cells(unannounced, plan, values) | prevented
     outside = _find_outside_cells(document, plan, values)
     if not (outside and (private := sorted(outside.keys() - _find_shared_cells(document)))):
         return {}
@@ -146,7 +158,7 @@ def move_private_cells(document: Document, plan: BandPlan, values: Mapping[str, 
     outside, shared = _find_outside_cells(document, plan, values), _find_shared_cells(document)
     if not (private := sorted(outside.keys() - shared)):
         return values
-    domains = _restrict_domains(document, plan) | {name: (values[name],) for name in shared}
+    domains = _restrict_domains(document, plan) | {name: (values[name],) for name in shared if name in values}
     return _move_cells(document, values, domains, private)[1] or values
 
 

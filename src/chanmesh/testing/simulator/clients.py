@@ -197,6 +197,9 @@ class Clients:
                     send(request._replace(file=corrected))
                 except InputError:
                     self._recorder.history.refused_files[operator] = (self._cluster.scheduler.now, corrected)
+                except ConflictError:  # It needs an announced channel.
+                    retry = partial(self._submit_until_acknowledged, file, replies, is_replacement)
+                    self._cluster.scheduler.call_later(_RETRY_INTERVAL_S, retry)
                 return
             except (ConflictError, UndecidedError):
                 self._cluster.counters["refused_save_count"] += 1
