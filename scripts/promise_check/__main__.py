@@ -35,7 +35,7 @@ RECORD_OPTIONS = {
     "control-fault-fraction": (0.32, "of faults that strike the leader, a replica or etcd"),
     "max-fault-s": (10.0, "longest fault"),
     "administration-interval-s": (5.0, "mean time between two actions of the cooperative"),
-    "administration": ("plan,nightly,cold,cancel,revoke,backup", "those actions; also: rotate"),
+    "administration": ("plan,nightly,cold,cancel,revoke,backup", "those actions; also: rotate,withdrawal"),
     "faults": (ORDINARY_FAULTS, f"also: {LOSS_FAULTS}"),
     "quiet-s": (2.5, "a checkpoint needs this time without an epoch"),
     "recovery-timeout-s": (90.0, "for every verdict after the faults, and again for every retuning"),

@@ -131,6 +131,19 @@ def move_outside_plan(checker):
     return "P12 move onto a withdrawn channel"
 
 
+def move_onto_announced_channel(checker):
+    checker.history["announcements"] = [
+        {"withdrawn": [1], "invoked_s": 0, "completed_s": 0},
+        {"withdrawn": [], "invoked_s": 1e6, "completed_s": 1e6},
+    ]
+    return "W2 move onto an announced channel"
+
+
+def transmit_after_deadline(checker):
+    checker.history["plans"] = [{"withdrawn": [1], "invoked_s": 0, "completed_s": 0, "ended_s": 0}]
+    return "W3 radio on an ended channel"
+
+
 def invert_what_ifs(checker):
     for what_if in checker.history["what_ifs"]:
         what_if["answer"]["status"] = (
@@ -408,6 +421,8 @@ CORRUPTIONS = (
     lose_epochs,
     move_locked_cell,
     move_outside_plan,
+    move_onto_announced_channel,
+    transmit_after_deadline,
     invert_what_ifs,
     clear_listing,
     block_solvable_change,

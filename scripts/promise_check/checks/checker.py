@@ -294,6 +294,11 @@ class HistoryChecker:
             for plan in self.list_possible(self.history["plans"], epoch)
             for channel in plan["withdrawn"]
         }
+        announced = {
+            channel
+            for announcement in self.list_possible(self.history["announcements"], epoch)
+            for channel in announcement["withdrawn"]
+        }
         saved = {operator: self.list_possible(self.writes[operator], epoch) for operator in documents}
         pinning_peers = {
             operator: self.list_pinning_peers(operator, epoch, fixed) if has_pins else ()
@@ -319,7 +324,9 @@ class HistoryChecker:
                 write["document"]["cells"].get(name, {}).get("locked") == held for write in saved[operator]
             ):
                 return [held]
-            return [channel for channel in cell["channels"] if channel not in withdrawn or channel == held]
+            kept = get_state(self.table[epoch].get(operator))[1].get(name, cell.get("current"))
+            channels = (each for each in cell["channels"] if each not in announced or each == kept)
+            return [channel for channel in channels if channel not in withdrawn or channel == held]
 
         self.counts["sat_calls"] += 1
         area = set(replacements).union(*(self.neighbours[each] for each in replacements))

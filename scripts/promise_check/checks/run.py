@@ -13,6 +13,7 @@ from scripts.promise_check.checks.reads import check_gaps, check_reads
 from scripts.promise_check.checks.recovery import check_backups
 from scripts.promise_check.checks.watches import check_watches
 from scripts.promise_check.checks.what_ifs import check_what_ifs
+from scripts.promise_check.checks.withdrawals import check_scheduled_plans
 from scripts.promise_check.checks.writes import check_writes
 
 
@@ -36,6 +37,7 @@ def run_checks(checker):
     check_outages(checker)
     check_air(checker)
     check_withdrawals(checker)
+    check_scheduled_plans(checker)
     return checker
 
 

@@ -4,9 +4,11 @@ import itertools
 from math import inf
 
 from scripts.promise_check.checks.guards import check_guards
+from scripts.promise_check.checks.withdrawals import is_refused_by_announcement
 from scripts.promise_check.model.documents import (
     SECTIONS,
     apply_merge_patch,
+    apply_write,
     is_valid_document,
     list_peers,
     normalize_document,
@@ -62,6 +64,14 @@ def is_refusal_justified(checker, write, has_own_revisions):
             and all(cell and "shared_with" not in cell for cell in patch.get("cells", {}).values())
         )
         return not (write["is_forced"] or is_private or write["path"] == "/consent")
+    if status == 409 and "announced band plan" in error:
+        saved = [each["document"] for each in bases] or [normalize_document({"operator": operator})]
+        documents = (
+            [each["document"] for each in writes]
+            if write["path"] == "/revert"
+            else [apply_write(each, write["method"], write["path"], write["body"]) for each in saved]
+        )
+        return is_refused_by_announcement(checker, write, documents)
     if status == 409:
         return "no revision is in force" in error or (
             checker.may_be_frozen(operator, write["invoked_s"], write["completed_s"])

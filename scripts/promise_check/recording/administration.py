@@ -1,30 +1,12 @@
-"""What the cooperative does: band plans, revocations, runs, backups and the upgrade."""
+"""What the cooperative does: revocations, runs, backups and the upgrade."""
 
 import asyncio
 import contextlib
 import os
 
 from scripts.promise_check.cluster.processes import wait_until
+from scripts.promise_check.recording.band_plans import publish_plan, withdraw_by_deadline
 from scripts.promise_check.recording.scans import scan_epochs
-
-
-async def publish_plan(recorder):
-    count = recorder.arguments.channels
-    withdrawn = recorder.rng.choice([[], [], [count], [count - 1]])
-    plan = {"withdrawn": withdrawn, "invoked_s": recorder.get_time()}
-    bands = [
-        {"first": channel, "last": channel} for channel in range(1, count + 1) if channel not in withdrawn
-    ]
-    if withdrawn or recorder.rng.random() < 0.5:
-        response = await recorder.call_until_answered(
-            "PUT", "/v1/band-plan?confirm=1&force=1", {"unit_hz": 12500, "bands": bands}
-        )
-    else:
-        response = await recorder.call_until_answered("DELETE", "/v1/band-plan?confirm=1&force=1")
-    if response.status == 200:
-        recorder.history["plans"].append(plan | {"completed_s": recorder.get_time()})
-    else:
-        recorder.record_error("plan_refused", str(response))
 
 
 async def revoke_member(recorder):
@@ -50,6 +32,8 @@ async def generate_administration(recorder):
         kind = recorder.rng.choice(kinds)
         if kind == "plan":
             await publish_plan(recorder)
+        elif kind == "withdrawal":
+            await withdraw_by_deadline(recorder)
         elif kind == "revoke" and len(recorder.revoked) < len(recorder.operators) // 10:
             await revoke_member(recorder)
         elif kind == "cancel" and (attempts := (await recorder.cluster.get_status()).get("attempts")):

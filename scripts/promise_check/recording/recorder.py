@@ -40,6 +40,7 @@ class Recorder:
             "document_reads",
             "what_ifs",
             "plans",
+            "announcements",
             "faults",
             "losses",
             "revocations",
