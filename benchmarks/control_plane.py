@@ -203,16 +203,19 @@ class ControlPlane:
         while True:
             with contextlib.suppress(ChanmeshError):
                 async with self.create_client() as client:
-                    if condition(status := await client.get_status()):
+                    if condition(status := await client.get_status(lists_changes=False)):
                         return status
             await asyncio.sleep(0.2)
 
     async def run_solve(self, is_cold: bool) -> dict[str, float]:
         started_at = time.monotonic()
+        kind = "cold" if is_cold else "nightly"
         async with self.create_client() as client:
-            receipt = await client.request_solve("cold" if is_cold else "nightly")
-        status = await self.wait_for_status(lambda status: status.epoch > receipt.after_epoch)
-        summary = status.history[-1]
+            receipt = await client.request_solve(kind)
+        status = await self.wait_for_status(
+            lambda status: any(receipt.is_answered_by(each, kind) for each in status.history)
+        )
+        summary = status.find_last_run()
         return {"solve_s": time.monotonic() - started_at, "voter_count": summary.voter_count}
 
     def read_cpu_times(self) -> dict[str, float]:

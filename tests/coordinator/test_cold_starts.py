@@ -83,7 +83,7 @@ async def test_offline_neighbour_is_listed_and_pins_the_link_after_a_restart(tmp
         await cooperative.restart_cold()
         await wait_for_result(alder, "incomplete", ("birch",))
         assert (await cooperative.client.get_status()).unreported == ("birch",)
-        assert b"unreported_names 1" in render_metrics(cooperative.replicas[0])
+        assert b"unreported_names 1" in await render_metrics(cooperative.replicas[0])
         assert (await request_channel(alder, 3)).waiting_for == ("birch",)
         if remedy == "return":
             await cooperative.restart_agent("birch")

@@ -317,6 +317,7 @@ async def test_only_the_named_leader_is_deposed(etcd, tmp_path):
 @run_async
 async def test_log_is_cleaned_without_a_large_commit(etcd, tmp_path, monkeypatch, written_count):
     monkeypatch.setattr(etcd_module, "_MAX_LOG_ENTRY_COUNT", 20)
+    monkeypatch.setattr(etcd_module, "_MAX_QUOTA_ROW_COUNT", 2_000)
     log_range = {"key": f"{tmp_path}/log/".encode(), "range_end": f"{tmp_path}/log0".encode()}
     async with open_etcd(etcd, tmp_path) as registry:
 
@@ -333,6 +334,19 @@ async def test_log_is_cleaned_without_a_large_commit(etcd, tmp_path, monkeypatch
         assert len(sizes) <= 21 and sum(sizes) < 3 * state_bytes and max(sizes) < state_bytes / 2
         await lease.release()
         assert (await acquire_lease(registry))[1] == create_rows(0, 2_000) | create_rows(30, written_count)
+
+
+@run_async
+async def test_small_commit_does_not_grow_with_the_state(etcd, tmp_path):
+    async with open_etcd(etcd, tmp_path) as registry:
+        lease, _ = await acquire_lease(registry)
+        renewal = asyncio.create_task(lease.keep_alive())
+        await lease.commit(create_rows(0, 100_000, row_bytes=1))
+        await lease.commit({"epoch": b"1"})
+        last_entry = {"key": f"{tmp_path}/log/{2:020}/000000".encode()}
+        (pair,) = (await registry.gateway.call("kv/range", last_entry, 30))["kvs"]
+        renewal.cancel()
+        assert len(pair["value"]) < 1_000
 
 
 @run_async

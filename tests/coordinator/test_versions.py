@@ -62,7 +62,7 @@ async def test_old_replica_is_listed_as_outdated(tmp_path, monkeypatch):
         status = await cooperative.client.get_status()
         assert status.outdated_replicas == {"127.0.0.1": "release 0.6.0 (protocol version 6)"}
         assert len(status.replicas) == 1
-        assert b"outdated_replicas 1" in render_metrics(cooperative.replicas[0])
+        assert b"outdated_replicas 1" in await render_metrics(cooperative.replicas[0])
 
 
 @pytest.mark.parametrize(("offset", "state", "remedy"), [(1, "outdated", "upgrade"), (-1, "too_new", "once")])

@@ -35,7 +35,8 @@ class Request(Struct, frozen=True, tag_field="request", tag=True, forbid_unknown
 
 
 class GetStatus(Request, frozen=True):
-    pass
+    lists_changes: bool = False
+    """Otherwise `changes` is empty. In a first night, the list has every member."""
 
 
 class ListMembers(Request, frozen=True):

@@ -49,6 +49,7 @@ class StateTable(Mapping[str, Row]):
         self.name, self.row_type = name, row_type
         self._get_rank, self._unsaved = get_rank, unsaved
         self._rows: dict[str, Row] = {}
+        self.get = self._rows.get  # type: ignore[method-assign]
 
     def __getitem__(self, key: str) -> Row:
         return self._rows[key]
@@ -63,7 +64,9 @@ class StateTable(Mapping[str, Row]):
         """Keep those of `rows` that outrank the present ones, and return them."""
         merged = {}
         for key, row in rows.items():
-            if key not in self._rows or self._get_rank(row) > self._get_rank(self._rows[key]):
+            if (known := self._rows.get(key)) is None or (
+                row != known and self._get_rank(row) > self._get_rank(known)
+            ):
                 self._rows[key] = self._unsaved[self.name, key] = merged[key] = row
         return merged
 

@@ -35,6 +35,8 @@ class Hello(Struct, array_like=True, tag=0):
     copies: Copies
     rotation: bytes
     """The encoded `Rotation` that the replica's own authority files show."""
+    has_directory: bool = False
+    """From an earlier leader. The replica then opens sessions without waiting for the new one's."""
 
 
 class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
@@ -66,6 +68,8 @@ class Detach(Struct, frozen=True, array_like=True, tag=2, gc=False):
 
 class Relay(Struct, array_like=True, tag=3):
     messages: list[tuple[str, AgentMessage]]
+    is_bulk: bool = False
+    """They are of a kind that all members may send at once, so other events may overtake them."""
 
 
 class Call(Struct, array_like=True, tag=4):
@@ -103,9 +107,10 @@ class Publication(Struct, array_like=True):
     """What one committed step of the leader means for one replica, in the order of the fields."""
 
     is_snapshot: bool = False
-    """The answer to `Hello`: `directory` and `revocations` are complete."""
+    """The answer to `Hello`: `revocations` and `removals` are complete."""
     relay_count: int = 0
-    """How many of this replica's `Relay` events the step handled."""
+    bulk_relay_count: int = 0
+    """How many of this replica's `Relay` events of each priority the step handled."""
     revocations: dict[str, int] = {}
     rotation: bytes = b""
     """The state of a rotation of the authority, for replicas only. Empty if it is unchanged."""
@@ -124,17 +129,20 @@ class Publication(Struct, array_like=True):
     """The latest committed epoch, for the replica's state. Sent once a second."""
     removals: dict[str, RemovalRecord] = {}
     member_names: list[str] = []
-    """These two are applied with `revocations`, and are complete in a snapshot."""
+    """These two are applied with `revocations`."""
     revisions: dict[str, DatedRevision] = {}
-    """The changes of the leader's `ReplicaState.revisions`, or all its rows in a snapshot."""
+    """The changes of the leader's `ReplicaState.revisions`."""
     replicas: dict[str, ReplicaList] = {}
-    """The leader's `ReplicaState.replicas`, in a snapshot and after a change."""
+    """The leader's `ReplicaState.replicas`, after a change."""
     is_fenced: bool = False
     """The step has just written to the registry, or confirmed that it is unchanged."""
     is_standby: bool | None = None
     """Whether this replica should keep a copy of the registry. None if that is unchanged."""
     is_paced: bool | None = None
     """Whether the claims of idle agents wait in the replica's `AttachQueue`. None if that is unchanged."""
+    is_first_part: bool = False
+    is_last_part: bool = False
+    """From the first part to the last, all of `directory` and of the replica's state is sent."""
 
 
 class Downlink(Protocol):

@@ -1,7 +1,6 @@
 """The cooperative's HTTP API and status page. Any replica answers, by calling the leader."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from datetime import datetime
@@ -83,7 +82,8 @@ class CooperativeApi:
         return handle_request
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        return create_json_response(await self._call_leader(admin.GetStatus(), admin.CooperativeStatus))
+        query = admin.GetStatus(_parse_query(request, "changes", bool, True))
+        return create_json_response(await self._call_leader(query, admin.CooperativeStatus))
 
     async def _list_epochs(self, request: web.Request) -> web.Response:
         after = _parse_query(request, "after", int, 0)
@@ -189,9 +189,7 @@ class CooperativeApi:
         return create_json_response({"status": "ok", "is_leader": self._replica.leadership is not None})
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        leadership = self._replica.leadership
-        async with contextlib.nullcontext() if leadership is None else leadership.core_lock:
-            body = render_metrics(self._replica)
+        body = await render_metrics(self._replica)
         return web.Response(body=body, headers={"Content-Type": _METRICS_CONTENT_TYPE})
 
 

@@ -50,8 +50,11 @@ class CooperativeClient:
     async def close(self) -> None:
         await self._session.close()
 
-    async def get_status(self) -> admin.CooperativeStatus:
-        return await self._call("GET", "status", admin.CooperativeStatus)
+    async def get_status(self, lists_changes: bool = True) -> admin.CooperativeStatus:
+        """Without `lists_changes`, `changes` is empty, and the answer is quick also in a first night."""
+        return await self._call(
+            "GET", "status" if lists_changes else "status?changes=0", admin.CooperativeStatus
+        )
 
     async def list_epochs(self, after: int = 0) -> list[EpochSummary]:
         """Return the epochs above `after` that the leader's bounded history still holds, oldest first."""
@@ -85,7 +88,7 @@ class CooperativeClient:
         receipt = await self._call("POST", "audit", admin.AuditReceipt)
         while True:
             with suppress(UndecidedError, CoordinatorUnreachableError):
-                audit = (await self.get_status()).audit
+                audit = (await self.get_status(lists_changes=False)).audit
                 if audit is None:
                     raise ConflictError(f"a solved epoch replaced epoch {receipt.epoch} during its audit")
                 if audit.round < receipt.round:  # A new leader does not know of the request.

@@ -7,7 +7,7 @@ from prometheus_client import PROCESS_COLLECTOR, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from chanmesh.coordinator.admin import CHANGE_STATES, Condition
+from chanmesh.coordinator.admin import CHANGE_STATES, Condition, CooperativeStatus
 from chanmesh.coordinator.leadership.term import Leadership
 from chanmesh.coordinator.replica.server import Replica
 
@@ -38,8 +38,8 @@ _DURATIONS = {
 
 
 class ReplicaCollector(Collector):
-    def __init__(self, replica: Replica) -> None:
-        self._replica = replica
+    def __init__(self, replica: Replica, status: CooperativeStatus | None) -> None:
+        self._replica, self._status = replica, status
 
     def collect(self) -> Iterator[Metric]:
         replica = self._replica
@@ -64,13 +64,12 @@ class ReplicaCollector(Collector):
             "Failed handshakes and connections above the limit.",
             replica.listener.refused_count,
         )
-        if replica.leadership is not None:
-            yield from _collect_leader_metrics(replica.leadership)
+        if replica.leadership is not None and self._status is not None:
+            yield from _collect_leader_metrics(replica.leadership, self._status)
         yield from PROCESS_COLLECTOR.collect()
 
 
-def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
-    status = leadership.get_status()
+def _collect_leader_metrics(leadership: Leadership, status: CooperativeStatus) -> Iterator[Metric]:
     last_run = status.find_last_run()
     gauges = (
         ("epoch", "The latest epoch.", status.epoch),
@@ -153,5 +152,6 @@ def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
     yield events
 
 
-def render_metrics(replica: Replica) -> bytes:
-    return generate_latest(ReplicaCollector(replica))
+async def render_metrics(replica: Replica) -> bytes:
+    status = await replica.leadership.collect_status(lists_changes=True) if replica.leadership else None
+    return generate_latest(ReplicaCollector(replica, status))

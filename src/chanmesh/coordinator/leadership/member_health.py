@@ -12,7 +12,7 @@ A row changes when a session starts or ends, and not when a member moves to a ne
 first, the member was last seen when that leader last recorded its own activity.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Container, Iterator, Mapping
 
 from msgspec import Struct
@@ -84,6 +84,45 @@ def _format_version(build: Build) -> str:
     return build.release or f"protocol {build.protocol_version}"
 
 
+class HealthIndex:
+    """What the summary needs of the members' rows, under one set of requirements."""
+
+    def __init__(self, members: Table[Member], requirements: Requirements, now: float) -> None:
+        self.requirements = requirements
+        self.conditions: defaultdict[admin.Condition, set[str]] = defaultdict(set)
+        self.build_counts: Counter[Build | None] = Counter()
+        self.reporting: dict[str, Member] = {}
+        """The members with unbound constraints or overdue retunings."""
+        self._members = members
+        self._builds: dict[str, Build | None] = {}
+        self._changed = set(members)
+        self._interval_number = now // ACTIVITY_INTERVAL_S
+        members.on_change = self._changed.add
+
+    def refresh_members(self, now: float) -> None:
+        """Examine the changed rows and, once a minute, those whose condition depends on the time."""
+        if self._interval_number != now // ACTIVITY_INTERVAL_S:
+            self._interval_number, limit = now // ACTIVITY_INTERVAL_S, now + EXPIRY_WARNING_S
+            due = (name for name, row in self._members.items() if (row.expires_at or limit) < limit)
+            self._changed.update(due, self.conditions["expired"], self.conditions["expiring"])
+        for names in self.conditions.values():
+            names -= self._changed
+        for name in self._changed:
+            self.build_counts[self._builds.pop(name, None)] -= 1
+            self.reporting.pop(name, None)
+            if (member := self._members.get(name)) is not None:
+                self._add_member(name, member, now)
+        self._changed.clear()
+
+    def _add_member(self, name: str, member: Member, now: float) -> None:
+        self._builds[name] = member.build
+        self.build_counts[member.build] += 1
+        for condition in iterate_conditions(member, self.requirements, now, name in self.requirements.relays):
+            self.conditions[condition].add(name)
+        if member.unbound_count or member.overdue[0]:
+            self.reporting[name] = member
+
+
 class MemberHealth:
     """`now` is seconds since the Unix epoch."""
 
@@ -95,7 +134,8 @@ class MemberHealth:
         self._activity = Table("activity", float, stored, writes)
         self._activity.setdefault("leader", now)
         self._has_inherited_sessions = True
-        self._cached_summary: tuple[object, HealthSummary] | None = None
+        self._index: HealthIndex | None = None
+        """From the first summary on."""
 
     def record_disconnection(self, operator: str, seen_at: float) -> None:
         member = self._members.get(operator)
@@ -109,7 +149,12 @@ class MemberHealth:
             self._members[operator] = replace(member, build=build, is_connected=False, last_seen_at=now)
 
     def record_sync(self, operator: str, sync: Sync) -> None:
-        if (member := self._members.get(operator)) is not None:
+        if (member := self._members.get(operator)) is not None and (
+            member.band_plan_version != sync.band_plan_version
+            or member.is_outside_band_plan != sync.is_outside_band_plan
+            or member.unbound_count != sync.unbound_count
+            or member.overdue != sync.overdue
+        ):
             self._members[operator] = replace(
                 member,
                 band_plan_version=sync.band_plan_version,
@@ -126,12 +171,29 @@ class MemberHealth:
                 self.record_disconnection(name, self._activity["leader"])
         self._activity["leader"] = now
 
-    def summarize_members(self, requirements: Requirements, now: float) -> HealthSummary:
-        """The result is reused until a row or `requirements` changes, for a minute at most."""
-        cache_key = (self._membership.change_count, requirements, now // ACTIVITY_INTERVAL_S)
-        if self._cached_summary is None or self._cached_summary[0] != cache_key:
-            self._cached_summary = cache_key, self._compute_summary(requirements, now)
-        return self._cached_summary[1]
+    def summarize_members(
+        self, requirements: Requirements, unrecorded: frozenset[str], now: float
+    ) -> HealthSummary:
+        """Only a change of `requirements` makes it examine every member again."""
+        if self._index is None or self._index.requirements != requirements:
+            self._index = HealthIndex(self._members, requirements, now)
+        index = self._index
+        index.refresh_members(now)
+        conditions = {condition: set(names) for condition, names in index.conditions.items()}
+        rotation = requirements.rotation
+        if rotation.phase != "finished" and (names := self._membership.list_dependents(rotation.number - 1, now)):
+            conditions["old_authority"] = set(names)  # The members that `rotate-ca finish` waits for.
+        conditions.setdefault("old_band_plan", set()).update(_select_without_plan(unrecorded, requirements))
+        versions: Counter[str] = Counter()
+        for build, count in index.build_counts.items():
+            if build is not None and count:
+                versions[_format_version(build)] += count
+        return HealthSummary(
+            {condition: tuple(sorted(names)) for condition, names in conditions.items() if names},
+            dict(versions.most_common()),
+            {name: row.unbound_count for name, row in index.reporting.items() if row.unbound_count},
+            {name: overdue for name, row in index.reporting.items() if (overdue := _get_overdue(row))},
+        )
 
     def list_members(
         self, request: admin.ListMembers, online: Container[str], requirements: Requirements, now: float
@@ -169,26 +231,3 @@ class MemberHealth:
                 _get_overdue(member),
             )
         return [statuses[name] for name in sorted(statuses)]
-
-    def _compute_summary(self, requirements: Requirements, now: float) -> HealthSummary:
-        conditions: dict[admin.Condition, list[str]] = {}
-        for name, member in self._members.items():
-            for condition in iterate_conditions(member, requirements, now, name in requirements.relays):
-                conditions.setdefault(condition, []).append(name)
-        rotation = requirements.rotation
-        if rotation.phase != "finished" and (
-            dependents := self._membership.list_dependents(rotation.number - 1, now)
-        ):
-            conditions["old_authority"] = list(dependents)  # The members that `rotate-ca finish` waits for.
-        builds = Counter(member.build for _, member in self._members.items() if member.build is not None)
-        versions: Counter[str] = Counter()
-        for build, count in builds.items():
-            versions[_format_version(build)] += count
-        if names := _select_without_plan(self._membership.list_unrecorded_members(), requirements):
-            conditions.setdefault("old_band_plan", []).extend(names)
-        return HealthSummary(
-            {condition: tuple(sorted(names)) for condition, names in conditions.items()},
-            dict(versions.most_common()),
-            {name: row.unbound_count for name, row in self._members.items() if row.unbound_count},
-            {name: overdue for name, row in self._members.items() if (overdue := _get_overdue(row))},
-        )

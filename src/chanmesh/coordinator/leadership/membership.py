@@ -16,6 +16,8 @@ import hashlib
 import secrets
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
+from itertools import chain, filterfalse
+from sys import intern
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -109,16 +111,9 @@ class Membership:
         self._invited = {row.secret_hash: operator for operator, row in self._invitations.items()}
         self._inherited_hashes = set(self._invited)
 
-    @property
-    def change_count(self) -> int:
-        row_change_count = (
-            self.members.change_count + self.removals.change_count + self._invitations.change_count
-        )
-        return row_change_count + len(self.member_names)
-
     def admit(self, claim: Attach) -> bool:
         """Record the address in `claim`, or return False if its certificate is no longer accepted."""
-        operator = claim.operator
+        operator = intern(claim.operator)
         if claim.generation < self.revocations.get(operator, 0):
             return False
         member = self.members.get(operator)
@@ -142,6 +137,7 @@ class Membership:
             is_connected=True,
             band_plan_version=member.band_plan_version if member else 0,
             is_outside_band_plan=member.is_outside_band_plan if member else False,
+            unbound_count=member.unbound_count if member else 0,
             overdue=member.overdue if member else (0, 0),
         )
         if admitted != member:
@@ -283,7 +279,7 @@ class Membership:
         return Removal(removal.epoch, not removal.has_valid_key)
 
     def add_member_names(self, names: Iterable[str]) -> None:
-        added = [name for name in names if name not in self.member_names]
+        added = list(filterfalse(self.member_names.__contains__, names))
         self.member_names.update(added)
         self.changes.member_names += added
 
@@ -306,7 +302,9 @@ class Membership:
 
     def list_unrecorded_members(self) -> frozenset[str]:
         """Return the members whose row, with their certificate and build, was lost with a registry."""
-        names = self.member_names.union(self.list_offline_members()).difference(self.members)
+        is_complete = len(self.member_names) == len(self.members)  # Each member's name is among the names.
+        candidates = chain(() if is_complete else self.member_names, self.list_offline_members())
+        names = filterfalse(self.members.get, candidates)
         return frozenset(name for name in names if not self._is_removed(name))
 
     def assume_renewals(self, retired_numbers: range) -> None:

@@ -1,34 +1,38 @@
 """One term of leadership: drives `core.Leader` and the membership over a registry lease.
 
-Each step handles the queued events, commits all resulting writes in one fenced transaction (or confirms
-the lease), and only then publishes to the replicas. Events that arrive meanwhile form the next step's batch.
+Each step handles a share of the queued events, and hands its writes and publications to the `pipeline`. That
+commits the writes in one fenced transaction (or confirms the lease), and only then publishes to the replicas.
 """
 
 import asyncio
 import logging
 import time
-from collections import Counter, deque
-from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, field
+from collections import Counter
+from collections.abc import Callable, Mapping
+from math import inf
 from operator import attrgetter
+from sys import intern
 
 import msgspec
 
-from chanmesh.control_protocol.policy import Policy
 from chanmesh.control_protocol.refusals import reject_duplicate, reject_revoked
 from chanmesh.control_protocol.wire import DirectoryEntry, Rejected
 from chanmesh.coordinator import admin, uplink
 from chanmesh.coordinator.leadership.administration import Administration
 from chanmesh.coordinator.leadership.balancing import count_surplus
+from chanmesh.coordinator.leadership.directory import DirectoryPublisher
 from chanmesh.coordinator.leadership.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
+from chanmesh.coordinator.leadership.links import EventQueue, ReplicaLink
 from chanmesh.coordinator.leadership.membership import MembershipChanges
+from chanmesh.coordinator.leadership.pipeline import CommitPipeline, StepResult
 from chanmesh.coordinator.leadership.rotation import Rotation
+from chanmesh.coordinator.leadership.status import ChangeLister
 from chanmesh.coordinator.leadership.tables import apply_writes, split_core_rows
 from chanmesh.coordinator.leadership.trends import TrendTable
 from chanmesh.coordinator.registry.interface import Lease
 from chanmesh.coordinator.replica_state import LATEST, ReplicaList, ReplicaState
 from chanmesh.core.io import LeaderOutput
-from chanmesh.core.leader import DatedRevision, Leader, StartKind, TermStart
+from chanmesh.core.leader import Leader, StartKind, TermStart
 from chanmesh.core.leader.rows import CORE_PREFIX
 from chanmesh.core.leader.sessions import SECONDS_PER_MEMBER
 from chanmesh.errors import ChanmeshError, ConflictError, IncompatibleReplicaError, InputError
@@ -45,23 +49,10 @@ REATTACH_TIMEOUT_S = 4.0
 STANDBY_COUNT = 2
 """Each standby reads every commit from etcd, so not all followers are one."""
 
-_MAX_STEP_MESSAGE_COUNT = 10_000
-"""Bounds how long one step blocks the event loop."""
 _MAINTENANCE_INTERVAL_S = 1.0
+_DIRECTORY_CHECK_INTERVAL_S = 0.02
 _UNPACED_START_S = 30.0
 """After a cold start, changes wait for the reports of idle agents too, so all sessions open at once."""
-
-
-@dataclass(eq=False, slots=True)
-class ReplicaLink:
-    downlink: uplink.Downlink
-    address: str = ""
-    attachments: dict[str, int] = field(default_factory=dict)
-    """Operator to attachment id."""
-    publication: uplink.Publication = field(default_factory=uplink.Publication)
-    policy: Policy | None = None
-    """The last one that was published to the replica."""
-    build: Build = field(default_factory=Build)
 
 
 class Leadership:
@@ -74,10 +65,11 @@ class Leadership:
         is_nightly_enabled: bool,
         counters: Counter[str],
         state: ReplicaState,
+        local_directory: Mapping[str, DirectoryEntry],
         authority: Authority,
         start_kind: StartKind,
     ) -> None:
-        self._lease = lease
+        """`state` and `local_directory` are those of the replica that leads."""
         self._state = state
         self._address = address
         self._is_nightly_enabled = is_nightly_enabled
@@ -91,6 +83,7 @@ class Leadership:
         self._membership, self._schedule = administration.membership, administration.schedule
         membership = self._membership
         membership.add_member_names(state.member_names)
+        membership.changes.member_names = sorted(membership.member_names.difference(state.member_names))
         membership.merge_revocations(state.generations, state.removals)
         membership.changes.unapplied_removals.clear()
         if state.has_copied_registry:
@@ -114,70 +107,93 @@ class Leadership:
         self._core = create_leader(core_rows, self._started_at, start, wall_clock=time.time)
         membership.get_next_epoch = lambda: self._core.next_epoch
         membership.has_core_record = self._core.has_record
-        membership.list_offline_members = lambda: self._core.get_status(time.monotonic()).offline
+        membership.list_offline_members = self._core.list_offline
         self._links: list[ReplicaLink] = []
         self._cold_start_count = self._loss_count = 0
         self._handle_cold_start()
         self._policy = administration.build_policy()
         self._detached = set(self._membership.members)
         """Includes every member without a session."""
-        self._events: deque[tuple[ReplicaLink, uplink.Event | None]] = deque()
+        self._events = EventQueue()
         self._is_step_due = asyncio.Event()
         self._routes: dict[str, ReplicaLink] = {}
         self._reattach_deadlines: dict[str, float] = {}
-        self._directory: dict[str, DirectoryEntry] = {}
-        self._membership.changes.directory.update(dict.fromkeys(self._membership.members))
+        is_continued = start_kind is StartKind.CONTINUED
+        self._directory = DirectoryPublisher(
+            membership, self._core.get_presence, state, local_directory, is_continued
+        )
+        for operator, entry in local_directory.items() if is_continued else ():
+            if entry.presence is Presence.OFFLINE:  # The others count as online while they reconnect.
+                self._core.on_disconnected(operator)
         self._queries: list[tuple[ReplicaLink, uplink.Call]] = []
         self._trends = TrendTable()
         self._maintenance_at = 0.0
         self._has_unrecorded_writes = False
-        self.core_lock = asyncio.Lock()
-        """Held while a thread steps the core. Another task takes it to call `get_status`."""
+        self._core_lock = asyncio.Lock()
+        """Held while a thread steps the core."""
+        self._lister = ChangeLister(self._core, self._core_lock)
+        self._listing: asyncio.Task[admin.CooperativeStatus] | None = None
+        self._listing_calls: list[tuple[ReplicaLink, int]] = []
+        self._next_listing_calls: list[tuple[ReplicaLink, int]] = []
+        """The calls that have arrived after `_listing` began."""
+        self.pipeline = CommitPipeline(
+            lease, counters, state.record_epoch, self._publish, self._is_step_due.set
+        )
+        """Run it beside `run`."""
 
     def submit(self, link: ReplicaLink, event: uplink.Event | None) -> None:
         """Queue an event from a replica. None means that the link has closed."""
-        self._events.append((link, event))
+        self._events.add_event(link, event)
         self._is_step_due.set()
-
-    def inherit_offline_members(self, operators: Iterable[str]) -> None:
-        """Call it before the first step. Other members count as online while they may be reconnecting."""
-        for operator in operators:
-            self._core.on_disconnected(operator)
 
     def report_refused_replica(self, host: str, build: Build) -> None:
         self._administration.replicas.record_refusal(host, build)
 
     async def run(self) -> None:
-        """Step until the registry fails. The object is then unusable, as the commit may have been lost."""
-        loop = asyncio.get_running_loop()
-        while True:
-            self._is_step_due.clear()
-            wake_at = await self._run_step()
-            if self._core.epoch >= self._get_highest_allowed_epoch():
-                await asyncio.sleep(2 / MAX_EPOCHS_PER_S)
-            if self._events or wake_at <= time.monotonic():
-                await asyncio.sleep(0)
-                continue
-            # The event loop's timers have a resolution of one millisecond.
-            timer = loop.call_later(max(wake_at - time.monotonic(), 0) + 0.001, self._is_step_due.set)
-            await self._is_step_due.wait()
-            timer.cancel()
+        """Step until cancelled. While a transaction is in flight, only a backlog is worth another step."""
+        loop, pipeline, wake_at = asyncio.get_running_loop(), self.pipeline, 0.0
+        try:
+            while True:
+                self._is_step_due.clear()
+                is_due = self._events or wake_at <= time.monotonic() or self._is_listing_done
+                has_backlog = self._events.has_backlog or self._core.has_backlog
+                if is_due and (pipeline.is_idle or (has_backlog and pipeline.has_room)):
+                    wake_at = await self._run_step()
+                    is_ahead = self._core.epoch >= self._get_highest_allowed_epoch()
+                    await asyncio.sleep(2 / MAX_EPOCHS_PER_S if is_ahead else 0)
+                elif is_due:
+                    await self._is_step_due.wait()
+                else:
+                    # The event loop's timers have a resolution of one millisecond.
+                    timer = loop.call_later(max(wake_at - time.monotonic(), 0) + 0.001, self._is_step_due.set)
+                    await self._is_step_due.wait()
+                    timer.cancel()
+        finally:
+            for link in self._links:
+                link.is_closed = True
+            if self._listing is not None:
+                self._listing.cancel()
 
-    def get_status(self) -> admin.CooperativeStatus:
+    async def collect_status(self, lists_changes: bool) -> admin.CooperativeStatus:
+        """Return the status as of the last step, which may have yet to commit."""
+        changes = await self._lister.list_changes() if lists_changes else []
+        async with self._core_lock:
+            changes.sort(key=attrgetter("age_s"), reverse=True)
+            return msgspec.structs.replace(self._get_status(), changes=tuple(changes))
+
+    def _get_status(self) -> admin.CooperativeStatus:
+        """Return the status without its changes."""
         self._record_decisions()
-        status = self._core.get_status(time.monotonic())
+        status = self._core.get_status(time.monotonic(), lists_changes=False)
         administration, members = self._administration, self._membership.members
-        health = administration.health.summarize_members(administration.requirements, time.time())
         unrecorded = self._membership.list_unrecorded_members()
-        offline = tuple(
-            sorted({*status.offline, *unrecorded, *(name for name in self._detached if name in members)})
-        )
-        changes = tuple(sorted(status.changes, key=attrgetter("age_s"), reverse=True))
+        health = administration.health.summarize_members(administration.requirements, unrecorded, time.time())
+        offline = tuple(sorted({*status.offline, *unrecorded, *filter(members.get, self._detached)}))
         attempts = tuple(sorted(status.attempts, key=attrgetter("age_s"), reverse=True))
-        relays = self._routes.keys() & self._schedule.settings.relays  # A dedicated one sends no `Sync`.
+        relays = filter(self._routes.get, self._schedule.settings.relays)  # A dedicated one sends no `Sync`.
         online_count = status.online_count + sum(not self._core.has_session(name) for name in relays)
         status = msgspec.structs.replace(
-            status, online_count=online_count, offline=offline, changes=changes, attempts=attempts
+            status, online_count=online_count, offline=offline, attempts=attempts
         )
         return admin.CooperativeStatus(
             **msgspec.structs.asdict(status),
@@ -228,42 +244,42 @@ class Leadership:
             self._writes.clear()
             self._policy = self._administration.build_policy()
         self._has_unrecorded_writes |= bool(output.writes)
-        publications = [(link, link.publication) for link in self._links]
-        needs_fence = (
-            output.needs_fence
-            or bool(self._queries)
-            or any(publication.replies or publication.is_snapshot for _, publication in publications)
-        )
-        stepped_at = time.monotonic()
-        if writes:
-            await self._lease.commit(writes)
-            self._state.record_epoch(self._core.epoch)
-            self._counters["registry_commits"] += 1
-        elif needs_fence:
-            await self._lease.confirm()
-            self._counters["registry_fences"] += 1
+        row_calls = self._answer_queries()
+        publications = self._take_publications()
+        needs_fence = output.needs_fence or any(each.replies or each.is_snapshot for _, each in publications)
+        step = StepResult(writes, needs_fence or bool(row_calls), self._core.epoch, publications, row_calls)
+        self.pipeline.add_step(step)
         self._counters["leader_steps"] += 1
-        self._counters["leader_step_microseconds"] += int((stepped_at - now) * 1e6)
-        self._counters["registry_wait_microseconds"] += int((time.monotonic() - stepped_at) * 1e6)
-        await self._answer_queries()
-        empty = uplink.Publication()
-        for link, publication in publications:
+        self._counters["leader_step_microseconds"] += int((time.monotonic() - now) * 1e6)
+        check_at = now + _DIRECTORY_CHECK_INTERVAL_S if self._directory.has_unchecked else inf
+        return min(self._maintenance_at, check_at, inf if output.wake_at is None else output.wake_at)
+
+    def _take_publications(self) -> list[tuple[ReplicaLink, uplink.Publication]]:
+        """The local replica comes first, because its link is the oldest."""
+        publications, empty = [], uplink.Publication()
+        for link in self._links:
+            publication = link.publication
             if link.policy != self._policy:
                 # Each phase of a rotation changes the policy.
                 publication.rotation = msgspec.msgpack.encode(self._administration.rotation.latest)
                 publication.policy = self._policy
             link.policy = self._policy
             if publication != empty:
-                publication.is_fenced = bool(writes) or needs_fence
+                publications.append((link, publication))
                 link.publication = uplink.Publication()
-                link.downlink.publish(publication)
-        return min(self._maintenance_at, self._maintenance_at if output.wake_at is None else output.wake_at)
+        return publications
+
+    def _publish(self, link: ReplicaLink, publication: uplink.Publication) -> None:
+        publication.is_last_part = publication.is_snapshot and link.is_local
+        link.downlink.publish(publication)
+        if publication.is_snapshot and not link.is_local:
+            self._directory.send_copies(link)
 
     async def _step_core(self, now: float) -> LeaderOutput:
         """A commit of 100,000 votes takes seconds, in which the event loop must keep sending heartbeats."""
         if not self._core.may_decide_large_attempt:
             return self._core.step(now)
-        async with self.core_lock:
+        async with self._core_lock:
             return await asyncio.to_thread(self._core.step, now)
 
     def _handle_cold_start(self) -> None:
@@ -318,23 +334,10 @@ class Leadership:
             logger.info("epoch decided", extra=msgspec.structs.asdict(summary))
 
     def _handle_events(self) -> None:
-        message_count = 0
-        receive = self._core.receive
-        while self._events and message_count < _MAX_STEP_MESSAGE_COUNT:
-            link, event = self._events.popleft()
-            if type(event) is uplink.Relay:
-                attachments = link.attachments
-                for operator, message in event.messages:
-                    if operator in attachments:
-                        receive(operator, message)
-                        if type(message) is Sync:
-                            self._administration.health.record_sync(operator, message)
-                message_count += len(event.messages)
-                link.publication.relay_count += 1
-                self._counters["leader_messages"] += len(event.messages)
-                continue
-            message_count += 1
+        for link, event in self._events.take_share():
             match event:
+                case uplink.Relay():
+                    self._handle_relay(link, event)
                 case uplink.Attach():
                     self._attach_operator(link, event)
                 case uplink.Detach(operator):
@@ -344,8 +347,9 @@ class Leadership:
                     self._handle_call(link, event)
                 case uplink.Refusal(operator, build):
                     self._administration.health.record_refusal(operator, build, time.time())
-                case uplink.Hello(address, build, copies, rotation):
-                    link.address, link.build, link.publication.is_snapshot = address, build, True
+                case uplink.Hello(address, build, copies, rotation, has_directory):
+                    link.address, link.build, link.has_directory = address, build, has_directory
+                    link.publication.is_snapshot = True
                     link.publication.is_paced = time.monotonic() >= self._paced_from
                     self._links.append(link)
                     self._record_replicas()
@@ -360,6 +364,19 @@ class Leadership:
                 case None:
                     self._remove_link(link)
 
+    def _handle_relay(self, link: ReplicaLink, relay: uplink.Relay) -> None:
+        """All tables share one copy of each name, which saves most of a lookup's cache misses."""
+        attachments, receive = link.attachments, self._core.receive
+        record_sync = self._administration.health.record_sync
+        for name, message in relay.messages:
+            if (operator := intern(name)) in attachments:
+                receive(operator, message)
+                if type(message) is Sync:
+                    record_sync(operator, message)
+        link.publication.relay_count += not relay.is_bulk
+        link.publication.bulk_relay_count += relay.is_bulk
+        self._counters["leader_messages"] += len(relay.messages)
+
     def _merge_copies(self, copies: uplink.Copies) -> None:
         self._core.on_replica_epoch(copies.epoch)
         if copies.band_plan is not None:
@@ -369,7 +386,7 @@ class Leadership:
         self._end_revoked_sessions()
 
     def _attach_operator(self, link: ReplicaLink, claim: uplink.Attach) -> None:
-        operator = claim.operator
+        operator = intern(claim.operator)
         if not self._membership.admit(claim):
             link.publication.rejected.append((claim.attachment_id, reject_revoked(operator)))
             return
@@ -435,6 +452,9 @@ class Leadership:
                     logger.info("registry confirmed")
                 case admin.CancelAttempt():
                     self._core.cancel_attempt(request.id)
+                case admin.GetStatus(lists_changes=True):
+                    self._next_listing_calls.append((link, call.call_id))
+                    return
                 case admin.GetStatus() | admin.ListMembers() | admin.ReadRows():
                     self._queries.append((link, call))
                     return
@@ -448,32 +468,40 @@ class Leadership:
         self._end_revoked_sessions()
         link.publication.replies.append(reply)
 
-    async def _answer_queries(self) -> None:
-        """Queries run between a commit and the next step, so they see exactly the committed state."""
-        queries, self._queries = self._queries, []
+    @property
+    def _is_listing_done(self) -> bool:
+        return self._listing is not None and self._listing.done()
+
+    def _advance_listing(self) -> None:
+        """Answer the calls for a status with changes. All that are waiting share the next one."""
+        if self._listing is not None and self._listing.done():
+            content, self._listing = msgspec.msgpack.encode(self._listing.result()), None
+            for link, call_id in self._listing_calls:
+                link.publication.replies.append(uplink.Reply(call_id, content))
+        if self._listing is None and self._next_listing_calls:
+            self._listing_calls, self._next_listing_calls = self._next_listing_calls, []
+            self._listing = asyncio.create_task(self.collect_status(lists_changes=True))
+            self._listing.add_done_callback(lambda _: self._is_step_due.set())
+
+    def _answer_queries(self) -> list[tuple[ReplicaLink, int]]:
+        """The replies leave after this step's commit. Return the calls that read the registry after it."""
+        self._advance_listing()
+        queries, self._queries, row_calls = self._queries, [], []
         contents: dict[admin.AnyRequest, bytes] = {}
         for link, call in queries:
-            if call.request not in contents:
+            if isinstance(request := call.request, admin.ReadRows):
+                row_calls.append((link, call.call_id))
+                continue
+            if request not in contents:
                 result: object
-                if isinstance(call.request, admin.GetStatus):
-                    result = self.get_status()
-                elif isinstance(call.request, admin.ListMembers):
-                    requirements = self._administration.requirements
-                    result = self._administration.health.list_members(
-                        call.request, self._routes, requirements, time.time()
-                    )
+                if isinstance(request, admin.ListMembers):
+                    health, requirements = self._administration.health, self._administration.requirements
+                    result = health.list_members(request, self._routes, requirements, time.time())
                 else:
-                    result = await self._lease.read_rows()
-                contents[call.request] = msgspec.msgpack.encode(result)
-            link.publication.replies.append(uplink.Reply(call.call_id, contents[call.request]))
-
-    def _select_new_revisions(self, output: LeaderOutput) -> dict[str, DatedRevision]:
-        """Return the last saved revisions in the step's updates that the replicas' states lack."""
-        known, revisions = self._state.revisions, {}
-        for operator, update in output.messages:
-            if update.saved.number and (operator not in known or known[operator].revision != update.saved):
-                revisions[operator] = DatedRevision(update.saved, update.saved_epoch)
-        return revisions
+                    result = self._get_status()
+                contents[request] = msgspec.msgpack.encode(result)
+            link.publication.replies.append(uplink.Reply(call.call_id, contents[request]))
+        return row_calls
 
     def _select_replica_list(self) -> dict[str, ReplicaList]:
         """Return the row for the replicas' states, if the known replicas differ from it."""
@@ -485,36 +513,19 @@ class Leadership:
     def _prepare_publications(self, output: LeaderOutput) -> None:
         membership = self._membership
         changes, membership.changes = membership.changes, MembershipChanges()
-        directory = {}
-        for operator in changes.directory | output.presence:
-            member = membership.members.get(operator)
-            presence = output.presence.get(operator) or self._core.get_presence(operator)
-            if member is None and presence is Presence.ABSENT:
-                if self._directory.pop(operator, None) is not None:
-                    directory[operator] = DirectoryEntry()
-                continue
-            entry = (
-                DirectoryEntry(member.address, member.host_id, presence)
-                if member
-                else DirectoryEntry(presence=presence)
-            )
-            if self._directory.get(operator) != entry:
-                self._directory[operator] = directory[operator] = entry
-        revisions, replicas = self._select_new_revisions(output), self._select_replica_list()
+        directory = self._directory.update_entries(changes.directory, output.presence)
+        revisions, replicas = (
+            self._directory.select_new_revisions(output.messages),
+            self._select_replica_list(),
+        )
         for link in self._links:
             publication = link.publication
+            publication.directory, publication.member_names = directory, changes.member_names
             publication.revisions, publication.replicas = revisions, replicas
-            if publication.is_snapshot:
-                publication.revisions = {**self._state.revisions, **revisions}
-                publication.replicas = {**self._state.replicas, **replicas}
-            publication.directory = dict(self._directory) if publication.is_snapshot else directory
             publication.revocations = (
                 dict(membership.revocations) if publication.is_snapshot else changes.revocations
             )
             publication.removals = dict(membership.removals) if publication.is_snapshot else changes.removals
-            publication.member_names = (
-                list(membership.member_names) if publication.is_snapshot else changes.member_names
-            )
         get_route = self._routes.get
         for item in output.messages:
             route = get_route(item[0])

@@ -43,8 +43,10 @@ DEFAULT_LEASE_TTL_S = 3
 _CHUNK_BYTES = 512 * 2**10
 _CONCURRENT_CHUNK_COUNT = 4
 _MAX_LOG_ENTRY_COUNT = 1_000
+_MAX_QUOTA_ROW_COUNT = 20
+"""A larger state has more entries instead, so that a small commit stays small."""
 _REWRITE_RATIO = 0.5
-"""Old bytes rewritten for each new byte. The log then holds at most about three times the state."""
+"""Old bytes rewritten for each outdated one. The log then holds at most about three times the state."""
 _COMPACTION_INTERVAL_BYTES = 16 * 2**20
 _RENEWAL_INTERVAL_S = 0.2
 _MAX_HEDGED_BYTES = 256 * 2**10
@@ -99,8 +101,9 @@ class EtcdRegistry:
     async def preload_rows(self) -> None:
         log = self._log
         changes = await log.fetch_changes(_REQUEST_DEADLINE_S)
-        if log is self._log:
-            log.apply_changes(changes)
+        async with log.lock:
+            if log is self._log:
+                await log.apply_changes(changes)
 
     async def is_lease_stale(self, address: str) -> bool:
         if (lease_id := await self._find_lease(address)) is None:
@@ -179,9 +182,10 @@ class EtcdLease:
         assert self._is_loaded
         log = self._log
         sequence = log.head.last_sequence + 1
-        log.apply_writes(writes, sequence)
-        rewrites = self._select_oldest_rows(_REWRITE_RATIO * len(msgspec.msgpack.encode(writes)), sequence)
-        log.apply_writes(rewrites, sequence)
+        replaced_bytes = await log.apply_writes(writes, sequence)
+        deleted_bytes = sum(len(key) for key, value in writes.items() if value is None)
+        rewrites = self._select_oldest_rows(_REWRITE_RATIO * (replaced_bytes + deleted_bytes), sequence)
+        await log.apply_writes(rewrites, sequence)
         entry = msgspec.msgpack.encode({**writes, **rewrites})
         first_sequence = next(iter(log.sequences.values()), sequence)
         entry_key = log.get_entry_key(sequence)
@@ -242,7 +246,8 @@ class EtcdLease:
     async def _load_log(self) -> None:
         """Only this leader can write from now on. If it is deposed meanwhile, the final write fails."""
         log = self._log
-        log.apply_changes(await log.fetch_changes(_REQUEST_DEADLINE_S))
+        async with log.lock:
+            await log.apply_changes(await log.fetch_changes(_REQUEST_DEADLINE_S))
         # An earlier leader may have left the first chunks of a commit that never took effect. The deletion
         # also rewrites `head`, or a late duplicate would delete the first chunks of this leader's commit.
         end_key = log.get_entry_key(log.head.last_sequence + 1)
@@ -252,7 +257,7 @@ class EtcdLease:
     def _select_oldest_rows(self, min_bytes: float, sequence: int) -> dict[str, bytes]:
         """Return rows of entries before `sequence`: at least `min_bytes`, and one entry's quota."""
         selected: dict[str, bytes] = {}
-        min_count = len(self._log.rows) / _MAX_LOG_ENTRY_COUNT
+        min_count = min(len(self._log.rows) / _MAX_LOG_ENTRY_COUNT, _MAX_QUOTA_ROW_COUNT)
         for key, written_in in self._log.sequences.items():
             if written_in == sequence or (min_bytes <= 0 and len(selected) >= min_count):
                 break

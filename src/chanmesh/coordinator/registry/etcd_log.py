@@ -10,6 +10,7 @@ from base64 import b64decode
 from collections import OrderedDict
 from collections.abc import Mapping
 from functools import reduce
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -21,6 +22,8 @@ _PAGE_KEY_COUNT = 64
 """etcd builds a whole page in memory before it replies, and so many chunks are 32 MiB."""
 _MIN_PAGE_KEY_COUNT = 7
 """So many chunks fit in 4 MiB, the largest reply that the gateway of some etcd 3.4 releases relays."""
+_PART_ROW_COUNT = 1_000
+"""After this many rows, the event loop gets a turn, because it also renews the lease."""
 
 _entry_decoder = msgspec.msgpack.Decoder(dict[str, bytes | None])
 
@@ -56,6 +59,9 @@ class LogCopy:
         self.rows: dict[str, bytes] = {}
         self.sequences: OrderedDict[str, int] = OrderedDict()
         """The log entry that last wrote each row, oldest first."""
+        self.lock = asyncio.Lock()
+        """Held while `apply_changes` runs."""
+        self._unyielded_count = 0
 
     def get_entry_key(self, sequence: int) -> bytes:
         return b"%s%020d/" % (self.log_key, sequence)
@@ -76,21 +82,33 @@ class LogCopy:
         entries = await self._read_entries(head.first_sequence, end, revision, timeout_s)
         return LogChanges(head, value, entries, is_complete=True)
 
-    def apply_changes(self, changes: LogChanges) -> None:
+    async def apply_changes(self, changes: LogChanges) -> None:
+        """If it is cancelled, the copy has no head, and the next changes replace it."""
         if changes.is_complete:
             self.rows, self.sequences = {}, OrderedDict()
+        self.head, self.head_value = Head(), None
+        for sequence, entry in enumerate(
+            changes.entries, changes.head.last_sequence + 1 - len(changes.entries)
+        ):
+            await self.apply_writes(_entry_decoder.decode(entry), sequence)
         self.head, self.head_value = changes.head, changes.head_value
-        for sequence, entry in enumerate(changes.entries, self.head.last_sequence + 1 - len(changes.entries)):
-            self.apply_writes(_entry_decoder.decode(entry), sequence)
 
-    def apply_writes(self, writes: Mapping[str, bytes | None], sequence: int) -> None:
-        rows, sequences = self.rows, self.sequences
-        for key, value in writes.items():
-            sequences.pop(key, None)
-            if value is None:
-                rows.pop(key, None)
-            else:
-                rows[key], sequences[key] = value, sequence
+    async def apply_writes(self, writes: Mapping[str, bytes | None], sequence: int) -> int:
+        """Return the size of the rows that `writes` replace or delete."""
+        rows, sequences, replaced_bytes, items = self.rows, self.sequences, 0, iter(writes.items())
+        while part := list(islice(items, _PART_ROW_COUNT)):
+            for key, value in part:
+                if sequences.pop(key, None) is not None:
+                    replaced_bytes += len(key) + len(rows[key])
+                if value is None:
+                    rows.pop(key, None)
+                else:
+                    rows[key], sequences[key] = value, sequence
+            self._unyielded_count += len(part)
+            if self._unyielded_count >= _PART_ROW_COUNT:
+                self._unyielded_count = 0
+                await asyncio.sleep(0)
+        return replaced_bytes
 
     async def _read_entries(self, start: int, end: int, revision: str, timeout_s: float) -> list[bytes]:
         chunks: dict[bytes, list[bytes]] = {}

@@ -8,17 +8,27 @@ from collections import OrderedDict
 from collections.abc import Callable, Hashable
 
 from chanmesh.coordinator.uplink import Relay
-from chanmesh.wire.control import AgentMessage, get_message_key
+from chanmesh.wire.control import AgentMessage, ChangeState, Rechecked, Sync, get_message_key
 
 MAX_UNACKNOWLEDGED_COUNT = 8
-MAX_RELAY_MESSAGE_COUNT = 1024
+MAX_RELAY_MESSAGE_COUNT = 512
+
+
+def is_bulk_message(message: AgentMessage) -> bool:
+    """Return whether all members may send such a message at once, as in a batch or in a nightly run."""
+    if not isinstance(message, Sync):
+        return isinstance(message, Rechecked) or message.attempt.is_large
+    if message.attempts:
+        return all(attempt.is_large for attempt in message.attempts)
+    is_idle_opening = message.link_report is not None and message.state is ChangeState.COMMITTED
+    return not message.state_epoch or is_idle_opening
 
 
 class RelayQueue:
     """Lasts as long as one link to one leader."""
 
-    def __init__(self, send_relay: Callable[[Relay], None]) -> None:
-        self._send_relay = send_relay
+    def __init__(self, send_relay: Callable[[Relay], None], is_bulk: bool = False) -> None:
+        self._send_relay, self._is_bulk = send_relay, is_bulk
         self._unacknowledged_count = 0
         self._waiting: OrderedDict[tuple[str, Hashable], tuple[str, AgentMessage]] = OrderedDict()
 
@@ -41,4 +51,5 @@ class RelayQueue:
         while waiting and self._unacknowledged_count < MAX_UNACKNOWLEDGED_COUNT:
             self._unacknowledged_count += 1
             message_count = min(len(waiting), MAX_RELAY_MESSAGE_COUNT)
-            self._send_relay(Relay([waiting.popitem(last=False)[1] for _ in range(message_count)]))
+            messages = [waiting.popitem(last=False)[1] for _ in range(message_count)]
+            self._send_relay(Relay(messages, self._is_bulk))

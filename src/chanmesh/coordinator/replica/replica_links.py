@@ -13,7 +13,8 @@ import msgspec
 from chanmesh.control_protocol import wire
 from chanmesh.control_protocol.outbox import UpdateOutbox
 from chanmesh.coordinator import uplink
-from chanmesh.coordinator.leadership.term import Leadership, ReplicaLink
+from chanmesh.coordinator.leadership.links import ReplicaLink
+from chanmesh.coordinator.leadership.term import Leadership
 from chanmesh.coordinator.replica.router import Router
 from chanmesh.errors import ChanmeshError
 from chanmesh.net import pki
@@ -98,6 +99,7 @@ def serve_follower(connection: Connection, leadership: Leadership, on_close: Cal
             leadership.submit(link, event)
 
     def handle_close() -> None:
+        link.is_closed = True
         on_close()
         leadership.submit(link, None)
 
@@ -162,7 +164,7 @@ async def _watch_leader(
             async with asyncio.timeout(interval_s):
                 await is_closed.wait()
             return
-        detector.timeout_s = max(_MIN_SILENCE_S, _SILENCE_PER_MEMBER_S * router.directory_size)
+        detector.timeout_s = max(_MIN_SILENCE_S, _SILENCE_PER_MEMBER_S * len(router.directory))
         detector.expect_input()
         interval_s = TICK_S
 

@@ -19,7 +19,7 @@ from chanmesh.coordinator import admin, uplink
 from chanmesh.coordinator.leadership import balancing
 from chanmesh.coordinator.leadership.rotation import read_rotation
 from chanmesh.coordinator.replica.attach_queue import AttachQueue
-from chanmesh.coordinator.replica.relay_queue import RelayQueue
+from chanmesh.coordinator.replica.relay_queue import RelayQueue, is_bulk_message
 from chanmesh.coordinator.replica.signed_revocations import SignedRevocations
 from chanmesh.coordinator.replica_state import ReplicaState
 from chanmesh.core.leader.sessions import SECONDS_PER_MEMBER
@@ -28,7 +28,7 @@ from chanmesh.net.connection import Connection
 from chanmesh.net.pki import Authority, Identity
 from chanmesh.net.revocations import RemovalRecord, Revocation
 from chanmesh.versions import Build, get_build
-from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
+from chanmesh.wire.control import AgentMessage, LeaderMessage
 
 Result = TypeVar("Result")
 
@@ -82,25 +82,23 @@ class Router:
         self._state, self._authority = state, authority
         self._counters = counters
         self._send_event: Callable[[uplink.Event], None] | None = None
-        self._relay_queue = RelayQueue(self._relay_event)
-        self._attach_queue = AttachQueue[Host]()
-        self._directory: dict[str, wire.DirectoryEntry] = {}
+        self._reset_queues()
+        self.directory: dict[str, wire.DirectoryEntry] = {}
+        self._unconfirmed: set[str] = set()
+        """The names in `directory` that the present leader has yet to send."""
         self._watchers: dict[str, set[Host]] = {}
         self._calls: dict[int, asyncio.Future[uplink.Reply | None]] = {}
         self._first_expiry = inf
         self._identifiers = itertools.count()
 
+    def _reset_queues(self) -> None:
+        self._relay_queue = RelayQueue(self._relay_event)
+        self._bulk_queue = RelayQueue(self._relay_event, is_bulk=True)
+        self._attach_queue = AttachQueue[Host]()
+
     @property
     def addresses(self) -> tuple[str, ...]:
         return self.policy.addresses
-
-    def list_offline(self) -> list[str]:
-        """Return the members in force that the last leader has published as offline."""
-        return [name for name, entry in self._directory.items() if entry.presence is Presence.OFFLINE]
-
-    @property
-    def directory_size(self) -> int:
-        return len(self._directory)
 
     # The leader's side
 
@@ -108,13 +106,13 @@ class Router:
         self._send_event = send_event
         state, rotation = self._state, msgspec.msgpack.encode(read_rotation(self._authority))
         tables = dict(state.generations), dict(state.removals), state.band_plan, list(state.member_names)
-        send_event(uplink.Hello(address, get_build(), uplink.Copies(*tables, state.epoch), rotation))
+        copies = uplink.Copies(*tables, state.epoch)
+        send_event(uplink.Hello(address, get_build(), copies, rotation, bool(self.directory)))
 
     def close_uplink(self) -> None:
         """End all sessions. The directory stays, so a change of leader marks nobody offline."""
         self._send_event = None
-        self._relay_queue = RelayQueue(self._relay_event)
-        self._attach_queue = AttachQueue()
+        self._reset_queues()
         self.has_leader.clear()
         for host in self.hosts:
             if host.sessions:
@@ -129,11 +127,10 @@ class Router:
         if self._send_event is None:
             return
         self._relay_queue.acknowledge_relays(publication.relay_count)
+        self._bulk_queue.acknowledge_relays(publication.bulk_relay_count)
         self._update_state(publication)
-        directory = publication.directory
-        if publication.is_snapshot:
-            directory = dict.fromkeys(self._directory, _UNKNOWN_ENTRY) | directory
-        changed_entries = self._update_directory(directory)
+        has_directory = publication.is_last_part or (publication.is_first_part and bool(self.directory))
+        changed_entries = self._update_directory(self._complete_entries(publication))
         if publication.revocations or publication.removals:
             self._merge_revocations(publication.revocations, publication.removals)
         if publication.rotation:
@@ -141,7 +138,7 @@ class Router:
             self._broadcast_revocations(self.revocations.update_signatures())
         if publication.policy is not None:
             self._apply_policy(publication.policy)
-        if publication.is_snapshot:
+        if has_directory and not self.has_leader.is_set():
             self.has_leader.set()
             for host in self.hosts:
                 for operator in host.claims:
@@ -167,6 +164,17 @@ class Router:
             future = self._calls.get(reply.call_id)
             if future is not None and not future.done():
                 future.set_result(reply)
+
+    def _complete_entries(self, publication: uplink.Publication) -> dict[str, wire.DirectoryEntry]:
+        """With the last part of a leader's directory, add the removal of each name that no part had."""
+        if publication.is_first_part:
+            self._unconfirmed = set(self.directory)
+        if self._unconfirmed:
+            self._unconfirmed.difference_update(publication.directory)
+        if not publication.is_last_part:
+            return publication.directory
+        removed, self._unconfirmed = self._unconfirmed, set()
+        return dict.fromkeys(removed, _UNKNOWN_ENTRY) | publication.directory
 
     def _update_state(self, publication: uplink.Publication) -> None:
         state = self._state
@@ -274,11 +282,16 @@ class Router:
 
     def relay_messages(self, host: Host, messages: list[tuple[str, AgentMessage]]) -> None:
         sessions = host.sessions
-        allowed = [item for item in messages if item[0] in sessions]
-        self._counters["relayed_messages"] += len(allowed)
-        if len(allowed) < len(messages):
-            self._counters["dropped_messages"] += len(messages) - len(allowed)
-        self._counters["coalesced_messages"] += self._relay_queue.push_messages(allowed)
+        urgent: list[tuple[str, AgentMessage]] = []
+        bulk: list[tuple[str, AgentMessage]] = []
+        for item in messages:
+            if item[0] in sessions:
+                (bulk if is_bulk_message(item[1]) else urgent).append(item)
+        self._counters["relayed_messages"] += (relayed_count := len(urgent) + len(bulk))
+        if relayed_count < len(messages):
+            self._counters["dropped_messages"] += len(messages) - relayed_count
+        replaced_count = self._bulk_queue.push_messages(bulk) + self._relay_queue.push_messages(urgent)
+        self._counters["coalesced_messages"] += replaced_count
 
     def add_watches(self, host: Host, names: list[str]) -> None:
         host.watched.update(names)
@@ -301,7 +314,7 @@ class Router:
         for operator in host.claims:
             del self.routes[operator]
         if host.is_moving:
-            timeout_s = _MOVE_TIMEOUT_S + SECONDS_PER_MEMBER * len(self._directory)
+            timeout_s = _MOVE_TIMEOUT_S + SECONDS_PER_MEMBER * len(self.directory)
             asyncio.get_running_loop().call_later(timeout_s, self._detach_operators, list(host.claims))
         else:
             self._detach_operators(host.claims)
@@ -367,7 +380,7 @@ class Router:
         if host is None or request.receiver not in host.sessions:
             return False
         host.send(
-            wire.ConnectionRequested(request.sender, self._directory.get(request.sender, _UNKNOWN_ENTRY))
+            wire.ConnectionRequested(request.sender, self.directory.get(request.sender, _UNKNOWN_ENTRY))
         )
         return True
 
@@ -420,7 +433,7 @@ class Router:
     def _start_watches(self, host: Host, names: list[str]) -> None:
         for name in names:
             self._watchers.setdefault(name, set()).add(host)
-        self._send_entries(host, [(name, self._directory.get(name, _UNKNOWN_ENTRY)) for name in names])
+        self._send_entries(host, [(name, self.directory.get(name, _UNKNOWN_ENTRY)) for name in names])
 
     def _update_directory(
         self, entries: Mapping[str, wire.DirectoryEntry]
@@ -429,8 +442,8 @@ class Router:
         changes: defaultdict[Host, list[tuple[str, wire.DirectoryEntry]]] = defaultdict(list)
         for item in entries.items():
             name, entry = item
-            if self._directory.get(name, _UNKNOWN_ENTRY) != entry:
-                self._directory[name] = entry
+            if self.directory.get(name, _UNKNOWN_ENTRY) != entry:
+                self.directory[name] = entry
                 for host in self._watchers.get(name, ()):
                     changes[host].append(item)
         return changes

@@ -12,8 +12,9 @@ import msgspec
 
 from chanmesh.control_client.enrolment import fetch_authority
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.leadership.links import ReplicaLink
 from chanmesh.coordinator.leadership.rotation import Rotation, apply_rotation, is_retired_authority
-from chanmesh.coordinator.leadership.term import Leadership, ReplicaLink
+from chanmesh.coordinator.leadership.term import Leadership
 from chanmesh.coordinator.registry.interface import DetachedRegistryError, Lease, Registry, RegistryError
 from chanmesh.coordinator.replica import isolation
 from chanmesh.coordinator.replica.continuity import Continuity
@@ -34,6 +35,9 @@ _ELECTION_INTERVAL_S = 0.2
 _URGENT_ELECTION_INTERVAL_S = 0.05
 """While the replica has no leader, or a silent one."""
 COLD_ELECTION_DELAY_S = 1.5
+_STANDBY_LEAD_S_PER_MEMBER = 20e-6
+_MAX_STANDBY_LEAD_S = 1.0
+"""How long a follower without a copy of the registry lets the standbys compete alone."""
 _MAX_STANDBY_LATENCY_S = 0.5
 """A standby whose own requests to the registry take longer would be no better leader."""
 _PRELOAD_INTERVAL_S = 0.5
@@ -197,14 +201,18 @@ class Replica:
         raise self._failure
 
     async def _elect_leader(self) -> Lease | str:
-        """A replica that would make a cold start first leaves a vacant lease to the others."""
-        known = self.state.replicas.get(LATEST)
-        if known is not None and len(known.addresses) > 1 and not self._continuity.is_intact:
-            deadline = time.monotonic() + COLD_ELECTION_DELAY_S
-            while time.monotonic() < deadline:
-                if (holder := await self._registry.find_leader()) is not None:
-                    return holder
-                await asyncio.sleep(_URGENT_ELECTION_INTERVAL_S)
+        """Leave a vacant lease to the others first, if this replica would start cold or read a large log."""
+        known, delay_s = self.state.replicas.get(LATEST), 0.0
+        if known is not None and len(known.addresses) > 1:
+            if not self._continuity.is_intact:
+                delay_s = COLD_ELECTION_DELAY_S
+            elif not self.router.is_standby:
+                delay_s = min(_STANDBY_LEAD_S_PER_MEMBER * len(self.router.directory), _MAX_STANDBY_LEAD_S)
+        deadline = time.monotonic() + delay_s
+        while time.monotonic() + _URGENT_ELECTION_INTERVAL_S < deadline:
+            if (holder := await self._registry.find_leader()) is not None:
+                return holder
+            await asyncio.sleep(_URGENT_ELECTION_INTERVAL_S)
         return await self._registry.elect_leader(self._lease_value)
 
     def _get_start_kind(self) -> StartKind:
@@ -230,17 +238,17 @@ class Replica:
                     options.is_nightly_enabled,
                     self.counters,
                     self.state,
+                    self.router.directory,
                     self.authority,
                     start_kind,
                 )
                 fields = {"replica": self.address, "row_count": len(stored), "start": start_kind.name.lower()}
                 logger.info("leading", extra=fields)
                 del stored
-                if start_kind is StartKind.CONTINUED:
-                    leadership.inherit_offline_members(self.router.list_offline())
-                link = ReplicaLink(self.router)
+                link = ReplicaLink(self.router, is_local=True)
                 self.router.open_uplink(self.address, lambda event: leadership.submit(link, event))
                 tasks.create_task(isolation.detect_isolation(self._registry, leadership.count_operators))
+                tasks.create_task(leadership.pipeline.run())
                 await leadership.run()
         except ExceptionGroup as group:
             error = group.exceptions[0]

@@ -57,8 +57,11 @@ def is_link_balanced(link: LinkVote, other: LinkVote | None) -> bool:
 class CommitRule:
     def __init__(self, registry: RegistryState) -> None:
         self._registry = registry
-        self._floors = {operator: registry.get_head_epoch(operator) for operator in registry.records}
+        self._floors = {operator: record.truncated_epoch for operator, record in registry.records.items()}
         """For each operator, an epoch that counts as having written all its keys."""
+        self._floors.update(
+            item for item in registry.logs.collect_last_epochs().items() if item[0] in self._floors
+        )
         self._versions: dict[str, dict[str, int]] = {}
 
     def is_stale(self, operator: str, vote: Vote) -> bool:
@@ -109,6 +112,8 @@ class CommitRule:
             ):
                 return False
         for peer, link in vote.links.items():
+            if not (link.sealed or link.skip_reason or link.record_stamp):
+                continue
             if link.skip_reason and not registry.is_absent(peer):
                 return False
             if link.record_stamp and not self._is_frozen_at(peer, link.record_stamp):
@@ -130,31 +135,41 @@ class CommitRule:
             operator: vote.vote_id if vote.is_locking else registry.get_record(operator).stamp
             for operator, vote in votes.items()
         }
-        joiners = [name for name, vote in votes.items() if vote.is_locking and not registry.is_in_force(name)]
+        joiners = {name for name, vote in votes.items() if vote.is_locking and not registry.is_in_force(name)}
+        is_batch = next(iter(votes.values())).attempt.is_batch
+        has_shared_stamps = is_batch and registry.logs.try_share_stamps(epoch, stamps)
+        independent = {name: peers for name, vote in votes.items() if (peers := list_independent_peers(vote))}
         for operator, vote in votes.items():
-            joint = dict.fromkeys(filter(votes.__contains__, vote.links))
-            for peer in list_independent_peers(vote):
-                if not is_joint_link(operator, peer, votes):
-                    joint.pop(peer, None)
-                    if (sealed := vote.links[peer].sealed) and registry.is_in_force(peer):
-                        registry.open_entry(peer).link_updates[operator] = sealed
-                        registry.open_entry(peer).stamps[operator] = stamps[operator]
+            alone = [
+                peer for peer in independent.get(operator, ()) if not is_joint_link(operator, peer, votes)
+            ]
+            for peer in alone:
+                if (sealed := vote.links[peer].sealed) and registry.is_in_force(peer):
+                    registry.open_entry(peer).link_updates[operator] = sealed
+                    registry.open_entry(peer).stamps[operator] = stamps[operator]
             entry = registry.open_entry(operator)
-            entry.votes[vote.vote_id] = tuple(joint)
-            entry.stamps.update(zip(joint, map(stamps.__getitem__, joint), strict=True))
+            joint = tuple(filterfalse(set(alone).__contains__, vote.links) if alone else vote.links)
+            entry.votes[vote.vote_id] = joint
+            if not has_shared_stamps:
+                entry.stamps.update(zip(joint, map(stamps.__getitem__, joint), strict=True))
             if vote.summary is not None:
                 registry.set_in_force(operator, epoch, vote.summary, epoch)
                 # A global vote does not list the links that it writes jointly.
                 for peer in registry.find_neighbours(operator) or () if vote.digest_sum else ():
                     if peer in votes:
                         registry.open_entry(peer).stamps[operator] = stamps[operator]
-        for operator in joiners:  # All other votes of a joiner write its state, and are stale in any case.
+        for operator, vote in votes.items():
+            # All other votes of a joiner write its state, and are stale in any case.
+            self._record_writes(operator, None if operator in joiners else get_written_keys(vote), epoch)
+        for operator, peers in independent.items():
+            for peer in peers:
+                self._record_writes(peer, (operator,), epoch)
+
+    def _record_writes(self, operator: str, keys: Keys, epoch: int) -> None:
+        if keys is None:
             self.record_state_write(operator, epoch)
-        for operator, keys in iterate_writes(votes):
-            if keys is None:
-                self.record_state_write(operator, epoch)
-            elif self._floors.get(operator) != epoch:
-                self._versions.setdefault(operator, {}).update(dict.fromkeys(keys, epoch))
+        elif self._floors.get(operator) != epoch:
+            self._versions.setdefault(operator, {}).update(dict.fromkeys(keys, epoch))
 
 
 def _is_kept(vote: Vote, in_force: Revision) -> bool:

@@ -1,35 +1,35 @@
 """The leader's durable state, and how an epoch changes it.
 
-Everything that one step decides forms one epoch. Each member has a log of what the epochs did to it, which
-is truncated once the member has applied it durably, or when it exceeds `LeaderOptions.max_log_bytes`.
+Everything that one step decides forms one epoch.
 """
 
 from bisect import bisect_right
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Mapping
 from itertools import takewhile
+from sys import intern
 
-from msgspec import Raw
-from msgspec.msgpack import decode, encode
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from chanmesh.core.leader.member_logs import MemberLogs
+from chanmesh.core.leader.neighbours import NEIGHBOURS_PREFIX, NeighbourTable
 from chanmesh.core.leader.rows import (
     CONTRADICTED_EPOCH,
     FORMAT_VERSION,
     HEADER_KEY,
     MemberRecord,
     RegistryHeader,
-    format_log_key,
 )
-from chanmesh.core.leader.shared_records import SharedRecordTable
+from chanmesh.core.leader.shared_records import HEAD_PREFIX, PAGE_PREFIX, SharedRecordTable
 from chanmesh.core.leader.status import Certainty, EpochSummary, Verdict
+from chanmesh.core.leader.transaction import RegistryTransaction
 from chanmesh.core.options import LeaderOptions
 from chanmesh.core.timeline import UNKNOWN, VerdictHistory
-from chanmesh.core.transaction import Table, Transaction
+from chanmesh.core.transaction import IndexedRows, Table
 from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, RecoveryState, Revision, StateSummary
 
 NO_RECORD = MemberRecord()
-_LOG_ROW_OVERHEAD_BYTES = 64
 MAX_SKIPPED_RANGE_COUNT = 10_000
 MAX_SOLVE_SUMMARY_COUNT = 30
 _SOLVE_KINDS = ("nightly", "cold")
@@ -40,7 +40,7 @@ MAX_EPOCH_LEAD = 1 << 42
 class RegistryState:
     def __init__(
         self,
-        transaction: Transaction,
+        stored: Mapping[str, bytes],
         random_bytes: Callable[[int], bytes],
         options: LeaderOptions,
         minimum_epoch: int,
@@ -49,30 +49,30 @@ class RegistryState:
         self._minimum_epoch = minimum_epoch
         self._open_epoch: EpochSummary | None = None
         self._open_entries: dict[str, LogEntry] = {}
-        self.transaction = transaction
-        self.records = Table(transaction, "member/", str, MemberRecord)
-        self.shared_records = SharedRecordTable(transaction)
-        self._logs: defaultdict[str, list[LogEntry]] = defaultdict(list)
-        self._log_bytes: Counter[str] = Counter()
-        self._total_log_bytes = 0
-        for key, entry in transaction.load_all("log/", LogEntry):
-            self._append_entry(key.partition("/")[0], entry)
+        sealed_rows, neighbour_rows, self._loaded_rows = _split_rows(stored)
+        self.transaction = transaction = RegistryTransaction(self._loaded_rows)
+        self.records = Table(transaction, "member/", intern, MemberRecord)
+        self.shared_records = SharedRecordTable(transaction, sealed_rows, self.is_in_force)
+        self.neighbours = NeighbourTable(transaction, neighbour_rows)
+        self.logs = MemberLogs(transaction)
         self._resets = Table(transaction, "reset/", int, list[str])
         self._reset_epochs = {name: epoch for epoch, names in self._resets.items() for name in names}
         self.removed: set[str] = set()
         """The names whose removal is current."""
         self.removal_epochs: dict[str, int] = {}
         """A member's states from before this epoch are out of force. The driver stores these two."""
-        self._neighbours = Table(transaction, "neighbours/", str, Raw)
-        """The encoded names, which take a tenth of the memory and are read only in a recovery."""
-        self._naming: defaultdict[str, list[str]] | None = None
-        """The inverse of `_neighbours`, from its first use on."""
         self.exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
         self.summaries = Table(transaction, "epoch/", int, EpochSummary)
+        self._summary_epochs = {False: deque[int](), True: deque[int]()}
+        """The keys of `summaries`, by whether the epoch is a solve."""
+        for epoch, summary in self.summaries.items():
+            self._summary_epochs[summary.kind in _SOLVE_KINDS].append(epoch)
         self.timeline = VerdictHistory(transaction, "verdicts")
         self._skipped = transaction.load("skipped", list[tuple[int, int]]) or []
         header = transaction.load(HEADER_KEY, RegistryHeader)
         self.header = header or RegistryHeader(FORMAT_VERSION, int.from_bytes(random_bytes(4)) + 1)
+        self.certainty_epoch = 0
+        """What the registry learned before this epoch may have been outdated by a lost one."""
         self.update_header(term=max(self.header.term + 1, minimum_epoch))
         self.refuted = {name: each.refuted for name, each in self.records.items() if each.refuted.number}
         self._contradicted = {
@@ -82,12 +82,18 @@ class RegistryState:
         """For each name, the members whose revision in force defers it."""
         self._outdated_deferrals: set[str] = set()
         for name, record in self.records.items():
-            self._update_deferrers(name, NO_REVISION, record.in_force)
+            if record.in_force.deferred:
+                self._update_deferrers(name, NO_REVISION, record.in_force)
+
+    def release_loaded_rows(self) -> None:
+        """Call it once all tables are loaded. The transaction would keep outdated rows alive."""
+        self._loaded_rows.clear()
 
     def update_header(self, **changes: object) -> None:
         for name, value in changes.items():
             setattr(self.header, name, value)
-        self.transaction.put(HEADER_KEY, self.header)
+        self.transaction.put(HEADER_KEY, header := self.header)
+        self.certainty_epoch = header.loss_epoch if header.is_confirmed else header.base_epoch
 
     # Queries
 
@@ -95,12 +101,7 @@ class RegistryState:
         return self.records.get(operator, NO_RECORD)
 
     def is_in_force(self, operator: str) -> bool:
-        return self.get_record(operator).state_epoch > 0
-
-    @property
-    def certainty_epoch(self) -> int:
-        """What the registry learned before this epoch may have been outdated by a lost one."""
-        return self.header.loss_epoch if self.header.is_confirmed else self.header.base_epoch
+        return self.records.get(operator, NO_RECORD).state_epoch > 0
 
     @property
     def certainty(self) -> Certainty:
@@ -125,6 +126,8 @@ class RegistryState:
 
     def has_reported(self, operator: str) -> bool:
         """Return whether the registry awaits no report from `operator`."""
+        if not self.certainty_epoch:
+            return True
         record = self.records.get(operator)
         return self.is_certain(operator) if record is None else record.report_epoch >= self.certainty_epoch
 
@@ -138,42 +141,32 @@ class RegistryState:
 
     def find_neighbours(self, operator: str) -> tuple[str, ...] | None:
         """Return the operators that the revision in force shares a cell with, or None without a summary."""
-        row = self._neighbours.get(operator)
-        return None if row is None else decode(row, type=tuple[str, ...])
+        return self.neighbours.find_neighbours(operator)
 
     def list_members_naming(self, operator: str) -> list[str]:
-        if self._naming is None:
-            self._naming = defaultdict(list)
-            for name in self._neighbours:
-                self._index_neighbours(name, list.append)
-        return sorted(self._naming.get(operator, ()))
-
-    def _index_neighbours(self, operator: str, update: Callable[[list[str], str], None]) -> None:
-        if self._naming is not None:
-            for peer in self.find_neighbours(operator) or ():
-                update(self._naming[peer], operator)
+        return self.neighbours.list_members_naming(operator)
 
     def has_neighbours(self, operator: str) -> bool:
         """Return False if `operator` is in force, and a migration has left its neighbours unknown."""
-        return operator in self._neighbours or not self.is_in_force(operator)
+        return operator in self.neighbours or not self.is_in_force(operator)
 
     def list_members_deferring(self, operator: str) -> list[str]:
         return sorted(self._deferrers.get(operator, ()))
 
     def get_head_epoch(self, operator: str) -> int:
         """Return the last epoch that concerned `operator`."""
-        log = self._logs.get(operator)
-        return log[-1].epoch if log else self.get_record(operator).truncated_epoch
+        return self.logs.find_last_epoch(operator) or self.get_record(operator).truncated_epoch
 
     def list_entries_after(self, operator: str, epoch: int) -> tuple[LogEntry, ...]:
-        log = self._logs.get(operator)
-        return tuple(log[bisect_right(log, epoch, key=lambda entry: entry.epoch) :]) if log else ()
+        return self.logs.list_entries_after(operator, epoch)
 
     @property
     def last_reset_epoch(self) -> int:
         return next(reversed(self._resets), 0)
 
     def list_resets_after(self, epoch: int) -> tuple[tuple[int, str], ...]:
+        if self.last_reset_epoch <= epoch:
+            return ()
         epochs = sorted(takewhile(lambda each: each > epoch, reversed(self._resets)))
         return tuple((each, operator) for each in epochs for operator in self._resets[each])
 
@@ -226,30 +219,33 @@ class RegistryState:
         """Make `summary` the certain record of `operator`."""
         if not self.is_in_force(operator):
             self.resend_exclusions(operator)
-        self._set_state(operator, state_epoch, summary.in_force, summary.stamp, stamp_epoch)
-        if summary.record is not None:
+            self.shared_records.set_first_record(operator, summary.stamp, summary.record)
+        elif summary.record is not None:
             self.shared_records.update_record(operator, summary.record)
-        if summary.neighbours is not None and self._neighbours.get(operator) != (
-            row := Raw(encode(summary.neighbours))
-        ):
-            self._index_neighbours(operator, list.remove)
-            self._neighbours.put(operator, row)
-            self._index_neighbours(operator, list.append)
-            if self._deferrers.get(operator):
-                self._outdated_deferrals.add(operator)
+        self._set_state(operator, state_epoch, summary.in_force, summary.stamp, stamp_epoch)
+        is_changed = summary.neighbours is not None and self.neighbours.set_neighbours(
+            operator, summary.neighbours
+        )
+        if is_changed and self._deferrers.get(operator):
+            self._outdated_deferrals.add(operator)
+
+    def stage_summary(self, operator: str, summary: StateSummary | None) -> None:
+        """Write what does not depend on the epoch, if `summary` would put `operator` in force."""
+        if summary is not None and summary.record is not None and not self.is_in_force(operator):
+            self.shared_records.stage_record(operator, summary.stamp, summary.record)
 
     def clear_state(self, operator: str) -> None:
         """Make it certain that `operator` has no state in force."""
         self._set_state(operator, 0, NO_REVISION, b"", 0)
         self.shared_records.remove_record(operator)
-        self._index_neighbours(operator, list.remove)
-        self._neighbours.remove(operator)
+        self.neighbours.set_neighbours(operator, None)
         self._outdated_deferrals.add(operator)
 
     def _set_state(
         self, operator: str, epoch: int, in_force: Revision, stamp: bytes, stamp_epoch: int
     ) -> None:
-        self._update_deferrers(operator, self.get_record(operator).in_force, in_force)
+        if (old := self.get_record(operator).in_force).deferred or in_force.deferred:
+            self._update_deferrers(operator, old, in_force)
         self.update_record(
             operator,
             state_epoch=epoch,
@@ -320,15 +316,15 @@ class RegistryState:
         """Write this step's epoch. Return the members whose logs it adds to."""
         summary, entries = self.open_epoch(), self._open_entries
         self._open_epoch, self._open_entries = None, {}
+        refuted_count, max_bytes = len(self.refuted), self._options.max_log_bytes
         for operator, entry in entries.items():
-            entry.refuted_count = len(self.refuted)
-            if entry.exclusions and 2 * len(encode(entry)) > self._options.max_log_bytes:
+            entry.refuted_count = refuted_count
+            if entry.exclusions and 2 * len(encode(entry)) > max_bytes:
                 # Each recovery brings the exclusions again, so they must not be what makes it necessary.
                 entry.exclusions = {owner: sealed and b"" for owner, sealed in entry.exclusions.items()}
-            self._append_entry(operator, entry)
-            self.transaction.put(format_log_key(operator, entry.epoch), entry)
-            self.truncate_log(operator, 0)
-        if self._total_log_bytes > self._options.max_total_log_bytes:
+            if self.logs.append_entry(operator, entry) > max_bytes:
+                self.truncate_log(operator, 0)
+        if self.logs.total_bytes > self._options.max_total_log_bytes:
             self._truncate_largest_logs()
         if self.refuted and summary.verdict == "solved":
             summary.verdict = "partial"
@@ -337,9 +333,10 @@ class RegistryState:
         self.update_header(epoch=summary.epoch)
         self.summaries.put(summary.epoch, summary)
         is_solve = summary.kind in _SOLVE_KINDS
-        epochs = [epoch for epoch, each in self.summaries.items() if (each.kind in _SOLVE_KINDS) is is_solve]
-        kept_count = MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length
-        self.summaries.remove(*epochs[:-kept_count])
+        epochs = self._summary_epochs[is_solve]
+        epochs.append(summary.epoch)
+        while len(epochs) > (MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length):
+            self.summaries.remove(epochs.popleft())
         return entries
 
     def _add_reset(self, operator: str) -> None:
@@ -347,44 +344,42 @@ class RegistryState:
         self._resets.put(epoch, [*self._resets.get(epoch, ()), operator])
 
     def update_record(self, operator: str, **fields: object) -> None:
-        if (old := self.records.get(operator)) is None:
-            epoch = self.certainty_epoch if self.is_certain(operator) else 0
-            old = MemberRecord(certain_epoch=epoch, report_epoch=epoch)
-        elif all(getattr(old, name) == value for name, value in fields.items()):
+        if (known := self.records.get(operator)) is None:
+            epoch = self.certainty_epoch if self.certainty_epoch and self.is_certain(operator) else 0
+            old = MemberRecord(certain_epoch=epoch, report_epoch=epoch) if epoch else NO_RECORD
+        else:
+            old = known
+        if (record := replace(old, **fields)) == known:
             return
-        self.records.put(operator, record := replace(old, **fields))
+        self.records.put(operator, record)
         if CONTRADICTED_EPOCH in (old.certain_epoch, record.certain_epoch):
             is_contradicted = record.certain_epoch == CONTRADICTED_EPOCH
             (self._contradicted.add if is_contradicted else self._contradicted.discard)(operator)
 
     # Logs
 
-    def _append_entry(self, operator: str, entry: LogEntry) -> None:
-        self._logs[operator].append(entry)
-        self._account_entry(operator, entry, 1)
-
-    def _account_entry(self, operator: str, entry: LogEntry, sign: int) -> None:
-        size = sign * (len(encode(entry)) + _LOG_ROW_OVERHEAD_BYTES)
-        self._log_bytes[operator] += size
-        self._total_log_bytes += size
-
     def _truncate_largest_logs(self) -> None:
         """Keep only their entries of the closing epoch. A member that misses one entry needs no other."""
-        for operator, _ in self._log_bytes.most_common():
-            if self._total_log_bytes <= self._options.max_total_log_bytes:
+        for operator in self.logs.list_largest():
+            if self.logs.total_bytes <= self._options.max_total_log_bytes:
                 break
             if operator in self.records:
                 self.truncate_log(operator, self.header.epoch)
 
     def truncate_log(self, operator: str, durable_epoch: int) -> None:
         """Delete the entries up to `durable_epoch`, and more until the rest fit in `max_log_bytes`."""
-        log, count = self._logs.get(operator, []), 0
-        for entry in log:
-            if entry.epoch > durable_epoch and self._log_bytes[operator] <= self._options.max_log_bytes:
-                break
-            count += 1
-            self._account_entry(operator, entry, -1)
-            self.transaction.delete(format_log_key(operator, entry.epoch))
-        if count:
-            self.update_record(operator, truncated_epoch=log[count - 1].epoch)
-            del log[:count]
+        if epoch := self.logs.truncate_log(operator, durable_epoch, self._options.max_log_bytes):
+            self.update_record(operator, truncated_epoch=epoch)
+
+
+def _split_rows(stored: Mapping[str, bytes]) -> tuple[dict[str, bytes], dict[str, bytes], IndexedRows]:
+    """Return the shared records, the neighbours by member, and the rows that a new leader decodes."""
+    sealed_rows, neighbour_rows, other_rows = {}, {}, {}
+    for key, row in stored.items():
+        if key.startswith((HEAD_PREFIX, PAGE_PREFIX)):
+            sealed_rows[key] = row
+        elif key.startswith(NEIGHBOURS_PREFIX):
+            neighbour_rows[key[len(NEIGHBOURS_PREFIX) :]] = row
+        else:
+            other_rows[key] = row
+    return sealed_rows, neighbour_rows, IndexedRows(other_rows)

@@ -41,8 +41,8 @@ T = TypeVar("T")
 Item = TypeVar("Item")
 
 STATUS_INTERVAL_S = 0.5
-CHANGE_DELAY_S = 0.000_05
-"""Each change that a status lists adds this to the interval. In a first night, every member has one."""
+OPERATOR_DELAY_S = 0.000_02
+"""Each operator adds this to the interval between two statuses in a first night."""
 PROBE_TIMEOUT_S = 10.0
 MAX_CONCURRENT_REQUESTS = 1000
 BARRIER_PROCESS_COUNT = 100
@@ -125,8 +125,8 @@ class ClusterDriver:
             self._cooperative_clients[index] = CooperativeClient(url, self.access.cooperative_token)
         return self._cooperative_clients[index]
 
-    async def get_leader_status(self) -> LeaderStatus:
-        return (await self._find_leader())[1]
+    async def get_leader_status(self, lists_changes: bool = True) -> LeaderStatus:
+        return (await self._find_leader(lists_changes))[1]
 
     async def find_leader(self) -> str:
         """Return the name of the coordinator process that leads."""
@@ -208,12 +208,12 @@ class ClusterDriver:
                 on_start()
             self._on_progress("Solving: first verdicts", 0, len(polls))
             while not is_complete.is_set():
-                interval_s = RETRY_INTERVAL_S + CHANGE_DELAY_S * (len(polls) - night.finished_count)
+                interval_s = RETRY_INTERVAL_S + OPERATOR_DELAY_S * len(polls)
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(interval_s):
                         await is_complete.wait()
                 is_unknown = night.refuted_at == inf and not is_complete.is_set()
-                if is_unknown and (await self.get_leader_status()).has_contradiction:
+                if is_unknown and (await self.get_leader_status(lists_changes=False)).has_contradiction:
                     night.refuted_at = min(night.refuted_at, time.monotonic())
                 if time.monotonic() >= max(night.refuted_at, night.answered_at) + quiet_s:
                     return
@@ -250,8 +250,7 @@ class ClusterDriver:
         if self.unsaved_documents:
             return await self.run_first_night(on_start)
         operators = list(self.urls) if operators is None else operators
-        initial = await self.get_leader_status()
-        epoch = initial.epoch
+        epoch = (await self.get_leader_status(lists_changes=False)).epoch
         polls = [Poll(self.urls[name], name, self.access.operator_tokens[name], epoch) for name in operators]
         answers: list[Answer] = []
         are_polls_sent, is_decided = asyncio.Event(), asyncio.Event()
@@ -271,12 +270,12 @@ class ClusterDriver:
             receipt = await client.request_solve(kind)
             if on_start is not None:
                 on_start()
-            delay_s = None if self._on_progress is ignore_progress else CHANGE_DELAY_S * len(initial.changes)
+            delay_s = None if self._on_progress is ignore_progress else 0
             while True:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(delay_s):
                         await is_decided.wait()
-                status = await self.get_leader_status()
+                status = await self.get_leader_status(lists_changes=False)
                 if summaries := [item for item in status.history if receipt.is_answered_by(item, kind)]:
                     return summaries[0]
                 if status.attempts:
@@ -425,12 +424,12 @@ class ClusterDriver:
         for _ in range(2):
             await self.map_concurrently(lambda client: retry_request(client.get_assignment), clients)
 
-    async def _find_leader(self) -> tuple[int, LeaderStatus]:
+    async def _find_leader(self, lists_changes: bool = False) -> tuple[int, LeaderStatus]:
         while True:
             index = self._coordinator_index
             with contextlib.suppress(ChanmeshError, TimeoutError):
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
-                    status = await self.get_cooperative_client(index).get_status()
+                    status = await self.get_cooperative_client(index).get_status(lists_changes)
                 addresses = [process.address for process in self.coordinators]
                 if status.leader in addresses:
                     self._coordinator_index = addresses.index(status.leader)

@@ -1,0 +1,1 @@
+"""The real leader, replicas and etcd under the load of scripted members."""
