@@ -11,6 +11,7 @@ import asyncio
 import gc
 import sys
 import time
+from collections.abc import Callable
 
 YOUNG_OBJECT_COUNT = 20_000
 """More than the messages of a time slice allocate, so that those are freed without a scan."""
@@ -37,6 +38,10 @@ def is_full_collection_due(block_count: int, baseline_block_count: int, cpu_frac
 class GarbageCollector:
     """Applies the policy within a `with` block in the event loop."""
 
+    def __init__(self, estimate_block_count: Callable[[], int] = int) -> None:
+        """`estimate_block_count` returns how many blocks may be live. Growth up to that causes no scan."""
+        self._estimate_block_count = estimate_block_count
+
     def __enter__(self) -> None:
         self._previous_thresholds = gc.get_threshold()
         self._baseline_block_count = sys.getallocatedblocks()
@@ -58,7 +63,8 @@ class GarbageCollector:
     def _check_heap(self, previous_cpu_s: float) -> None:
         cpu_fraction = (time.process_time() - previous_cpu_s) / CHECK_INTERVAL_S
         block_count = sys.getallocatedblocks()
-        if is_full_collection_due(block_count, self._baseline_block_count, cpu_fraction):
+        baseline_block_count = max(self._baseline_block_count, self._estimate_block_count())
+        if is_full_collection_due(block_count, baseline_block_count, cpu_fraction):
             gc.unfreeze()
             gc.collect()
             self._baseline_block_count = sys.getallocatedblocks()

@@ -29,7 +29,9 @@ async def test_member_that_never_started_is_offline(tmp_path):
         await join_cooperative(await create_token(cooperative, "alder"), tmp_path / "alder")
         status = await cooperative.client.get_status()
         assert (status.offline, status.conditions) == (("alder",), {"never_started": ("alder",)})
-        assert b'member_conditions{condition="never_started"} 1' in await render_metrics(cooperative.replicas[0])
+        assert b'member_conditions{condition="never_started"} 1' in await render_metrics(
+            cooperative.replicas[0]
+        )
         await cooperative.connect_host(pki.Credentials.load(tmp_path / "alder"))
         status = await cooperative.client.get_status()
         assert (status.offline, status.conditions, status.versions) == ((), {}, {BUILD.release: 1})

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import sys
 from pathlib import Path
 
 import click
@@ -56,8 +57,8 @@ def coordinator_command(
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)
         registry = open_registry(directory, etcd_urls, etcd_tls_directory)
-        with GarbageCollector():
-            async with serve_coordinator(directory, registry, options, api_listen) as replica:
+        async with serve_coordinator(directory, registry, options, api_listen) as replica:
+            with GarbageCollector(replica.estimate_block_count):
                 tasks = [
                     asyncio.create_task(is_stopping.wait()),
                     asyncio.create_task(replica.wait_for_failure()),
@@ -68,4 +69,5 @@ def coordinator_command(
                 finished.pop().result()
 
     raise_open_file_limit()
+    sys.setswitchinterval(0.001)  # A request to etcd takes the GIL from a busy leader dozens of times.
     uvloop.run(serve_until_signal())

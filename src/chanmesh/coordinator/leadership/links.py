@@ -9,7 +9,7 @@ from chanmesh.coordinator import uplink
 from chanmesh.versions import Build
 
 STEP_MESSAGE_COUNT = 1_000
-STEP_BULK_MESSAGE_COUNT = 400
+STEP_BULK_MESSAGE_COUNT = 200
 """A step takes no further event of a priority once it has this many messages. That bounds its duration."""
 MIN_BACKLOG_COUNT = 200
 

@@ -181,7 +181,9 @@ class MemberHealth:
         index.refresh_members(now)
         conditions = {condition: set(names) for condition, names in index.conditions.items()}
         rotation = requirements.rotation
-        if rotation.phase != "finished" and (names := self._membership.list_dependents(rotation.number - 1, now)):
+        if rotation.phase != "finished" and (
+            names := self._membership.list_dependents(rotation.number - 1, now)
+        ):
             conditions["old_authority"] = set(names)  # The members that `rotate-ca finish` waits for.
         conditions.setdefault("old_band_plan", set()).update(_select_without_plan(unrecorded, requirements))
         versions: Counter[str] = Counter()

@@ -45,6 +45,7 @@ class CommitPipeline:
         self._on_committed, self._publish, self._on_progress = on_committed, publish, on_progress
         self._waiting: list[StepResult] = []
         self._waiting_row_count = 0
+        self._is_publishing = False
         self._has_work = asyncio.Event()
 
     @property
@@ -53,7 +54,11 @@ class CommitPipeline:
 
     @property
     def has_room(self) -> bool:
-        return self._waiting_row_count < MAX_WAITING_ROW_COUNT and len(self._waiting) < MAX_WAITING_STEP_COUNT
+        """Committed steps are published first, or their queue would never drain."""
+        is_full = (
+            self._waiting_row_count >= MAX_WAITING_ROW_COUNT or len(self._waiting) >= MAX_WAITING_STEP_COUNT
+        )
+        return not (is_full or self._is_publishing)
 
     def add_step(self, step: StepResult) -> None:
         if step.writes or step.needs_fence or step.publications:
@@ -67,10 +72,12 @@ class CommitPipeline:
             steps, self._waiting, self._waiting_row_count = self._waiting, [], 0
             self._on_progress()
             is_fenced = await self._commit_steps(steps)
+            self._is_publishing = True
             while steps:
                 await self._publish_step(steps.pop(0), is_fenced)
                 if steps:
                     await asyncio.sleep(0)
+            self._is_publishing = False
             if not self._waiting:
                 self._has_work.clear()
                 self._on_progress()

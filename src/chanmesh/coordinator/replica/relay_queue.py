@@ -11,7 +11,7 @@ from chanmesh.coordinator.uplink import Relay
 from chanmesh.wire.control import AgentMessage, ChangeState, Rechecked, Sync, get_message_key
 
 MAX_UNACKNOWLEDGED_COUNT = 8
-MAX_RELAY_MESSAGE_COUNT = 512
+MAX_RELAY_MESSAGE_COUNT = 256
 
 
 def is_bulk_message(message: AgentMessage) -> bool:

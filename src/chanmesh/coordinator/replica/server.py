@@ -44,6 +44,8 @@ _PRELOAD_INTERVAL_S = 0.5
 _WARNING_INTERVAL_S = 10.0
 _MAINTENANCE_INTERVAL_S = 1.0
 _FETCH_TIMEOUT_S = 3.0
+_LEADER_BLOCKS_PER_MEMBER = 160
+_FOLLOWER_BLOCKS_PER_MEMBER = 40
 _CERTIFICATE_REISSUE_INTERVAL_S = 30 * pki.DAY_S
 
 
@@ -107,6 +109,11 @@ class Replica:
             isolation.report_unreachable_leader(self._registry, self.address, self.router),
         )
         self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+
+    def estimate_block_count(self) -> int:
+        """A full garbage collection of 100,000 members' tables takes seconds, and can end a term."""
+        block_count = _FOLLOWER_BLOCKS_PER_MEMBER if self.leadership is None else _LEADER_BLOCKS_PER_MEMBER
+        return block_count * max(len(self.router.directory), len(self.router.routes))
 
     async def wait_for_failure(self) -> None:
         """Raise the exception that ended a background task. None of them returns."""

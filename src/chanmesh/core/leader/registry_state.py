@@ -52,6 +52,8 @@ class RegistryState:
         sealed_rows, neighbour_rows, self._loaded_rows = _split_rows(stored)
         self.transaction = transaction = RegistryTransaction(self._loaded_rows)
         self.records = Table(transaction, "member/", intern, MemberRecord)
+        self.unconnected = set(self.records)
+        """Includes each member with a record and no session. `SessionTable` adds to it, and prunes it."""
         self.shared_records = SharedRecordTable(transaction, sealed_rows, self.is_in_force)
         self.neighbours = NeighbourTable(transaction, neighbour_rows)
         self.logs = MemberLogs(transaction)
@@ -347,6 +349,7 @@ class RegistryState:
         if (known := self.records.get(operator)) is None:
             epoch = self.certainty_epoch if self.certainty_epoch and self.is_certain(operator) else 0
             old = MemberRecord(certain_epoch=epoch, report_epoch=epoch) if epoch else NO_RECORD
+            self.unconnected.add(operator)
         else:
             old = known
         if (record := replace(old, **fields)) == known:

@@ -1,0 +1,90 @@
+"""A batch's commit writes little for each member, and a new leader still has everything."""
+
+from random import Random
+
+from chanmesh.core.leader import StartKind
+from chanmesh.core.leader.neighbours import NeighbourTable
+from chanmesh.core.leader.transaction import RegistryTransaction
+from chanmesh.core.transaction import MemoryRows
+from chanmesh.wire.control import LinkVote, Revision, SealedRecord, StateSummary, Sync, Vote
+from tests.support.scripted_leader import DIGEST, ScriptedLeader
+
+NAMES = [f"op{index}" for index in range(9)]
+
+
+def get_ring_peers(name):
+    index = NAMES.index(name)
+    return NAMES[index - 1], NAMES[(index + 1) % len(NAMES)]
+
+
+def start_batch():
+    script = ScriptedLeader()
+    for name in NAMES:
+        script.saved[name] = Revision(1, b"save")
+        script.send_sync(name, accepts_batch=True)
+    for _ in range(3):
+        script.run_for(1)
+    return script
+
+
+def send_batch_vote(script, name):
+    update, stamp, peers = script.updates[name], name.encode(), get_ring_peers(name)
+    summary = StateSummary(script.saved[name], stamp, SealedRecord(b"head", 2, {0: stamp, 1: stamp}), peers)
+    links = dict.fromkeys(peers, LinkVote(DIGEST))
+    vote = Vote(
+        update.session_id, update.epoch, update.attempts[0], 1, stamp, summary.in_force, links, b"", summary
+    )
+    script.leader.receive(name, vote)
+    script.run_for(0)
+
+
+def test_commit_omits_the_staged_records_and_a_new_leader_sends_the_same_entry():
+    script = start_batch()
+    epoch = script.leader.epoch
+    for name in NAMES:
+        send_batch_vote(script, name)
+    assert {key for key in script.writes if key.startswith("head/")} == {f"head/{NAMES[-1]}"}
+    (entry,) = script.entries["op0"]
+    assert entry.stamps == {"op8": b"op8", "op1": b"op1"}
+    script.start_term(StartKind.CONTINUED)
+    script.leader.receive("op0", Sync(2, 1, script.updates["op0"].cluster_id, epoch, requests_record=True))
+    script.run_for(0)
+    assert script.updates["op0"].entries == (entry,)
+    assert script.updates["op0"].record == SealedRecord(b"head", 2, {0: b"op0", 1: b"op0"})
+
+
+def test_table_of_stamps_lasts_until_the_last_entry_is_truncated():
+    script = start_batch()
+    for name in NAMES:
+        send_batch_vote(script, name)
+    script.start_term(StartKind.CONTINUED)
+    for name in NAMES:
+        assert any(key.startswith("stamps/") for key in script.rows)
+        update = script.updates[name]
+        script.leader.receive(name, Sync(2, 1, update.cluster_id, update.epoch, update.epoch))
+        script.run_for(0)
+    assert not [key for key in script.rows if key.startswith(("stamps/", "log/"))]
+
+
+def test_record_of_an_uncommitted_vote_is_never_served():
+    script = start_batch()
+    send_batch_vote(script, "op0")
+    script.start_term(StartKind.CONTINUED)
+    assert "page/op0/1" in script.rows and script.send_sync("op0", requests_record=True).record is None
+    assert script.cast_vote("op0", SealedRecord(b"other", 2, {0: b"page"}), ())
+    assert script.send_sync("op0", requests_record=True).record == SealedRecord(
+        b"other", 2, {0: b"page", 1: b""}
+    )
+
+
+def test_inverse_of_the_neighbours_is_exact_whatever_was_indexed_when():
+    random, table, expected = Random(1), NeighbourTable(RegistryTransaction(MemoryRows()), {}), {}
+    for _ in range(2_000):
+        name = random.choice(NAMES)
+        expected[name] = random.choice([None, tuple(random.choices(NAMES, k=random.randrange(5)))])
+        table.set_neighbours(name, expected[name])
+        table.index_rows(random.choice([0, 0, 1]))
+        if random.random() < 0.1:
+            assert table.list_members_naming(name) == [
+                each for each in NAMES if name in (expected.get(each) or ())
+            ]
