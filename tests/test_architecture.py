@@ -10,14 +10,14 @@ import pytest
 
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "chanmesh"
 
-UTILITIES = {"backoff", "errors", "files", "limits", "versions"}
+UTILITIES = {"backoff", "errors", "files", "limits", "ranges", "versions"}
 FOUNDATION = UTILITIES | {"model"}
 CORE = FOUNDATION | {"wire", "core.io", "core.options", "core.timeline", "core.transaction"}
 ALLOWED_IMPORTS = {
     **{name: set() for name in sorted(UTILITIES)},
     "logs": set(),
     "collector": set(),
-    "model": {"errors", "limits"},
+    "model": {"errors", "limits", "ranges"},
     "checkers": {"errors"},
     "testing.air": {"checkers"},
     "testing.history": {"errors", "checkers", "testing.air"},

@@ -1,5 +1,6 @@
 import random
 from pathlib import Path
+from random import Random
 
 import msgspec
 import pytest
@@ -99,3 +100,45 @@ def test_withdrawn_channel_is_the_lowest_that_enumeration_finds():
         old, new = draw_plan(), draw_plan()
         expected = min(set(old.list_channels(0, 30)) - set(new.list_channels(0, 30)), default=None)
         assert new.find_withdrawn_channel(old) == expected
+
+
+def draw_interleaved_plan(random):
+    bands, used = [], set()
+    for _ in range(random.randint(1, 8)):
+        first, step = random.randrange(30), random.randint(1, 6)
+        channels = range(first, first + step * random.randint(1, 9), step)
+        if used.isdisjoint(channels):
+            used.update(channels)
+            bands.append({"first": first, "last": channels[-1], "step": step})
+        else:
+            with pytest.raises(InputError, match="bands overlap"):
+                parse_band_plan(
+                    {"unit_hz": 1, "bands": [*bands, {"first": first, "last": channels[-1], "step": step}]}
+                )
+    return parse_band_plan({"unit_hz": 1, "bands": bands}), used
+
+
+def test_interleaved_bands_agree_with_the_set_of_their_channels():
+    random, interleaved_count = Random(1), 0
+    for _ in range(400):
+        (plan, channels), (previous, previous_channels) = (draw_interleaved_plan(random) for _ in range(2))
+        interleaved_count += len(plan.layers) > 1
+        assert {each for each in range(90) if plan.has_channel(each)} == channels
+        assert list(plan.list_channels(5, 40)) == sorted(each for each in channels if 5 <= each <= 40)
+        assert plan.last_channel == max(channels)
+        assert plan.find_withdrawn_channel(previous) == min(previous_channels - channels, default=None)
+    assert interleaved_count > 100
+
+
+def test_two_rasters_of_a_billion_channels_cover_the_plan_that_they_replace():
+    bands = [{"first": first, "last": first + 2 * 10**9, "step": 2} for first in (0, 1)]
+    plan = parse_band_plan({"unit_hz": 1, "bands": bands})
+    previous = parse_band_plan({"unit_hz": 1, "bands": [{"first": 0, "last": 2 * 10**9 + 2}]})
+    assert plan.find_withdrawn_channel(previous) == 2 * 10**9 + 2
+    assert previous.find_withdrawn_channel(plan) is None
+
+
+def test_too_many_interleaved_bands_are_refused():
+    bands = [{"first": first, "last": first + 17, "step": 17} for first in range(17)]
+    with pytest.raises(InputError, match="17 bands interleave at"):
+        parse_band_plan({"unit_hz": 1, "bands": bands})

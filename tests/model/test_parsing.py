@@ -105,7 +105,7 @@ def test_json_and_toml_files_with_byte_order_mark_are_equal(tmp_path):
         ({"cells": {"core": {"channels": [1, True]}}}, "cells.core: channels[1] is true"),
         ({"cells": {"core": {"channels": [1, 2.5]}}}, "cells.core: channels[1] is 2.5"),
         ({"cells": {"core": {"channels": [2**31]}}}, "cells.core: channel 2147483648 is outside"),
-        ({"cells": {"core": {"channels": list(range(limits.MAX_CHANNEL_COUNT + 1))}}}, "4097 values"),
+        ({"cells": {"core": {"channels": list(range(limits.MAX_CHANNEL_COUNT + 1))}}}, "16385 values"),
         ({"cells": {"core": {"shared_with": ["op17"]}}}, "own operator"),
         ({"cells": {"south": None}}, "rules.r2"),
         (

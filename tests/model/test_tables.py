@@ -76,7 +76,7 @@ def test_rules_and_constraints_in_any_file_order():
         ('cell,channels\neast,"1,234"\n', "write 1.234 or 1234 or 1, 234"),
         ("cell,channels\neast,1.000\n", "channels is '1.000'"),
         ("cell,channels\neast,1.5\n", "channels is '1.5'"),
-        ("cell,channels\neast,0-2000000000\n", "the limit is 4096"),
+        ("cell,channels\neast,0-2000000000\n", "the limit is 16384"),
         ('cell,channels\neast,"1\nwest,2\n', "row 2: invalid CSV"),
         (
             "rule,type,cells,distance\nr1,separation,North;south,1\n",

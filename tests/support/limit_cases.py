@@ -92,6 +92,25 @@ def build_intermodulation(cell_count, transmitters):
     return build_rule_case(domains, [rule], 500, [500, 600, 700], current)
 
 
+def build_max_separation():
+    rules = [{"type": "max_separation", "distance": 500}]
+    return build_rule_case([LONG_LIST] * 10, rules, 9000, [9000, 9501])
+
+
+def build_ranges():
+    """The rows forbid windows of 16 channels around the diagonal."""
+    rows = [[[start, start + 15]] * 2 for start in range(1, 8 * limits.MAX_RANGE_COUNT, 16)]
+    return build_rule_case([LONG_LIST] * 2, [{"type": "forbidden", "ranges": rows}], 20, [100, 101])
+
+
+def build_receivers(cell_count, transmitters):
+    """Half of the cells only receive."""
+    case = build_intermodulation(cell_count, transmitters)
+    cells = case.document["cells"]
+    case.document["rules"]["r0"]["receivers"] = ["c2", *list(cells)[cell_count // 2 + 1 :]]
+    return case
+
+
 def build_constraint_case(domain, constraints, moved_channel, contradicting_channels, cell_count=1):
     fields = {"cells": ["y0", "a/c0"]}
     return Case(
@@ -111,20 +130,27 @@ def build_many_constraints():
         {"type": "separation", "cells": [f"y{index % 2000}", "a/c0"], "distance": 1 + index // 2000}
         for index in range(50_000)
     ]
-    constraints[1]["distance"] = 4000
-    return build_constraint_case([9000], constraints, 1, [[9000], [2000]], 2000)
+    count = limits.MAX_CHANNEL_COUNT
+    constraints[1]["distance"] = count
+    return build_constraint_case([3 * count], constraints, 1, [[3 * count], [count // 2]], 2000)
 
 
 def build_shared_offset():
-    constraint = {"type": "offset", "distance": 10_000}
-    return build_constraint_case(range(10_001, 14_097), [constraint], 12_000, [range(100)])
+    constraint = {"type": "offset", "distance": 40_000}
+    domain = [40_000 + channel for channel in LONG_LIST]
+    return build_constraint_case(domain, [constraint], 42_000, [range(100)])
+
+
+def build_shared_max_separation():
+    constraint = {"type": "max_separation", "distance": 100}
+    return build_constraint_case(LONG_LIST, [constraint], 9000, [range(40_000, 40_100)])
 
 
 def build_shared_table(constraint_type):
-    constraint = {"type": constraint_type, "tuples": list(product(range(80), LONG_LIST))[1:]}
+    constraint = {"type": constraint_type, "tuples": list(product(range(20), LONG_LIST))[1:]}
     if constraint_type == "allowed":
-        return build_constraint_case(range(1, 80), [constraint], 0, [range(80, 160)])
-    return build_constraint_case([100], [constraint], 1, [range(1, 80)])
+        return build_constraint_case(range(1, 20), [constraint], 0, [range(80, 160)])
+    return build_constraint_case([100], [constraint], 1, [range(1, 20)])
 
 
 CASES = {
@@ -137,6 +163,11 @@ CASES = {
     "max-distinct": build_max_distinct,
     "two-transmitters": lambda: build_intermodulation(limits.MAX_INTERMODULATION_CELL_COUNT, 2),
     "three-transmitters": lambda: build_intermodulation(limits.MAX_THREE_TRANSMITTER_CELL_COUNT, 3),
+    "max-separation": build_max_separation,
+    "forbidden-ranges": build_ranges,
+    "receivers-of-two-transmitters": lambda: build_receivers(limits.MAX_INTERMODULATION_CELL_COUNT, 2),
+    "receivers-of-three-transmitters": lambda: build_receivers(limits.MAX_THREE_TRANSMITTER_CELL_COUNT, 3),
+    "shared-max-separation": build_shared_max_separation,
     "shared-separations": build_many_constraints,
     "shared-offset": build_shared_offset,
     "shared-forbidden": lambda: build_shared_table("forbidden"),

@@ -8,8 +8,9 @@ import gc
 import multiprocessing
 import signal
 import time
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterator, Sequence
-from itertools import combinations
+from itertools import combinations, pairwise
 from multiprocessing.connection import Connection
 from typing import Literal, NamedTuple
 
@@ -106,6 +107,16 @@ class Encoder:
                 ]
         return clauses
 
+    def _encode_max_separation(self, cells: list[Literals], definition: JsonObject) -> list[Clause]:
+        channels = sorted(set().union(*cells))
+        is_minimum_at_most = [self._add_variable() for _ in channels]
+        clauses = [[-lower, higher] for lower, higher in pairwise(is_minimum_at_most)]
+        for channel, variable in (item for cell in cells for item in cell.items()):
+            clauses.append([-variable, is_minimum_at_most[bisect_left(channels, channel)]])
+            if far_count := bisect_left(channels, channel - definition["distance"]):
+                clauses.append([-variable, -is_minimum_at_most[far_count - 1]])
+        return clauses
+
     def _encode_offset(self, cells: list[Literals], definition: JsonObject) -> list[Clause]:
         shifts = list_shifts(definition)
         sides = ((cells[0], cells[1], shifts), (cells[1], cells[0], [-shift for shift in shifts]))
@@ -116,7 +127,15 @@ class Encoder:
         ]
 
     def _encode_forbidden(self, cells: list[Literals], definition: JsonObject) -> list[Clause]:
-        return [[-variable for variable in row] for row in _map_tuples(cells, definition)]
+        clauses = [[-variable for variable in row] for row in _map_tuples(cells, definition)]
+        domains = list(map(sorted, cells)) if "ranges" in definition else []
+        for row in definition.get("ranges", ()):
+            outside = [self._add_variable() for _ in cells]
+            clauses.append(outside)
+            for cell, domain, (first, last), is_outside in zip(cells, domains, row, outside, strict=True):
+                inside = domain[bisect_left(domain, first) : bisect_right(domain, last)]
+                clauses += [[-is_outside, -cell[channel]] for channel in inside]
+        return clauses
 
     def _encode_allowed(self, cells: list[Literals], definition: JsonObject) -> list[Clause]:
         clauses: list[Clause] = []
@@ -145,7 +164,7 @@ def _map_tuples(cells: list[Literals], definition: JsonObject) -> list[list[int]
     """Return the variables of each of the tuples that lie inside the domains."""
     rows = (
         [cell.get(channel, 0) for cell, channel in zip(cells, row, strict=True)]
-        for row in definition["tuples"]
+        for row in definition.get("tuples", ())
     )
     return [row for row in rows if all(row)]
 

@@ -201,7 +201,7 @@ class CountingReduction:
         """
         cells, definition = tuple([each.cell for each in occupants]), rule.definition
         separation = min([each.width for each in occupants], default=0)
-        if separation < 1 or not set(cells) <= set(rule.cells):
+        if separation < 1 or not set(cells) <= set(rule.cells) or definition.get("receivers"):
             return []
         exempt = set(exempt_pairs if definition["type"] == "max_distinct" else ())
         self.used_keys[rule.key] = None

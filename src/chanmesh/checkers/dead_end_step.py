@@ -26,7 +26,7 @@ class DeadEndChecker:
 
     def add_entries(self, entries: Iterable[Entry]) -> None:
         for entry in (entry for entry in entries if len(entry.cells) == 2):
-            row_count = len(entry.definition.get("tuples", ())) + 1
+            row_count = sum(len(entry.definition.get(field, ())) for field in ("tuples", "ranges")) + 1
             for cell, other in (entry.cells, entry.cells[::-1]):
                 if cell in self._domains and row_count * len(self._domains[cell]) <= MAX_EVALUATED_ROW_COUNT:
                     self._entries.setdefault((cell, other), {})[entry.key] = entry

@@ -1,7 +1,8 @@
 """The checkers' own definition of the rule type `intermodulation`, by sums over pairs of cells.
 
 The product a + b - c is near d exactly if the sums a + b and c + d are near each other. The product 2a - b is
-the case in which one pair has the same cell twice.
+the case in which one pair has the same cell twice. In a rule with `receivers`, d is one of those, and
+the other three cells are not.
 """
 
 from bisect import bisect_left, bisect_right
@@ -13,8 +14,21 @@ from typing import Any
 Pair = tuple[int, int]
 
 
+def create_pair_filter(definition: Mapping[str, Any]) -> Callable[[Sequence[int], Sequence[int]], bool]:
+    """Return a test of whether the rule compares the sums of two disjoint pairs of cell indexes."""
+    if not (receivers := definition.get("receivers")):
+        return lambda left, right: True
+    is_receiver = [cell in receivers for cell in definition["cells"]]
+    return lambda left, right: sum([is_receiver[index] for index in (*left, *right)]) == 1
+
+
 def list_compared_pairs(cell_count: int, definition: Mapping[str, Any]) -> Iterator[tuple[Pair, Pair]]:
     """Yield the disjoint pairs of cell indexes whose sums must be the rule's distance apart."""
+    is_compared = create_pair_filter(definition)
+    return (pairs for pairs in _list_disjoint_pairs(cell_count, definition) if is_compared(*pairs))
+
+
+def _list_disjoint_pairs(cell_count: int, definition: Mapping[str, Any]) -> Iterator[tuple[Pair, Pair]]:
     for i, j, k in combinations(range(cell_count), 3):
         yield from (((i, i), (j, k)), ((j, j), (i, k)), ((k, k), (i, j)))
     if definition.get("transmitters", 2) == 3:

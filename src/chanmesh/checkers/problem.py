@@ -172,6 +172,7 @@ def get_neighbour(constraint: JsonObject) -> str:
 def get_terms(constraint: JsonObject) -> Hashable:
     """Return a value that is equal for two constraints of one operator exactly if their terms are."""
     rows = frozenset(map(tuple, constraint.get("tuples", ())))
+    rows |= {tuple(map(tuple, row)) for row in constraint.get("ranges", ())}
     direction = constraint.get("direction", "either")
     return constraint["type"], tuple(constraint["cells"]), constraint.get("distance"), direction, rows
 
@@ -180,8 +181,8 @@ def reverse_constraint(operator: str, constraint: JsonObject) -> JsonObject:
     """Return `constraint` of `operator` as its neighbour writes it."""
     own_cell, reference = constraint["cells"]
     reverse = {**constraint, "cells": [reference.split("/")[1], f"{operator}/{own_cell}"]}
-    if "tuples" in constraint:
-        reverse["tuples"] = [row[::-1] for row in constraint["tuples"]]
+    for field in constraint.keys() & {"tuples", "ranges"}:
+        reverse[field] = [row[::-1] for row in constraint[field]]
     if "direction" in constraint:
         reverse["direction"] = {"above": "below", "below": "above"}.get(constraint["direction"], "either")
     return reverse
@@ -193,15 +194,28 @@ def list_shifts(offset: JsonObject) -> list[int]:
     return sorted({sign * offset["distance"] for sign in signs})
 
 
+def find_range_row(definition: JsonObject, channels: Sequence[int]) -> Sequence[Sequence[int]] | None:
+    """Return the first row of the `ranges` of a `forbidden` entry that has each of `channels`."""
+    for row in definition.get("ranges", ()):
+        if not any(
+            channel < first or channel > last for channel, (first, last) in zip(channels, row, strict=True)
+        ):
+            return list(row)
+    return None
+
+
 def is_satisfied(definition: JsonObject, channels: list[int]) -> bool:
     match definition["type"]:
         case "separation":
             ordered = sorted(channels)
             return all(ordered[i] - ordered[i - 1] >= definition["distance"] for i in range(1, len(ordered)))
+        case "max_separation":
+            return bool(max(channels, default=0) <= min(channels, default=0) + definition["distance"])
         case "offset":
             return channels[1] - channels[0] in list_shifts(definition)
         case "forbidden":
-            return all(list(row) != channels for row in definition["tuples"])
+            is_listed = any(list(row) == channels for row in definition.get("tuples", ()))
+            return not is_listed and find_range_row(definition, channels) is None
         case "allowed":
             return any(list(row) == channels for row in definition["tuples"])
         case "max_distinct":

@@ -10,7 +10,8 @@ from functools import cached_property
 from itertools import combinations, combinations_with_replacement, islice, pairwise
 from math import comb, gcd
 
-from chanmesh.checkers.problem import JsonObject, list_shifts
+from chanmesh.checkers.intermodulation import create_pair_filter
+from chanmesh.checkers.problem import JsonObject, find_range_row, list_shifts
 from chanmesh.checkers.step_formula import CHANNEL_LIMIT, MAX_DIRECT_CHANNEL_COUNT, Membership, Terms
 
 BATCH_SIZE = 64
@@ -47,7 +48,7 @@ class StepEntry:
         """About the microseconds of `iterate_violated` without a violation."""
         if self.definition["type"] == "intermodulation":
             return len(self.cells) ** 2
-        return 2 + len(self.cells)
+        return 2 + len(self.cells) + len(self.definition.get("ranges", ()))
 
     @cached_property
     def encoding_cost(self) -> int:
@@ -58,6 +59,10 @@ class StepEntry:
         match definition["type"]:
             case "forbidden" | "allowed":
                 cost += len(definition["tuples"]) * len(self.cells)
+                for row in definition.get("ranges", ()):
+                    cost += sum([min(last - first, largest) + 2 for first, last in row])
+            case "max_separation":
+                cost += 3 * sum(map(len, domains))
             case "separation" if self.is_rule:
                 first, distance = domains[0], definition["distance"]
                 near_count = 2 * bisect_left(first, first[0] + distance) if first else 0
@@ -79,6 +84,7 @@ class StepEntry:
 
     def iterate_nogoods(self) -> Iterator[Terms]:
         """Yield nogoods that are equivalent to an entry over two cells."""
+        yield from map(self._build_range_nogood, self.definition.get("ranges", ()))
         for channel in self._domains[self.cells[self._own_index]]:
             yield from self._iterate_pair_nogoods(channel)
 
@@ -87,6 +93,10 @@ class StepEntry:
         kind, cells = self.definition["type"], self.cells
         if kind == "separation":
             yield from self._iterate_close_pairs(channels)
+        elif kind == "max_separation":
+            yield from self._iterate_far_pairs(channels)
+        elif row := find_range_row(self.definition, channels):
+            yield self._build_range_nogood(row)
         elif kind == "intermodulation":
             yield from islice(self._iterate_products(channels), BATCH_SIZE)
         elif kind == "max_distinct":
@@ -128,6 +138,10 @@ class StepEntry:
         if self.definition["type"] == "separation":
             distance = self.definition["distance"]
             return [(channel - distance + 1, channel + distance)] if distance else []
+        if self.definition["type"] == "max_separation":
+            distance = self.definition["distance"]
+            sides = (0, channel - distance), (channel + distance + 1, CHANNEL_LIMIT)
+            return [(start, stop) for start, stop in sides if start < stop]
         if self.definition["type"] != "forbidden":
             return _list_gaps(self._list_partners(channel))
         partners = self._list_partners(channel)
@@ -150,6 +164,21 @@ class StepEntry:
                 starts = (low, high - distance + 1, *(domain if len(domain) <= BATCH_SIZE else ()))
                 for start in dict.fromkeys(starts if domain else starts[::-1]):
                     yield [[Membership(cell, (start, start + distance))] for cell in (low_cell, high_cell)]
+
+    def _iterate_far_pairs(self, channels: Sequence[int]) -> Iterator[Terms]:
+        """No cell is at most a bound while another is more than `distance` above it."""
+        distance, ordered = self.definition["distance"], sorted(zip(channels, self.cells, strict=True))
+        (low, low_cell), (high, high_cell) = ordered[0], ordered[-1]
+        for bound in dict.fromkeys((low, high - distance - 1)) if high - low > distance else ():
+            yield [
+                [Membership(low_cell, (0, bound + 1))],
+                [Membership(high_cell, (bound + distance + 1, CHANNEL_LIMIT))],
+            ]
+
+    def _build_range_nogood(self, row: Sequence[Sequence[int]]) -> Terms:
+        return [
+            [Membership(cell, (first, last + 1))] for cell, (first, last) in zip(self.cells, row, strict=True)
+        ]
 
     @cached_property
     def _sorted_rows(self) -> list[tuple[int, ...]]:
@@ -180,13 +209,15 @@ class StepEntry:
         distance, indices = self.definition.get("distance", 1), range(len(channels))
         sums = sorted((channels[i] + channels[j], i, j) for i, j in combinations(indices, 2))
         has_triples = self.definition.get("transmitters", 2) == 3
+        is_compared = create_pair_filter(self.definition)
         for left in (
             combinations_with_replacement(indices, 2) if has_triples else zip(indices, indices, strict=True)
         ):
             total = channels[left[0]] + channels[left[1]]
             near = sums[bisect_left(sums, (total - distance + 1,)) : bisect_left(sums, (total + distance,))]
             for _, *right in near:
-                for fixed, free in (right, right[::-1]) if set(right).isdisjoint(left) else ():
+                is_violated = set(right).isdisjoint(left) and is_compared(left, right)
+                for fixed, free in (right, right[::-1]) if is_violated else ():
                     points = [_build_point(self.cells[each], channels[each]) for each in {*left, fixed}]
                     middle = total - channels[fixed]
                     yield [

@@ -6,7 +6,9 @@ band plan file.
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain, pairwise
+from functools import cached_property
+from heapq import merge
+from itertools import chain
 from operator import attrgetter
 from pathlib import Path
 
@@ -29,6 +31,7 @@ from chanmesh.model.frequencies import (
 )
 from chanmesh.model.parsing import check_fields, load_data, prefix_errors, require_object
 from chanmesh.model.rules import Allowed, Forbidden, Rule
+from chanmesh.ranges import find_uncovered, intersect_ranges
 
 MAX_DESCRIBED_BAND_COUNT = 4
 
@@ -44,37 +47,53 @@ class Band(Struct, frozen=True):
     last: int
     step: int = 1
 
+    @property
+    def channels(self) -> range:
+        return range(self.first, self.last + 1, self.step)
+
     def select_channels(self, first: int, last: int) -> range:
         """Return this band's channels from `first` to `last`."""
         start = max(self.first, first + (self.first - first) % self.step)
         return range(start, min(self.last, last) + 1, self.step)
 
 
-class BandPlan(Struct, frozen=True):
+class BandPlan(Struct, frozen=True, dict=True):
     """Channel n is the frequency `origin_hz + n * unit_hz`, and a distance d is `d * unit_hz`."""
 
     unit_hz: int
     bands: tuple[Band, ...]
-    """The valid channels. The bands are ascending and do not overlap."""
+    """The valid channels. The bands ascend by their first channel. They may interleave, and share none."""
     origin_hz: int = 0
     display_unit: FrequencyUnit = "MHz"
     """The default unit of frequencies in results."""
 
-    def _find_band(self, channel: int) -> Band:
-        """Return the only band that may have `channel`."""
-        return self.bands[bisect_right(self.bands, channel, key=attrgetter("first")) - 1]
+    @cached_property
+    def layers(self) -> list[list[Band]]:
+        """The bands in the fewest ascending lists within which none interleave."""
+        layers: list[list[Band]] = []
+        for band in self.bands:
+            if (layer := next((each for each in layers if each[-1].last < band.first), None)) is None:
+                layers.append(layer := [])
+            layer.append(band)
+        return layers
+
+    @property
+    def last_channel(self) -> int:
+        return max(layer[-1].last for layer in self.layers)
 
     def has_channel(self, channel: int) -> bool:
-        band = self._find_band(channel)
-        return band.first <= channel <= band.last and (channel - band.first) % band.step == 0
+        for layer in self.layers:
+            band = layer[bisect_right(layer, channel, key=attrgetter("first")) - 1]
+            if band.first <= channel <= band.last and (channel - band.first) % band.step == 0:
+                return True
+        return False
 
     def iterate_ranges(self) -> Iterator[range]:
-        return (range(band.first, band.last + 1, band.step) for band in self.bands)
+        return (band.channels for band in self.bands)
 
     def list_channels(self, first: int, last: int) -> Iterator[int]:
-        """Yield the valid channels from `first` to `last`."""
-        for band in self.bands:
-            yield from band.select_channels(first, last)
+        """Yield the valid channels from `first` to `last`, in ascending order."""
+        return merge(*filter(None, (band.select_channels(first, last) for band in self.bands)))
 
     def select_bands(self, channels: ChannelSet) -> tuple[Band, ...]:
         """Return the valid channels that are in `channels`, by their first channel."""
@@ -102,7 +121,7 @@ class BandPlan(Struct, frozen=True):
         if not remainder and self.has_channel(channel):
             return channel
         text = format_frequency(frequency_hz, self.display_unit)
-        if remainder and self.bands[0].first <= channel < self.bands[-1].last:
+        if remainder and self.bands[0].first <= channel < self.last_channel:
             raise InexactFrequencyError(
                 f"{text} is between {self.format_channel(channel)} and {self.format_channel(channel + 1)}; "
                 f"the band plan's unit is {format_frequency(self.unit_hz)}"
@@ -148,14 +167,9 @@ class BandPlan(Struct, frozen=True):
 
     def find_withdrawn_channel(self, previous: "BandPlan | None") -> int | None:
         """Return the lowest channel of `previous` that this plan lacks. Without a plan, all are valid."""
-        for band in (previous or build_unrestricted_plan(self.unit_hz)).bands:
-            channel = band.first
-            while channel <= band.last:
-                if not self.has_channel(channel):
-                    return channel
-                own = self._find_band(channel)
-                channel += band.step * (1 if band.step % own.step else (own.last - channel) // band.step + 1)
-        return None
+        cover, old = list(self.iterate_ranges()), previous or build_unrestricted_plan(self.unit_hz)
+        lowest = (find_uncovered(channels, cover) for channels in old.iterate_ranges())
+        return min((channel for channel in lowest if channel is not None), default=None)
 
     def has_same_frequencies(self, other: "BandPlan") -> bool:
         """Return whether every channel number means the same frequency in `other`."""
@@ -213,6 +227,25 @@ def _parse_band(data: object, plan: BandPlan) -> Band:
     return band
 
 
+def _check_interleaving(plan: BandPlan) -> BandPlan:
+    spanning: list[Band] = []
+    for band in plan.bands:
+        spanning = [other for other in spanning if other.last >= band.first]
+        for other in spanning:
+            if common := intersect_ranges(other.channels, band.channels):
+                raise InputError(
+                    f"bands overlap: {plan.describe_band(other)} and {plan.describe_band(band)} both have "
+                    f"{plan.format_channel(common[0])}"
+                )
+        spanning.append(band)
+        if len(spanning) > limits.MAX_INTERLEAVED_BAND_COUNT:
+            raise InputError(
+                f"{len(spanning)} bands interleave at {plan.format_channel(band.first)}; "
+                f"the limit is {limits.MAX_INTERLEAVED_BAND_COUNT}"
+            )
+    return plan
+
+
 def parse_band_plan(data: object, source: str = "") -> BandPlan:
     """Validate decoded builtins as a band plan."""
     with prefix_errors(source):
@@ -232,13 +265,7 @@ def parse_band_plan(data: object, source: str = "") -> BandPlan:
         for index, entry in enumerate(entries):
             with prefix_errors(f"bands[{index}]"):
                 bands.append(_parse_band(entry, plan))
-        bands.sort(key=attrgetter("first"))
-        for lower, upper in pairwise(bands):
-            if upper.first <= lower.last:
-                raise InputError(
-                    f"bands overlap: {plan.describe_band(lower)} and {plan.describe_band(upper)}"
-                )
-        return replace(plan, bands=tuple(bands))
+        return _check_interleaving(replace(plan, bands=tuple(sorted(bands, key=attrgetter("first")))))
 
 
 def load_band_plan(path: Path) -> BandPlan:

@@ -1,11 +1,11 @@
 """The compact text notation of entries, as typed in a spreadsheet or on the command line."""
 
 import re
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from heapq import merge
-from itertools import filterfalse, groupby, islice
+from itertools import chain, filterfalse, groupby, islice
 from math import ceil, floor
 from typing import get_args
 from unicodedata import normalize
@@ -25,7 +25,7 @@ from chanmesh.model.frequencies import (
     format_frequency,
 )
 from chanmesh.model.parsing import RULE_TYPES, prefix_errors
-from chanmesh.model.rules import Direction, Offset, Rule
+from chanmesh.model.rules import Direction, Forbidden, MaxSeparation, Offset, Rule
 from chanmesh.model.separators import CommaMeaning, has_megahertz_reading, resolve_list, resolve_number
 
 # NFKC of the whole text would also turn a footnote's superscript into a digit.
@@ -58,15 +58,17 @@ _DATE = re.compile(
 _NUMERIC_TEXT = re.compile(r"[(\[ ]*[-+±]?[0-9](?:[-0-9.,;|~至()\[\]\s]|[kmg]?hz|step|to)*+", re.IGNORECASE)
 _PERIOD_GROUPS = re.compile(r"[1-9][0-9]{0,2}\.[0-9]{3}")
 _BRACKETED_ROW = re.compile(r"[(\[]([^()\[\]]*)[)\]]")
+_ROW_PART = re.compile(rf"[^ ,]+(?: {_UNIT.pattern}(?:-[^ ,]+(?: {_UNIT.pattern})?)?)?", _UNIT.flags)
 _NAME_SEPARATORS = ",;\n\N{FULLWIDTH COMMA}\N{FULLWIDTH SEMICOLON}\N{IDEOGRAPHIC COMMA}"
 
 RULE_PARAMETERS: dict[str, object] = {
     field.name: field.type
     for cls in RULE_TYPES.values()
     for field in msgspec.structs.fields(cls)
-    if field.name != "cells"
+    if field.name not in ("cells", "ranges")
 }
-"""The fields of all rule types, apart from `cells`, with their types: an integer, a direction or a table."""
+"""The type of each field of the rule types, apart from `cells`. The text of `tuples` also has `ranges`."""
+_TYPE_ALIASES = dict.fromkeys(("max_distance", "maximum_distance", "maximum_separation"), "max_separation")
 
 
 class BandPlanRequiredError(InputError):
@@ -108,7 +110,8 @@ class NumberFormat:
         """Return this format for the text of an entry whose saved version is `saved`."""
         if saved is None or self.plan is None:
             return self
-        return replace(self, saved_channels=frozenset(list_entry_channels(saved)))
+        ranges = chain.from_iterable(saved.ranges) if isinstance(saved, Forbidden) else ()
+        return replace(self, saved_channels=frozenset(chain(list_entry_channels(saved), *ranges)))
 
     def require_plan(self) -> BandPlan:
         if self.plan is None:
@@ -342,10 +345,10 @@ def _check_period(number: str, numbers: NumberFormat, is_below_unit: bool) -> No
         raise InputError(f"it has 2 readings; write {number.replace('.', '')} or {number}0")
 
 
-def parse_distance(text: str, numbers: NumberFormat, is_minimum: bool) -> int:
-    """Return a difference of channel numbers.
+def parse_distance(text: str, numbers: NumberFormat, round_units: Callable[[Fraction], int] | None) -> int:
+    """Return a difference of channel numbers. Without `round_units`, it must be exact in the plan's unit.
 
-    With `is_minimum`, a frequency is rounded up to the plan's unit, which allows exactly the same channels.
+    Rounding a minimum up, or a maximum down, allows exactly the same channels.
     """
     with prefix_errors(_describe_field("distance", text)):
         quantity, channel_unit_count = _CHANNEL_COUNT_UNIT.subn("", _normalize_numbers(text)[0])
@@ -362,7 +365,9 @@ def parse_distance(text: str, numbers: NumberFormat, is_minimum: bool) -> int:
             return distance
         plan, distance_hz = numbers.require_plan(), convert_to_hertz(Fraction(number), unit)
         _check_period(number, numbers, is_below_unit=distance_hz < plan.unit_hz and unit in ("Hz", "kHz"))
-        return -(-distance_hz // plan.unit_hz) if is_minimum else plan.convert_distance(distance_hz)
+        if round_units is None:
+            return plan.convert_distance(distance_hz)
+        return round_units(Fraction(distance_hz, plan.unit_hz))
 
 
 def _parse_offset(distance: str, direction: str, numbers: NumberFormat) -> dict[str, object]:
@@ -377,37 +382,73 @@ def _parse_offset(distance: str, direction: str, numbers: NumberFormat) -> dict[
             f"{_describe_field('distance', distance)}, but {_describe_field('direction', direction)}"
         )
     stated = {"direction": directions.pop()} if directions else {}
-    return {"distance": parse_distance(text[len(sign) :], numbers, is_minimum=False), **stated}
+    return {"distance": parse_distance(text[len(sign) :], numbers, None), **stated}
 
 
-def _parse_tuple(text: str, numbers: NumberFormat, is_literal: bool) -> list[int]:
+def _convert_range(item: tuple[str, ...], numbers: NumberFormat, is_literal: bool) -> tuple[int, int]:
+    """Return the first and the last channel number in the range `item`, whose ends need not be channels."""
+    first_text, first_unit, last_text, last_unit, *_ = item
+    if (unit := _get_unit(first_unit or last_unit, numbers.unit)) is None:
+        first, last = (_convert_channel(text, None, numbers, is_literal) for text in (first_text, last_text))
+    else:
+        plan = numbers.require_plan()
+        low, high = (
+            Fraction(
+                convert_to_hertz(Fraction(text), _get_unit(name, None) or unit) - plan.origin_hz, plan.unit_hz
+            )
+            for text, name in ((first_text, first_unit), (last_text, last_unit))
+        )
+        first, last = max(ceil(low), 0), min(floor(high), limits.MAX_CHANNEL)
+        if numbers.is_plan_assumed and low < high and first > last:
+            plan.convert_distance(1)  # Raises the error that selects a finer unit.
+    if first > last or not (numbers.is_kept(first) or any(True for _ in numbers.list_channels(first, last))):
+        raise InputError(
+            f"the range {first_text}-{last_text} is descending, or has no channel of the band plan"
+        )
+    return first, last
+
+
+def _parse_row(text: str, numbers: NumberFormat, is_literal: bool) -> list[int | tuple[int, int]]:
     """A misread separator changes the row's length, which the rule refuses, so a comma is a separator."""
     text = _normalize_numbers(text)[0]
     items = []
     if numbers.comma in ("decimal", "thousands"):
-        text = " ".join(resolve_number(part, numbers.comma) for part in text.split())
-    for part in re.findall(rf"[^ ,]+(?: {_UNIT.pattern})?", text, _UNIT.flags):
-        if (match := _SINGLE.fullmatch(part)) is None:
-            raise InputError(f"{format_value(part)} is not a channel number or a frequency")
-        items.append((*match.groups(""), "", ""))
-    unit = _find_default_unit(items, numbers)
-    return [_convert_channel(item[0], _get_unit(item[1], unit), numbers, is_literal) for item in items]
+        text = re.sub(r"[^ -]+", lambda part: resolve_number(part[0], numbers.comma), text)
+    for part in _ROW_PART.findall(text):
+        if (match := _ITEM.fullmatch(part)) is None or match[5]:
+            raise InputError(f"{format_value(part)} is not a channel number, a frequency or a range")
+        items.append(match.groups(""))
+    if (unit := _find_default_unit(items, numbers)) != numbers.unit:
+        numbers = replace(numbers, unit=unit)
+    return [
+        _convert_range(item, numbers, is_literal)
+        if item[2]
+        else _convert_channel(item[0], _get_unit(item[1], unit), numbers, is_literal)
+        for item in items
+    ]
 
 
-def parse_tuples(field: str, text: str, numbers: NumberFormat = CHANNEL_NUMBERS) -> list[list[int]]:
-    """Parse "1 2; 3 4" or "(1,2), (3,4)"."""
+def parse_table_fields(text: str, numbers: NumberFormat, cell_count: int) -> dict[str, object]:
+    """Return `tuples`, and `ranges` if there are any, of "1 2; 3-5 4" or "(1,2), (3-5,4)"."""
     text = convert_full_width(text)
     rows = _BRACKETED_ROW.findall(text)
     if not rows or _BRACKETED_ROW.sub("", text).strip("[](),; \n"):
         rows = re.split(r"[;|\n]", text)
     rows = list(filter(str.strip, rows))
     if len(rows) > limits.MAX_TUPLE_COUNT:
-        raise InputError(f"{field} has {len(rows)} rows; the limit is {limits.MAX_TUPLE_COUNT}")
-    tuples = []
+        raise InputError(f"tuples has {len(rows)} rows; the limit is {limits.MAX_TUPLE_COUNT}")
+    tuples: list[object] = []
+    ranges: list[object] = []
     for row in rows:
-        with prefix_errors(_describe_field(f"a row of {field}", row)):
-            tuples.append(_parse_tuple(row, numbers, text.startswith("[")))
-    return tuples
+        with prefix_errors(_describe_field("a row of tuples", row)):
+            items = _parse_row(row, numbers, text.startswith("["))
+        if not (range_count := sum(isinstance(item, tuple) for item in items)):
+            tuples.append(items)
+        elif cell_count == 1 and range_count == len(items):
+            ranges += [[item] for item in items]
+        else:
+            ranges.append([(item, item) if isinstance(item, int) else item for item in items])
+    return {"tuples": tuples, "ranges": ranges} if ranges else {"tuples": tuples}
 
 
 def split_cell_names(text: str, known_names: Container[str] = ()) -> list[str]:
@@ -433,8 +474,9 @@ def build_relation(
 
     `units` has the unit of each parameter whose column names one.
     """
-    tag = normalize_keyword(type_name)
-    fields: dict[str, object] = {"type": tag, "cells": list(cells)}
+    keyword, cells = normalize_keyword(type_name), list(cells)
+    tag = _TYPE_ALIASES.get(keyword, keyword)
+    fields: dict[str, object] = {"type": tag, "cells": cells}
     for name, text in parameters.items():
         if not text:
             continue
@@ -442,13 +484,20 @@ def build_relation(
         if name == "distance" and RULE_TYPES.get(tag) is Offset:
             fields |= _parse_offset(text, parameters.get("direction", ""), column)
         elif name == "distance":
-            fields[name] = parse_distance(text, column, is_minimum=True)
+            fields[name] = parse_distance(
+                text, column, floor if RULE_TYPES.get(tag) is MaxSeparation else ceil
+            )
         elif name == "direction":
             fields.setdefault(name, text)
         elif RULE_PARAMETERS[name] is int:
             fields[name] = parse_integer(name, text)
+        elif name == "receivers":
+            fields[name] = receivers = split_cell_names(text, cells)
+            fields["cells"] = cells + [cell for cell in dict.fromkeys(receivers) if cell not in cells]
         else:
-            fields[name] = parse_tuples(name, text, column)
+            fields |= parse_table_fields(text, column, len(cells))
+    if "ranges" in fields and tag == "allowed":
+        raise InputError("tuples has a range, which only the type 'forbidden' takes; list each combination")
     return fields
 
 
@@ -497,7 +546,15 @@ def describe_relation(relation: Rule, plan: BandPlan | None = None) -> str:
             parts.append(f"{name} {format_frequency(value * plan.unit_hz)}")
         elif isinstance(value, int | str):
             parts.append(f"{name} {value}")
-        elif name != "cells":
+        elif name == "receivers":
+            parts.append(f"{name} {' '.join(value)}")
+        elif name == "ranges":
+            rows = "; ".join(
+                " ".join("-".join(map(format_channel, dict.fromkeys(ends))) for ends in row)
+                for row in value[:4]
+            )
+            parts.append(f"{name} {rows}" if len(value) <= 4 else f"{len(value)} rows of {name}")
+        elif name != "cells" and (value or "ranges" not in fields):
             rows = "; ".join(" ".join(map(format_channel, row)) for row in value[:4])
             parts.append(f"{name} {rows}" if 0 < len(value) <= 4 else f"{len(value)} {name}")
     return ", ".join(parts)

@@ -224,6 +224,8 @@ def _parse_relation(name: str, data: object, types: Mapping[str, type[Rule]]) ->
         if isinstance(tag, str) and tag in RULE_TYPES:
             raise InputError(f"type {tag!r} is allowed only in rules{choices}")
         raise InputError(f"unknown type {format_value(tag)}{suggest_name(tag, types) or choices}")
+    if "ranges" in fields:
+        fields = {"tuples": (), **fields}
     relation: Rule = _convert_struct(fields, types[tag])
     return relation
 

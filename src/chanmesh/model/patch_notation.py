@@ -36,7 +36,12 @@ def _convert_relation(fields: _Fields, saved: object, numbers: NumberFormat) -> 
     if isinstance(fields.get("direction"), str):
         texts["direction"] = fields["direction"]
     type_name = fields.get("type", saved.__struct_config__.tag if isinstance(saved, msgspec.Struct) else None)
-    converted = build_relation(str(type_name), (), texts, numbers)
+    cells = fields.get("cells", getattr(saved, "cells", ()))
+    converted = build_relation(
+        str(type_name), cells if isinstance(cells, list | tuple) else (), texts, numbers
+    )
+    if "tuples" in texts and "ranges" not in fields:
+        converted.setdefault("ranges", None)  # The text has all rows.
     return fields | {name: value for name, value in converted.items() if name not in ("type", "cells")}
 
 

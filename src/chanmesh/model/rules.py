@@ -1,12 +1,12 @@
 """Rule types. Each class holds everything that the system knows about one type."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property, lru_cache
 from itertools import chain, combinations, pairwise, permutations
 from math import gcd, inf
-from typing import Literal, Protocol
+from typing import Literal
 
 from msgspec import Struct
 
@@ -21,49 +21,21 @@ from chanmesh.model.channel_sets import (
     build_union,
     complement_set,
     has_channel,
+    unite_sets,
 )
 from chanmesh.model.diagnostics import format_value
+from chanmesh.model.formula import Formula as Formula
+from chanmesh.model.formula import add_usage_variables, group_variables
+from chanmesh.model.receiver_products import ReceiverProducts
 from chanmesh.model.row_index import MAX_SCANNED_ROW_COUNT, RowIndex, match_rows
 
 Direction = Literal["either", "above", "below"]
 Domains = Sequence[Sequence[int]]
+RangeRow = tuple[tuple[int, int], ...]
+"""The first and the last channel of one range for each cell."""
 
 _CLAUSE_COST = 4
 """In `estimate_encoding_cost`, whose unit is one literal or one examined pair of channels."""
-
-
-class Formula(Protocol):
-    """A SAT formula with one variable for each channel of each cell, at least one of which is true."""
-
-    def get_variables(self, cell: str) -> Mapping[int, int]:
-        """Return the variable of each channel of `cell`."""
-
-    def get_exclusive_variables(self, cell: str) -> Mapping[int, int]:
-        """The same, with exactly one true. Required where a clause has these variables unnegated."""
-
-    def add_variable(self) -> int: ...
-
-    def add_clause(self, literals: Sequence[int]) -> None: ...
-
-    def add_at_most(self, variables: Sequence[int], count: int) -> None: ...
-
-
-def _group_variables(formula: Formula, cells: Sequence[str]) -> dict[int, list[int]]:
-    """Return, for each channel, the variables that put one of `cells` on it."""
-    groups: dict[int, list[int]] = {}
-    for cell in cells:
-        for channel, variable in formula.get_variables(cell).items():
-            groups.setdefault(channel, []).append(variable)
-    return groups
-
-
-def _add_usage_variables(formula: Formula, groups: Mapping[int, Sequence[int]]) -> dict[int, int]:
-    """Return, for each channel, a variable that is true if any variable of its group is."""
-    usage = {channel: formula.add_variable() for channel in groups}
-    for channel, variables in groups.items():
-        for variable in variables:
-            formula.add_clause((-variable, usage[channel]))
-    return usage
 
 
 def _list_other_channels(index: int, channels: Sequence[int | None]) -> list[int]:
@@ -256,6 +228,57 @@ class Separation(BaseRule, frozen=True, tag="separation"):
         return first * second + _CLAUSE_COST * (clause_count // 2 + first + second)
 
 
+class MaxSeparation(BaseRule, frozen=True, tag="max_separation"):
+    """No two of `cells` are more than `distance` apart."""
+
+    distance: int
+
+    def validate(self) -> None:
+        _check_cells(self.cells, 2)
+        _check_range("distance", self.distance, 0)
+
+    def holds(self, channels: Sequence[int]) -> bool:
+        return max(channels) - min(channels) <= self.distance
+
+    def split(self) -> Iterable[BaseRule]:
+        if len(self.cells) == 2:
+            return (self,)
+        return (MaxSeparation(pair, self.distance) for pair in combinations(self.cells, 2))
+
+    def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        if not (others := _list_other_channels(index, channels)):
+            return NO_CHANNELS
+        return complement_set(build_interval(max(others) - self.distance, min(others) + self.distance + 1))
+
+    def explain_conflict(self, index: int, channels: Sequence[int | None]) -> dict[int, ChannelSet]:
+        own = channels[index]
+        assert own is not None
+        other, channel = max(
+            _map_other_channels(index, channels).items(), key=lambda item: abs(item[1] - own)
+        )
+        (low, low_index), (_, high_index) = sorted([(own, index), (channel, other)])
+        return {
+            low_index: build_interval(0, low + 1),
+            high_index: build_interval(low + self.distance + 1, limits.MAX_CHANNEL + 1),
+        }
+
+    def estimate_encoding_cost(self, domains: Domains) -> float:
+        return 3 * _CLAUSE_COST * sum(map(len, domains))
+
+    def encode(self, formula: Formula) -> None:
+        groups = group_variables(formula, self.cells)
+        channels = sorted(groups)
+        reaches = [formula.add_variable() for _ in channels]  # Some cell has this channel or a higher one.
+        for lower, higher in pairwise(reaches):
+            formula.add_clause((-higher, lower))
+        for channel, is_reached in zip(channels, reaches, strict=True):
+            far_index = bisect_right(channels, channel + self.distance)
+            for variable in groups[channel]:
+                formula.add_clause((-variable, is_reached))
+                if far_index < len(channels):
+                    formula.add_clause((-variable, -reaches[far_index]))
+
+
 class Offset(BaseRule, frozen=True, tag="offset", omit_defaults=True):
     distance: int
     direction: Direction = "either"
@@ -314,18 +337,71 @@ class _Table(BaseRule, frozen=True, dict=True):
         return _CLAUSE_COST * (len(self.tuples) * (len(self.cells) + 1) + sum(map(len, domains)))
 
 
-class Forbidden(_Table, frozen=True, tag="forbidden"):
+class Forbidden(_Table, frozen=True, tag="forbidden", omit_defaults=True):
+    ranges: tuple[RangeRow, ...] = ()
+    """Further rows. Each forbids every combination of channels from its ranges."""
+
+    def validate(self) -> None:
+        _check_table(self.cells, self.tuples)
+        if (size := len(self.ranges) * len(self.cells)) > limits.MAX_RANGE_COUNT:
+            raise InputError(f"ranges has {size} ranges in all; the limit is {limits.MAX_RANGE_COUNT}")
+        for index, row in enumerate(self.ranges):
+            if len(row) != len(self.cells) or not all(0 <= a <= b <= limits.MAX_CHANNEL for a, b in row):
+                raise InputError(
+                    f"ranges[{index}] is {format_value(list(map(list, row)))}; expected {len(self.cells)} "
+                    f"ascending pairs [first, last] from 0 to {limits.MAX_CHANNEL}, one for each cell"
+                )
+
     def holds(self, channels: Sequence[int]) -> bool:
-        return tuple(channels) not in self.tuples
+        return tuple(channels) not in self.tuples and not any(
+            all(first <= channel <= last for channel, (first, last) in zip(channels, row, strict=True))
+            for row in self.ranges
+        )
+
+    def _match_ranges(self, channels: Mapping[int, int]) -> Sequence[RangeRow]:
+        """Return the rows of `ranges` that contain `channels`, which are by cell index."""
+        rows: Sequence[RangeRow] = self.ranges
+        for index, channel in channels.items():
+            rows = [row for row in rows if row[index][0] <= channel <= row[index][1]]
+        return rows
 
     def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
         if len(_list_other_channels(index, channels)) < len(channels) - 1:
             return NO_CHANNELS
-        return self._match_rows(index, channels)
+        if not self.ranges:
+            return self._match_rows(index, channels)
+        rows = self._match_ranges(_map_other_channels(index, channels))
+        matched = build_union([(row[index][0], row[index][1] + 1) for row in rows])
+        return unite_sets([matched, self._match_rows(index, channels)]) if self.tuples else matched
+
+    @property
+    def conflict_cost(self) -> int:
+        return super().conflict_cost + len(self.ranges) // 8
+
+    def explain_conflict(self, index: int, channels: Sequence[int | None]) -> dict[int, ChannelSet]:
+        for row in self._match_ranges(_map_other_channels(-1, channels))[:1]:
+            return {other: (first, last + 1) for other, (first, last) in enumerate(row)}
+        return super().explain_conflict(index, channels)
+
+    def estimate_encoding_cost(self, domains: Domains) -> float:
+        channel_count = sum(
+            bisect_right(domain, last) - bisect_left(domain, first) + 1
+            for row in self.ranges
+            for domain, (first, last) in zip(domains, row, strict=True)
+        )
+        return super().estimate_encoding_cost(domains) + _CLAUSE_COST * channel_count
 
     def encode(self, formula: Formula) -> None:
-        for variables in _list_row_variables(self.tuples, [formula.get_variables(c) for c in self.cells]):
+        columns = [formula.get_variables(cell) for cell in self.cells]
+        for variables in _list_row_variables(self.tuples, columns):
             formula.add_clause([-variable for variable in variables])
+        domains = list(map(sorted, columns)) if self.ranges else []
+        for row in self.ranges:
+            groups = {
+                index: [columns[index][each] for each in _select_range(domains[index], first, last + 1)]
+                for index, (first, last) in enumerate(row)
+            }
+            formula.add_clause([-variable for variable in add_usage_variables(formula, groups).values()])
 
 
 class Allowed(_Table, frozen=True, tag="allowed"):
@@ -371,16 +447,26 @@ class MaxDistinct(BaseRule, frozen=True, tag="max_distinct"):
         return _CLAUSE_COST * (sum(map(len, domains)) + 3 * counter_size)
 
     def encode(self, formula: Formula) -> None:
-        usage = _add_usage_variables(formula, _group_variables(formula, self.cells))
+        usage = add_usage_variables(formula, group_variables(formula, self.cells))
         formula.add_at_most(list(usage.values()), self.count)
 
 
-class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_defaults=True):
-    """Each third-order product of some of `cells` is at least `distance` from each of the others."""
+class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_defaults=True, dict=True):
+    """Each third-order product of some of `cells` is at least `distance` from each of the others.
+
+    With `receivers`, only the other cells make products, which are compared only with the receivers.
+    """
 
     distance: int = 1
     transmitters: int = 2
     """2 checks the products 2a - b. 3 also checks a + b - c."""
+    receivers: tuple[str, ...] = ()
+    """Those of `cells` that do not transmit."""
+
+    @cached_property
+    def receiver_products(self) -> ReceiverProducts:
+        indices = frozenset(map(self.cells.index, self.receivers))
+        return ReceiverProducts(indices, self.distance - 1, self.transmitters == 3)
 
     def validate(self) -> None:
         if self.transmitters not in (2, 3):
@@ -391,8 +477,16 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_default
         )
         _check_cells(self.cells, 2, maximum)
         _check_range("distance", self.distance, 1)
+        if unknown := set(self.receivers).difference(self.cells):
+            raise InputError(f"receivers lists {format_value(min(unknown))}, which cells does not list")
+        if len(set(self.receivers)) < len(self.receivers):
+            raise InputError(f"receivers is {format_value(self.receivers)}; expected each cell once")
+        if (count := len(self.cells) - len(self.receivers)) < 2:
+            raise InputError(f"receivers leaves {count} of cells to transmit; a product needs at least 2")
 
     def holds(self, channels: Sequence[int]) -> bool:
+        if self.receivers:
+            return self.receiver_products.holds(channels)
         distance = self.distance
         return all(abs(2 * a - b - c) >= distance for a, b, c in permutations(channels, 3)) and (
             self.transmitters == 2
@@ -400,6 +494,8 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_default
         )
 
     def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        if self.receivers:
+            return self.receiver_products.get_conflicts(index, channels)
         others, reach = _list_other_channels(index, channels), self.distance - 1
         products = {2 * a - b for a, b in permutations(others, 2)}
         if self.transmitters == 3:
@@ -417,6 +513,8 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_default
         return count * count * (2 if self.transmitters == 2 else 2 + count // 2)
 
     def _list_culprits(self, index: int, channels: Sequence[int | None]) -> Iterable[int]:
+        if self.receivers:
+            return self.receiver_products.list_culprits(index, channels)
         own, others = channels[index], _map_other_channels(index, channels)
         assert own is not None
         for (i, a), (j, b) in permutations(others.items(), 2):
@@ -429,6 +527,8 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_default
         )
 
     def estimate_encoding_cost(self, domains: Domains) -> float:
+        if self.receivers:
+            return _CLAUSE_COST * self.receiver_products.estimate_clause_count(domains)
         channels = sorted(set().union(*domains))
         if not channels:
             return 0
@@ -442,11 +542,13 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_default
         return _CLAUSE_COST * (clause_count + 6 * sum(map(len, domains)))
 
     def encode(self, formula: Formula) -> None:
+        if self.receivers:
+            return self.receiver_products.encode(formula, self.cells)
         # The clauses are over channels, not cells, and quadratic in their number.
         if len(self.cells) < 3:
             return
-        groups = _group_variables(formula, self.cells)
-        usage = _add_usage_variables(formula, groups)
+        groups = group_variables(formula, self.cells)
+        usage = add_usage_variables(formula, groups)
         self._encode_repeated_channels(formula, groups, usage)
         self.encode_distinct_channels(formula, usage)
 
@@ -487,5 +589,5 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_default
             formula.add_at_most([*is_repeated.values(), has_close_pair], 1)
 
 
-Constraint = Separation | Offset | Forbidden | Allowed
+Constraint = Separation | MaxSeparation | Offset | Forbidden | Allowed
 Rule = Constraint | MaxDistinct | Intermodulation

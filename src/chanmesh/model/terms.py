@@ -12,6 +12,8 @@ def mirror_constraint(constraint: Constraint, operator: str) -> Constraint:
     """Return `constraint`, whose first cell belongs to `operator`, as the other party writes it."""
     cell, reference = constraint.cells
     cells = (split_reference(reference)[1], f"{operator}/{cell}")
+    if isinstance(constraint, Forbidden) and constraint.ranges:
+        constraint = replace(constraint, ranges=tuple(row[::-1] for row in constraint.ranges))
     if isinstance(constraint, Allowed | Forbidden):
         return replace(constraint, cells=cells, tuples=tuple(row[::-1] for row in constraint.tuples))
     if isinstance(constraint, Offset) and constraint.direction != "either":
@@ -24,7 +26,8 @@ def mirror_constraint(constraint: Constraint, operator: str) -> Constraint:
 def get_terms(constraint: Constraint) -> Hashable:
     """Return a key that is equal for constraints that differ at most in the order or repetition of rows."""
     if isinstance(constraint, Allowed | Forbidden):
-        return type(constraint), constraint.cells, frozenset(constraint.tuples)
+        ranges = constraint.ranges if isinstance(constraint, Forbidden) else ()
+        return type(constraint), constraint.cells, frozenset((*constraint.tuples, *ranges))
     return constraint
 
 

@@ -31,7 +31,7 @@ from chanmesh.net.responses import create_json_response
 
 DEFAULT_WHAT_IF_TIMEOUT_S = 30.0
 THREADED_EDIT_BYTES = 2_048
-"""Each 30 bytes of a patch can expand to 4,096 channels."""
+"""Each 30 bytes of a patch can expand to `limits.MAX_CHANNEL_COUNT` channels."""
 THREADED_EDIT_ATTEMPT_COUNT = 3
 """After this many concurrent saves, the converted patch is applied on the event loop."""
 _WRITE_FLAGS = {"PUT": ("defer_offline",), "PATCH": ("unshare",)}

@@ -40,7 +40,7 @@ from chanmesh.model.tables import merge_tables
 
 
 def _check_distances(document: Document, plan: BandPlan) -> None:
-    width = plan.bands[-1].last - plan.bands[0].first
+    width = plan.last_channel - plan.bands[0].first
     for name, entry in document.constraints.items():
         if isinstance(entry, Separation | Offset) and entry.distance > width:
             raise InputError(

@@ -21,6 +21,7 @@ from chanmesh.model.separators import CommaMeaning
 _SECTIONS_BY_KIND = {
     section.removesuffix("s"): section for section in (*editing.SECTIONS, *editing.CONSENT_SECTIONS)
 }
+_METAVARS = {"direction": "above|below", "tuples": '"1 2; 3-5 4"', "receivers": "CELL,CELL"}
 
 replace_option = click.option("--replace", "is_replacing", is_flag=True, help="Overwrite an existing entry.")
 
@@ -32,7 +33,7 @@ def add_relation_options(types: Mapping[str, type[Rule]]) -> Command:
         for name in reversed(notation.RULE_PARAMETERS):
             users = ", ".join(tag for tag, cls in types.items() if name in cls.__struct_fields__)
             if users:
-                metavar = {"direction": "above|below", "tuples": '"1 2; 3 4"'}.get(name, name.upper())
+                metavar = _METAVARS.get(name, name.upper())
                 command = click.option(f"--{name}", default="", metavar=metavar, help=f"For {users}.")(
                     command
                 )
@@ -121,6 +122,8 @@ def _register_add_relation(section: str, types: Mapping[str, type[Rule]], metava
         **parameters: str,
     ) -> ExitCode:
         numbers = notation.NumberFormat(await client.get_band_plan(), comma=comma)
+        if is_replacing:
+            numbers = numbers.keep_channels(getattr((await client.get_document())[1], section).get(name))
         fields = notation.build_relation(type_name, cells, parameters, numbers)
         return await submit_change(
             client,

@@ -31,6 +31,8 @@ def build_entry(name: str, terms: Constraint) -> str:
     """`terms` has the declarer's cell first."""
     if isinstance(terms, Allowed | Forbidden):
         terms = replace(terms, tuples=tuple(sorted(set(terms.tuples))))
+    if isinstance(terms, Forbidden):
+        terms = replace(terms, ranges=tuple(sorted(set(terms.ranges))))
     return blake2b(encode(terms), digest_size=DIGEST_BYTES).hexdigest() + name
 
 

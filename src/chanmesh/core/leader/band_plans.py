@@ -5,6 +5,7 @@ from itertools import starmap
 from typing import Protocol
 
 from chanmesh.core.transaction import Table, Transaction
+from chanmesh.ranges import find_uncovered
 
 
 class ChannelRanges(Protocol):
@@ -12,18 +13,9 @@ class ChannelRanges(Protocol):
 
 
 def contains_channels(outer: Iterable[range], inner: Iterable[range]) -> bool:
-    """Return whether `outer` has every channel of `inner`. Each is ascending, without overlaps."""
-    remaining, current = iter(outer), None
-    for band in inner:
-        while band:
-            while current is None or current[-1] < band[0]:
-                if (current := next(remaining, None)) is None:
-                    return False
-            if band[0] not in current:
-                return False
-            skipped_count = 0 if band.step % current.step else (current[-1] - band[0]) // band.step
-            band = band[skipped_count + 1 :]
-    return True
+    """Return whether `outer`, whose ranges share no channel, has every channel of `inner`."""
+    cover = list(outer)
+    return all(find_uncovered(band, cover) is None for band in inner)
 
 
 class BandPlanTable:

@@ -161,11 +161,13 @@ def _build_relation(
             new != old and new in saved.cells for new, old in zip(cells, saved.cells, strict=False)
         )
         for name, value in msgspec.to_builtins(saved).items():
-            if name in rule_type.__struct_fields__ and name not in row.fields and name not in fields:
-                if is_reordered and value and name in ("tuples", "direction"):
+            column = "tuples" if name == "ranges" else name
+            if name in rule_type.__struct_fields__ and column not in row.fields and name not in fields:
+                if is_reordered and value and column in ("tuples", "direction"):
                     raise InputError(
                         f"cells is {format_value(list(cells))}, but the saved field {name!r} refers to the "
-                        f"order {format_value(list(saved.cells))}; keep that order, or add a column {name!r}"
+                        f"order {format_value(list(saved.cells))}; keep that order, or add a "
+                        f"column {column!r}"
                     )
                 fields[name] = value
     return fields
@@ -229,7 +231,11 @@ def find_named_cells(tables: Sequence[Table]) -> set[str]:
     """Return the own cells that the rules and constraints of `tables` refer to."""
     names = {row.fields["cell"] for row in _get_rows(tables, "constraints")}
     return names.union(
-        *(notation.split_cell_names(row.fields["cells"]) for row in _get_rows(tables, "rules"))
+        *(
+            notation.split_cell_names(row.fields.get(column, ""))
+            for row in _get_rows(tables, "rules")
+            for column in ("cells", "receivers")
+        )
     )
 
 

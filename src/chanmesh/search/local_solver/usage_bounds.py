@@ -43,6 +43,7 @@ class UsageBounds:
             (rule, 0)
             for rule in self._problem.rules
             if isinstance(rule, _UsageRule) and rule.cells[0] in names
+            if not (isinstance(rule, Intermodulation) and rule.receivers)  # It depends on who uses a channel.
         ]
 
     def find_bound(self) -> Certificate | None:

@@ -22,7 +22,8 @@ class Relation(NamedTuple):
         has_fixed_arity = self.definition["type"] in ("offset", "allowed", "forbidden")
         if has_fixed_arity and len(values) < len(self.cells):
             return False
-        return not is_satisfied(self.definition, values)
+        names = [name for (operator, name) in self.cells if channels.get((operator, name)) is not None]
+        return not is_satisfied(self.definition | {"cells": names}, values)
 
 
 class EpochRelations(NamedTuple):

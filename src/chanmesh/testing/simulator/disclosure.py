@@ -14,7 +14,7 @@ from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.io import AgentOutput
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.model.document import Document
-from chanmesh.model.rules import Constraint, Offset, Separation
+from chanmesh.model.rules import Constraint, Forbidden, MaxSeparation, Offset, Separation
 from chanmesh.search.derivation import open_literal
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
 from chanmesh.testing.simulator.agent_driver import AgentDriver
@@ -153,4 +153,11 @@ def _invert_literal(constraint: Constraint, bounds: ChannelSet) -> list[int]:
     if isinstance(constraint, Offset):
         outside = [bound - 1 + index % 2 for index, bound in enumerate(bounds)]
         return [channel + sign * constraint.distance for channel in outside for sign in (-1, 1)]
-    return [channel for row in constraint.tuples for channel in row]
+    if isinstance(constraint, MaxSeparation):
+        return [
+            bound + shift for bound in bounds for shift in (constraint.distance, -constraint.distance - 1)
+        ]
+    ranges = constraint.ranges if isinstance(constraint, Forbidden) else ()
+    return [
+        channel for row in (*constraint.tuples, *(pair for row in ranges for pair in row)) for channel in row
+    ]

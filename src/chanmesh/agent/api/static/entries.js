@@ -28,15 +28,18 @@ export const describeCell = (cell, plan) =>
     : `can use ${formatChannels(cell.channels, plan)}`;
 
 function formatTuples(tuples, plan) {
-  const formatTuple = (tuple) => `(${tuple.map((channel) => formatChannel(channel, plan)).join(", ")})`;
+  // An item is a channel, or the two ends of a range.
+  const formatItem = (item) => [...new Set([item].flat())].map((end) => formatChannel(end, plan)).join("–");
+  const formatTuple = (tuple) => `(${tuple.map(formatItem).join(", ")})`;
   const hiddenCount = tuples.length - MAX_LISTED_TUPLE_COUNT;
   const text = tuples.slice(0, MAX_LISTED_TUPLE_COUNT).map(formatTuple).join(" ") || "no tuples";
   return hiddenCount > 0 ? `${text} and ${formatCount(hiddenCount, "more tuple")}` : text;
 }
 
-export function describeRelation({ type, cells, ...parameters }, plan) {
+export function describeRelation({ type, cells, ranges = [], ...parameters }, plan) {
   const parts = Object.entries(parameters).map(([name, value]) => {
-    if (name === "tuples") return formatTuples(value, plan);
+    if (name === "tuples") return formatTuples([...ranges, ...value], plan);
+    if (name === "receivers") return `receivers ${value.join(" ")}`;
     return `${name} ${name === "distance" && plan ? formatFrequency(value * plan.unit_hz) : value}`;
   });
   return [type, ...parts].join(", ");

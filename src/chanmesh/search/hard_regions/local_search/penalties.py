@@ -11,14 +11,25 @@ from math import comb
 
 import numpy as np
 
-from chanmesh.model.rules import Allowed, BaseRule, Forbidden, Intermodulation, MaxDistinct, Separation
+from chanmesh.model.rules import (
+    Allowed,
+    BaseRule,
+    Forbidden,
+    Intermodulation,
+    MaxDistinct,
+    MaxSeparation,
+    Separation,
+)
 from chanmesh.search.hard_regions.local_search.arrays import Channels, Codes, Costs, Flags, Indices
+from chanmesh.search.options import MAX_STEP_WORK
 
 PenaltyFunction = Callable[[Channels], Costs | Flags]
 """From the channels of the rule's other cells, by cell and lane, to the penalties by lane and channel."""
 
 _MAX_LOOKUP_SPAN = 2**14
 """Up to this range of channels, a table replaces a binary search, which takes ten times as long."""
+_MAX_CHANNEL_COUNT = 4_096
+"""The tables of `_build_proximity` are quadratic in the channels, so a cell with more gets no lanes."""
 _MAX_COMPARED_SIZE = 2_048
 """The channels of an `allowed` table up to which each lane is compared with all its rows."""
 
@@ -26,6 +37,10 @@ _MAX_COMPARED_SIZE = 2_048
 def estimate_penalty_work(rule: BaseRule, channel_count: int) -> int:
     """Return the array elements that a penalty function handles for each lane."""
     count = len(rule.cells)
+    if channel_count > _MAX_CHANNEL_COUNT:
+        return MAX_STEP_WORK
+    if isinstance(rule, Forbidden) and rule.ranges:
+        return count * (8 + channel_count) + len(rule.ranges) * (count + channel_count // 8)
     if isinstance(rule, Intermodulation):
         product_count = 3 * (comb(count - 1, 2) + comb(count - 1, 3) * (rule.transmitters == 3))
         return product_count * (16 + channel_count // 8) + channel_count
@@ -38,8 +53,15 @@ def _is_compared(rule: BaseRule) -> bool:
 
 def build_penalty_function(rule: BaseRule, position: int, channels: Channels) -> PenaltyFunction:
     """Return the function for the cell at `position` of `rule`, whose sorted domain is `channels`."""
+    if isinstance(rule, Intermodulation) and rule.receivers:
+        return _build_receiver_products(rule, position, channels)
     if isinstance(rule, Intermodulation):
         return _build_intermodulation(rule, channels)
+    if isinstance(rule, MaxSeparation):
+        return lambda others: (
+            (channels < others.max(axis=0)[:, None] - rule.distance)
+            | (channels > others.min(axis=0)[:, None] + rule.distance)
+        )
     if isinstance(rule, MaxDistinct):
         return _build_max_distinct(rule.count, channels)
     if isinstance(rule, Separation):
@@ -51,6 +73,9 @@ def build_penalty_function(rule: BaseRule, position: int, channels: Channels) ->
     if _is_compared(rule):
         return _build_row_distance(values, others, len(channels))
     match_rows = _build_row_lookup(values, others, len(channels))
+    if isinstance(rule, Forbidden) and rule.ranges:
+        match_ranges = _build_range_lookup(np.array(rule.ranges, np.int64), position, channels)
+        return lambda others: match_rows(others) | match_ranges(others)
     return match_rows if isinstance(rule, Forbidden) else lambda others: ~match_rows(others)
 
 
@@ -98,6 +123,43 @@ def _build_intermodulation(rule: Intermodulation, channels: Channels) -> Penalty
         return find_hit(np.concatenate(products)) | find_doubled(first + second)
 
     return compute_penalties
+
+
+def _build_receiver_products(rule: Intermodulation, position: int, channels: Channels) -> PenaltyFunction:
+    find_hit = _build_proximity(channels, rule.distance - 1)
+    find_doubled = _build_proximity(2 * channels, rule.distance - 1)
+    is_receiver = np.delete(np.isin(rule.cells, rule.receivers), position)
+
+    def compute_penalties(others: Channels) -> Flags:
+        transmitters, receivers = others[~is_receiver], others[is_receiver, None]
+        first, second = transmitters.take(_list_combinations(len(transmitters), 2), axis=0)
+        if rule.cells[position] in rule.receivers:
+            products = [2 * first - second, 2 * second - first]
+            if rule.transmitters == 3:
+                a, b, c = transmitters.take(_list_combinations(len(transmitters), 3), axis=0)
+                products += [a + b - c, a + c - b, b + c - a]
+            return find_hit(np.concatenate(products))
+        points = [2 * transmitters - receivers]
+        if rule.transmitters == 3:
+            points += [first + second - receivers, receivers + first - second, receivers + second - first]
+        hit = find_hit(np.concatenate(points, axis=1).reshape(-1, others.shape[1]))
+        return hit | find_doubled((transmitters + receivers).reshape(-1, others.shape[1]))
+
+    return compute_penalties
+
+
+def _build_range_lookup(ranges: Channels, position: int, channels: Channels) -> Callable[[Channels], Flags]:
+    """`ranges` has the first and the last channel, by row and cell."""
+    own = ranges[:, position, None]
+    is_covered = ((own[..., 0] <= channels) & (channels <= own[..., 1])).astype(np.float32)
+    firsts, lasts = np.delete(ranges, position, axis=1).T[:, :, None]
+
+    def match_ranges(others: Channels) -> Flags:
+        is_inside = (firsts <= others[:, :, None]) & (others[:, :, None] <= lasts)
+        is_matched: Flags = is_inside.all(axis=0).astype(np.float32) @ is_covered > 0
+        return is_matched
+
+    return match_ranges
 
 
 def _build_max_distinct(max_count: int, channels: Channels) -> PenaltyFunction:

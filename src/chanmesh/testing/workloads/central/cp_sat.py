@@ -52,7 +52,18 @@ class Model:
                 offsets = cp_model.Domain.from_values(list_shifts(definition))
                 model.add_linear_expression_in_domain(variables[1] - variables[0], offsets)
             case "forbidden":
-                model.add_forbidden_assignments(variables, definition["tuples"])
+                model.add_forbidden_assignments(variables, definition.get("tuples", ()))
+                for row in definition.get("ranges", ()):
+                    outside = [model.new_bool_var("") for _ in row]
+                    model.add_bool_or(outside)
+                    for variable, (first, last), is_outside in zip(variables, row, outside, strict=True):
+                        others = cp_model.Domain(first, last).complement()
+                        model.add_linear_expression_in_domain(variable, others).only_enforce_if(is_outside)
+            case "max_separation":
+                for first, second in combinations(variables, 2):
+                    model.add_linear_constraint(
+                        first - second, -definition["distance"], definition["distance"]
+                    )
             case "allowed":
                 model.add_allowed_assignments(variables, definition["tuples"])
             case "max_distinct":
