@@ -44,7 +44,7 @@ def build_rule_case(domains, rules, moved_channel, violation, current=()):
 
 
 def build_long_separation():
-    return build_rule_case([LONG_LIST] * 10, [{"type": "separation", "distance": 450}], 2000, [2000])
+    return build_rule_case([LONG_LIST] * 10, [{"type": "separation", "distance": 1815}], 8000, [8000])
 
 
 def build_wide_separation():

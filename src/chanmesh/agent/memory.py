@@ -15,7 +15,7 @@ from chanmesh.errors import InputError
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
-from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, Separation
+from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, MaxSeparation, Separation
 
 MIN_CHECKED_BYTES = 2**20
 """A smaller need passes unchecked, because a check reads several files."""
@@ -90,8 +90,9 @@ def _estimate_entry_bytes(entry: object) -> int:
         return _CHANNEL_BYTES * len(entry.channels) + _ENTRY_BYTES * len(entry.shared_with)
     size = _ENTRY_BYTES
     if isinstance(entry, Allowed | Forbidden):
-        return size + _CHANNEL_BYTES * len(entry.tuples) * len(entry.cells)
-    if isinstance(entry, Separation):
+        row_count = len(entry.tuples) + (2 * len(entry.ranges) if isinstance(entry, Forbidden) else 0)
+        return size + _CHANNEL_BYTES * row_count * len(entry.cells)
+    if isinstance(entry, Separation | MaxSeparation):
         return size + _PAIR_BYTES * (comb(len(entry.cells), 2) - 1)
     return size
 

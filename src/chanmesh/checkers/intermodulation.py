@@ -14,18 +14,16 @@ from typing import Any
 Pair = tuple[int, int]
 
 
-def create_pair_filter(definition: Mapping[str, Any]) -> Callable[[Sequence[int], Sequence[int]], bool]:
-    """Return a test of whether the rule compares the sums of two disjoint pairs of cell indexes."""
-    if not (receivers := definition.get("receivers")):
-        return lambda left, right: True
-    is_receiver = [cell in receivers for cell in definition["cells"]]
-    return lambda left, right: sum([is_receiver[index] for index in (*left, *right)]) == 1
-
-
 def list_compared_pairs(cell_count: int, definition: Mapping[str, Any]) -> Iterator[tuple[Pair, Pair]]:
     """Yield the disjoint pairs of cell indexes whose sums must be the rule's distance apart."""
-    is_compared = create_pair_filter(definition)
-    return (pairs for pairs in _list_disjoint_pairs(cell_count, definition) if is_compared(*pairs))
+    if not (receivers := definition.get("receivers")):
+        return _list_disjoint_pairs(cell_count, definition)
+    is_receiver = [cell in receivers for cell in definition["cells"]]
+    return (
+        (left, right)
+        for left, right in _list_disjoint_pairs(cell_count, definition)
+        if sum([is_receiver[index] for index in (*left, *right)]) == 1
+    )
 
 
 def _list_disjoint_pairs(cell_count: int, definition: Mapping[str, Any]) -> Iterator[tuple[Pair, Pair]]:

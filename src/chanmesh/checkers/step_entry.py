@@ -7,10 +7,9 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
-from itertools import combinations, combinations_with_replacement, islice, pairwise
+from itertools import combinations, combinations_with_replacement, islice, pairwise, product
 from math import comb, gcd
 
-from chanmesh.checkers.intermodulation import create_pair_filter
 from chanmesh.checkers.problem import JsonObject, find_range_row, list_shifts
 from chanmesh.checkers.step_formula import CHANNEL_LIMIT, MAX_DIRECT_CHANNEL_COUNT, Membership, Terms
 
@@ -207,17 +206,18 @@ class StepEntry:
     def _iterate_products(self, channels: Sequence[int]) -> Iterator[Terms]:
         """Compare the sums of disjoint pairs of cells, as `checkers.intermodulation` defines them."""
         distance, indices = self.definition.get("distance", 1), range(len(channels))
-        sums = sorted((channels[i] + channels[j], i, j) for i, j in combinations(indices, 2))
+        receivers = [i for i in indices if self.cells[i] in self.definition.get("receivers", ())]
+        transmitters = [i for i in indices if i not in receivers]
+        pairs = product(transmitters, receivers) if receivers else combinations(indices, 2)
+        sums = sorted((channels[i] + channels[j], i, j) for i, j in pairs)
         has_triples = self.definition.get("transmitters", 2) == 3
-        is_compared = create_pair_filter(self.definition)
         for left in (
-            combinations_with_replacement(indices, 2) if has_triples else zip(indices, indices, strict=True)
+            combinations_with_replacement(transmitters, 2) if has_triples else [(i, i) for i in transmitters]
         ):
             total = channels[left[0]] + channels[left[1]]
             near = sums[bisect_left(sums, (total - distance + 1,)) : bisect_left(sums, (total + distance,))]
             for _, *right in near:
-                is_violated = set(right).isdisjoint(left) and is_compared(left, right)
-                for fixed, free in (right, right[::-1]) if is_violated else ():
+                for fixed, free in (right, right[::-1]) if set(right).isdisjoint(left) else ():
                     points = [_build_point(self.cells[each], channels[each]) for each in {*left, fixed}]
                     middle = total - channels[fixed]
                     yield [

@@ -59,7 +59,9 @@ class Vertex:
         """
         channel_count, is_linked = len(self.channels), len(self.linked) > 1
         comparison_counts = list(map(_count_rows, constraints)) + [
-            channel_count if is_linked and other.linked is not self.linked else _count_rows(rule)
+            channel_count
+            if (is_linked or len(other.linked) > 1) and other.linked is not self.linked
+            else _count_rows(rule)
             for vertex in self.linked
             for rule, _, other in vertex.rules
         ]
