@@ -4,7 +4,7 @@ Cells that the rules force onto the same channel are one vertex, also through pr
 channels. So a clique stays visible when an operator shows each neighbour another copy of a cell.
 """
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property, partial
 from heapq import nsmallest
@@ -19,6 +19,7 @@ from chanmesh.model.channel_sets import (
     complement_set,
     has_channel,
     intersect_sets,
+    list_intervals,
     unite_sets,
 )
 from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxDistinct, Offset, Separation
@@ -264,10 +265,13 @@ def _find_image(rule: BaseRule, index: int, channels: Sequence[int], other: Cell
     """Return the channel of `other` that `rule` forces for each of `channels`, if it is one to one."""
     image: dict[int, None] = {}
     for channel in channels:
-        supports = other.full_mask & ~other.compute_mask(rule.get_conflicts(1 - index, (channel, channel)))
-        if supports.bit_count() != 1:
+        allowed = complement_set(rule.get_conflicts(1 - index, (channel, channel)))
+        bounds = [bisect_left(other.channels, bound) for bound in allowed]  # A mask would take linear time.
+        if sum(bounds[1::2]) - sum(bounds[::2]) != 1:
             return ()
-        image[other.channels[supports.bit_length() - 1]] = None
+        image[
+            other.channels[next(start for start, stop in list_intervals(tuple(bounds)) if start < stop)]
+        ] = None
     return tuple(image) if len(image) == len(channels) else ()
 
 
