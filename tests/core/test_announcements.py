@@ -97,6 +97,18 @@ def test_private_cell_whose_last_channel_is_announced_stays_without_a_refutation
     assert (result.revision, result.assignment["p"], result.status) == (1, 1, "solved")
 
 
+def test_replacement_of_a_lost_document_keeps_its_announced_channels():
+    cells = {"x": CELLS["movable"], "p": CELLS["without another channel"], "q": CELLS["locked"]}
+    cooperative = create_cooperative(**cells)
+    schedule_withdrawal(cooperative, WITHOUT_ONE, 600, 900)
+    cooperative.lose_disk("a")
+    cooperative.start_agent("a")
+    cooperative.confirm_document("a")
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").assignment == {"x": 1, "p": 1, "q": 1}
+    cooperative.check_promises()
+
+
 def test_retuned_and_new_cells_avoid_the_announced_channels():
     cooperative = create_cooperative(x={"channels": [1, 5, 7], "current": 5, "preferred": [1]})
     schedule_withdrawal(cooperative, WITHOUT_ONE, 600, 900)

@@ -29,6 +29,16 @@ def test_cancellation_restores_the_plan_until_the_deadline():
         ENDED.cancel_withdrawal()
 
 
+def test_cancellation_withdraws_no_channel_that_the_start_has_added():
+    with pytest.raises(ConflictError, match="channels of both"):
+        ScheduledPlan(NARROW).publish_plan(BandPlan(1, (Band(4, 9),)), None, 20, 0).cancel_withdrawal()
+
+
+def test_plan_that_replaces_an_announcement_needs_a_confirmation():
+    assert "replaces the announced" in ANNOUNCED.describe_immediate_effect(BandPlan(1, (Band(1, 12),)), 1)
+    assert ANNOUNCED.describe_immediate_effect(WIDE, 1) is None
+
+
 def test_plan_that_only_adds_channels_keeps_the_deadline():
     (ended,) = MOVING.publish_plan(BandPlan(1, (Band(1, 7),)), None, None, 15).iterate_steps(20)
     assert list_expired(ended) == [8, 9]
@@ -51,6 +61,7 @@ def test_next_withdrawal_follows_the_pending_deadline():
         (ScheduledPlan(WIDE), (NARROW, 20, 20), InputError),
         (ScheduledPlan(WIDE), (NARROW, None, 14), InputError),
         (ScheduledPlan(WIDE), (BandPlan(2, NARROW.bands), 20, None), ConflictError),
+        (ScheduledPlan(WIDE), (NARROW, 1e12, None), InputError),
         (MOVING, (NARROWEST, None, None), ConflictError),
         (MOVING, (NARROWEST, 19, 30), ConflictError),
     ],

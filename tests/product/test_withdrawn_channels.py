@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.hook_radios import Radios
 from tests.support.live import WITH_NINE, WITHOUT_NINE, poll_until
 
 
@@ -100,3 +101,16 @@ def test_withdrawal_is_confirmed_before_any_member_has_returned_to_an_empty_regi
     live.add_operator("alder", cells={"x": {"channels": [9]}}).stop_agent()
     live.lose_registry()
     assert "--yes" in live.publish_plan(WITHOUT_NINE, ()).output
+
+
+def test_stale_watch_without_a_coordinator_switches_its_cell_off_at_the_deadline(live, tmp_path, monkeypatch):
+    monkeypatch.setattr("chanmesh.clearance.withdrawals.ISOLATION_TIMEOUT_S", 0.5)
+    live.publish_plan(WITH_NINE)
+    alder, radios = live.add_operator("alder", cells={"x": {"channels": [9]}}), Radios(tmp_path)
+    with radios.run_watch(alder, "--confirm --stale-after 2"):
+        radios.wait_for_channels({"alder/x": 9})
+        live.publish_plan(WITHOUT_NINE, ("--start=+5s", "--deadline=+6s"))
+        poll_until(lambda: alder.read_json("get withdrawals"))
+        live.stop_coordinator()
+        radios.wait_for_event(alder, is_stale=True)
+        radios.wait_for_channels({"alder/x": None})

@@ -20,7 +20,7 @@ def find_violation(text, **mix):
 
 
 def test_move_onto_an_announced_channel_is_found(monkeypatch):
-    monkeypatch.setattr(Restrictions, "apply_announcement", lambda self, revision, document, values: document)
+    monkeypatch.setattr(Restrictions, "apply_announcement", lambda self, revision, document, *_: document)
     assert find_violation("onto the announced channel", has_radios=True)
 
 

@@ -156,8 +156,9 @@ class RadioService:
     def _issue_run(self, request: InstructionRequest) -> Run | None:
         if self._find_refusal() is not None:
             return None
-        return self._runner.get_clearance().issue_run(
-            request.running, request.last_sequence, is_confirming=request.is_confirming
+        clearance = self._runner.get_clearance()
+        return clearance.issue_run(
+            request.running, request.last_sequence, request.is_confirming, request.is_paused
         )
 
     async def _instruct_watcher(
@@ -167,7 +168,8 @@ class RadioService:
         if request.version is None:
             await read_cells(self._runner)  # The first reply waits for the neighbours' reports.
         while True:
-            is_recipient = not request.is_paused and self._leases.find_recipient() is lease
+            takes_runs = request.takes_stops or not request.is_paused
+            is_recipient = takes_runs and self._leases.find_recipient() is lease
             run = self._issue_run(request) if is_recipient else None
             clearance, plan = self._runner.get_clearance(), self._get_band_plan()
             core, has_changed = self._runner.get_core(), False

@@ -50,11 +50,11 @@ class RunScheduler:
             return now >= self._failures.get(cell, (0, now))[1]
         return row.stage not in (Stage.RUNNING, Stage.DELIVERED)
 
-    def issue_run(self, stops: Collection[str], epoch: int, now: float) -> Run | None:
+    def issue_run(self, stops: Collection[str], epoch: int, now: float, may_start: bool = True) -> Run | None:
         """The gate must be up to date with `epoch`. `stops` are the cells that must go off."""
         cells, gate = self._cells, self._gate
         cleared: set[str] = set()
-        for cell in cells.rows:
+        for cell in cells.rows if may_start else ():
             if (
                 cell not in cleared
                 and self._is_due(cell, cells.get_target(cell), now)

@@ -144,14 +144,20 @@ class Clearance:
         running: Collection[int],
         last_sequence: int = 0,
         is_confirming: bool = False,
+        is_paused: bool = False,
     ) -> Run | None:
         """Return the cells that are clear and due, if there are any.
 
         `running` has the runs that the client still executes, and `last_sequence` is the last that it saw.
         With `is_confirming`, the cells of runs that were only delivered are cleared again.
+        With `is_paused`, the run only has the cells that a deadline switches off.
         """
+        if is_paused:
+            self._evaluate_for_client()
+            if not self._withdrawals.stops:
+                return None
         now, cells = self._clock(), self._cells
-        self._client_deadline = now + CLIENT_TIMEOUT_S
+        self._client_deadline = self._client_deadline if is_paused else now + CLIENT_TIMEOUT_S
         cells.set_mode("per_cell")
         # A deadline needs no leader. Until one has answered, the gate clears no cell.
         if may_instruct := self._is_current or (bool(self._withdrawals.stops) and not cells.header.is_lost):
@@ -159,7 +165,8 @@ class Clearance:
             self._runs.abandon_runs(running, is_confirming)
         self._evaluate_for_client()
         epoch = self._view.applied_epoch
-        run = self._runs.issue_run(self._list_stops(), epoch, now) if may_instruct else None
+        stops = list(self._withdrawals.stops) if is_paused else self._list_stops()
+        run = self._runs.issue_run(stops, epoch, now, not is_paused) if may_instruct else None
         if self._transaction.needs_sync:
             self._schedule_step()
         return run

@@ -51,6 +51,8 @@ class InstructionRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown
     """The highest sequence that the watcher has seen. If the store lacks it, every cell becomes `unknown`."""
     version: str | None = None
     """`Instructions.version` of the previous reply. The request then waits for a run or another version."""
+    takes_stops: bool = False
+    """With `is_paused`: the watcher still gets the runs that switch cells off at a deadline."""
 
 
 class Instructions(Struct, frozen=True):

@@ -11,7 +11,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from chanmesh.errors import ConflictError, InputError
-from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.band_plan import BandPlan, describe_withdrawal
+
+MAX_DELAY_S = 100 * 365 * 86_400
 
 WithdrawalPhase = Literal["announced", "moving", "ended"]
 Obstacle = Literal["locked", "no_channel", "window"]
@@ -118,6 +120,8 @@ class ScheduledPlan(NamedTuple):
             raise InputError(
                 f"the deadline must be after {'the start' if is_announced else 'the present time'}"
             )
+        if max(start_at or time, deadline_at or time) > time + MAX_DELAY_S:
+            raise InputError("the start and the deadline must be within 100 years")
         is_renumbered = self.plan is not None and not self.plan.has_same_frequencies(plan)
         if is_renumbered and (is_announced or deadline_at is not None or pending is not None):
             raise ConflictError(
@@ -136,18 +140,29 @@ class ScheduledPlan(NamedTuple):
                 return self._start_plan(plan, None)
             if plan.find_withdrawn_channel(self.plan) is not None:
                 raise ConflictError(
-                    "the deadline of the withdrawal in progress would apply to further channels; state it, or "
-                    "another one, with --deadline"
+                    "the deadline of the withdrawal in progress would apply to further channels; state it, "
+                    "or another one, with --deadline"
                 )
             deadline_at = pending.at
         return self._start_plan(plan, deadline_at)
+
+    def describe_immediate_effect(self, plan: BandPlan, member_count: int) -> str | None:
+        """Return what has to be confirmed before `plan` is published without a start."""
+        effects = [describe_withdrawal(self.plan, plan, member_count)]
+        if self.schedule.announcement is not None and plan != self.plan:
+            effects.append("the plan replaces the announced one, with its start and its deadline")
+        return "; ".join(filter(None, effects)) or None
 
     def cancel_withdrawal(self) -> "ScheduledPlan":
         """Take back the announcement or, if there is none, the withdrawal whose deadline is pending."""
         if self.schedule.announcement is not None:
             return ScheduledPlan(self.plan, replace(self.schedule, announcement=None))
         if self.schedule.deadline is None:
+            raise ConflictError("no plan is announced and no deadline is pending; publish a plan instead")
+        previous = self.schedule.deadline.previous_plan
+        if previous is not None and (channel := previous.find_withdrawn_channel(self.plan)) is not None:
             raise ConflictError(
-                "no plan is announced and no deadline is pending; publish a plan instead"
+                f"the previous plan lacks channels that cells may have taken since the start, such as "
+                f"{previous.format_channel(channel)}; publish a plan that has the channels of both"
             )
-        return self._start_plan(self.schedule.deadline.previous_plan, None)
+        return self._start_plan(previous, None)

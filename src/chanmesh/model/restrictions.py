@@ -11,7 +11,7 @@ An announced plan restricts a revision first, and lets each cell keep the channe
 state in force stays a solution, and the announcement starts no move.
 """
 
-from collections.abc import Callable, Collection, Container, Hashable, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Hashable, Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -62,13 +62,18 @@ def apply_band_plan(
 
 
 def _forbid_channels(
-    document: Document, is_allowed: Callable[[int], bool], held: Mapping[str, int], prefix: str
+    document: Document,
+    is_allowed: Callable[[int], bool],
+    held: Mapping[str, int],
+    prefix: str,
+    cells: Container[str] | None = None,
 ) -> Document:
     listed = set().union(*(cell.channels for cell in document.cells.values()))
     withdrawn = {channel for channel in listed if not is_allowed(channel)}
     rules: dict[str, Rule] = {}
     for name, cell in document.cells.items() if withdrawn else ():
-        if channels := withdrawn.intersection(cell.channels) - {held.get(name)}:
+        channels = withdrawn.intersection(cell.channels) - {held.get(name)}
+        if channels and (cells is None or name in cells):
             rule_name = prefix + name
             while rule_name in document.rules or rule_name in rules:
                 rule_name += "'"
@@ -188,11 +193,12 @@ class Restrictions:
         )
 
     def apply_announcement(
-        self, revision: Hashable, document: Document, values: Mapping[str, int]
+        self, revision: Hashable, document: Document, values: Mapping[str, int], cells: Set[str] | None = None
     ) -> Document:
         """Return `document` with a rule against each cell's announced channels, other than the one it is on.
 
         That is its channel in `values`, or else its `current`. A `revision` of None is not cached.
+        With `cells`, the channels of all others are unknown, so they may be on any.
         """
         if (announcement := self.schedule.announcement) is None:
             return document
@@ -202,10 +208,18 @@ class Restrictions:
             return announced.has_channel(channel) or not (plan is None or plan.has_channel(channel))
 
         channels = find_start_values(document, values).items()
-        key = (self.plan_version, held := {name: each for name, each in channels if not is_allowed(each)})
+        key = (
+            self.plan_version,
+            cells,
+            held := {name: each for name, each in channels if not is_allowed(each)},
+        )
         known = self._announced.get(revision)
         if known is None or known[0] is not document or known[1] != key:
-            known = (document, key, _forbid_channels(document, is_allowed, held, ANNOUNCEMENT_RULE_PREFIX))
+            known = (
+                document,
+                key,
+                _forbid_channels(document, is_allowed, held, ANNOUNCEMENT_RULE_PREFIX, cells),
+            )
             if revision is not None:
                 self._announced[revision] = known
         return known[2]

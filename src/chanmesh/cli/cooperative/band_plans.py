@@ -14,8 +14,8 @@ from chanmesh.cli.operator.output import format_time, print_json, print_line
 from chanmesh.cli.parameters import EXISTING_FILE, add_json_option
 from chanmesh.coordinator.admin import CooperativeStatus
 from chanmesh.coordinator.api.client import CooperativeClient
-from chanmesh.model.band_plan import BandPlan, describe_withdrawal, load_band_plan
-from chanmesh.model.plan_schedule import PlanSchedule
+from chanmesh.model.band_plan import BandPlan, load_band_plan
+from chanmesh.model.plan_schedule import PlanSchedule, ScheduledPlan
 
 _DURATION = re.compile(r"\+(\d{1,6}(?:\.\d+)?) ?([smhd])")
 _UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
@@ -106,7 +106,8 @@ async def band_plan_command(
     if path:
         new, status = load_band_plan(path), await client.get_status()
         is_announced = start_at is not None and start_at > time.time()
-        warning = not is_announced and describe_withdrawal(status.band_plan, new, status.member_count)
+        state = ScheduledPlan(status.band_plan, status.band_plan_schedule)
+        warning = not is_announced and state.describe_immediate_effect(new, status.member_count)
         if warning and not (is_confirmed or is_forced) and changes.is_interactive():
             is_confirmed = click.confirm(f"Warning: {warning}. Publish it?", abort=True, err=True)
         await client.publish_band_plan(new, is_forced, is_confirmed, start_at, deadline_at)

@@ -275,7 +275,9 @@ def _format_export(
             "on_air": ["" if cell.on_air is None else cell.on_air for cell in cells],
             "state": [cell.state for cell in cells],
             "may_transmit": ["yes" if cell.may_transmit else "no" for cell in cells],
-            "waiting_for": [radio_output.describe_wait(cell) for cell in cells],
+            "waiting_for": [
+                "switch it off now" if cell.must_stop else radio_output.describe_wait(cell) for cell in cells
+            ],
         }
     return format_csv(list(columns), zip(*columns.values(), strict=True))
 

@@ -39,23 +39,26 @@ class AgentConnection:
         self._template = template
         self._confirmations: deque[Confirmation] = deque()
         self._poll: asyncio.Task[Instructions] | None = None
-        self._is_paused = False
+        self._pause = (False, False)
+        """`is_paused` and `takes_stops` of the open poll."""
         self._version: str | None = None
 
     def start_poll(
-        self, is_paused: bool, running: Collection[int], last_sequence: int
+        self, is_paused: bool, takes_stops: bool, running: Collection[int], last_sequence: int
     ) -> asyncio.Task[Instructions]:
         """Return the open poll, or a new one. It first sends the confirmations that were added."""
-        if self._poll is not None and not self._poll.done() and is_paused != self._is_paused:
+        if self._poll is not None and not self._poll.done() and (is_paused, takes_stops) != self._pause:
             self._cancel_poll()
         if self._poll is None or self._poll.done():
             request = replace(
                 self._template,
                 is_paused=is_paused,
+                takes_stops=takes_stops,
                 running=tuple(sorted(running)),
                 last_sequence=last_sequence,
             )
-            self._poll, self._is_paused = asyncio.create_task(self._poll_instructions(request)), is_paused
+            self._poll = asyncio.create_task(self._poll_instructions(request))
+            self._pause = (is_paused, takes_stops)
         return self._poll
 
     def add_confirmation(self, confirmation: Confirmation) -> None:

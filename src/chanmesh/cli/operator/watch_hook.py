@@ -144,7 +144,8 @@ class HookDriver:
         self._confirm_stopped_cells()
         is_paused = not may_get_run or self._find_pause_reason() is not None or self._state.is_unreported
         running = {each.run.sequence for each in self._list_deliveries() if each.run is not None}
-        poll = self._connection.start_poll(is_paused, running, self._state.sequence)
+        takes_stops = is_paused and may_get_run and self._find_removal_reason() is None
+        poll = self._connection.start_poll(is_paused, takes_stops, running, self._state.sequence)
         wake = asyncio.create_task(self._wake.wait())
         try:
             await asyncio.wait(

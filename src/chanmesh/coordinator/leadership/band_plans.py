@@ -8,7 +8,6 @@ from chanmesh.coordinator import admin
 from chanmesh.coordinator.leadership.membership import MICROSECONDS_PER_S
 from chanmesh.coordinator.leadership.tables import Table
 from chanmesh.errors import ConflictError
-from chanmesh.model.band_plan import describe_withdrawal
 from chanmesh.model.plan_schedule import ScheduledPlan
 
 logger = logging.getLogger(__name__)
@@ -51,11 +50,14 @@ class BandPlanRecord:
                 f"{new.describe_unit()} in the new plan; to publish it anyway, use --force"
             )
         state = self._state.publish_plan(new, request.start_at, request.deadline_at, wall_time)
-        warning = None if state.plan is None else describe_withdrawal(old, state.plan, member_count)
+        warning = (
+            new
+            and not state.schedule.announcement
+            and self._state.describe_immediate_effect(new, member_count)
+        )
         if warning and not (request.is_confirmed or request.is_forced):
             raise ConflictError(
-                f"{warning}; announce it with --start or, to publish it now, use --yes "
-"(confirm=1 in the API)"
+                f"{warning}; announce it with --start or, to publish it now, use --yes (confirm=1 in the API)"
             )
         self._store_request(state, wall_time)
 

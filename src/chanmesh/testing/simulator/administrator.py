@@ -47,7 +47,11 @@ class Administrator:
         state = self._state.publish_plan(build_plan_without(withdrawn), start_at, deadline_at, now)
         self._recorder.log(f"BAND PLAN without {sorted(withdrawn)} from {start_at} until {deadline_at}")
         if start_at is not None:
-            self._announced, self._start_at, self._announced_deadline_at = withdrawn, start_at, deadline_at or inf
+            self._announced, self._start_at, self._announced_deadline_at = (
+                withdrawn,
+                start_at,
+                deadline_at or inf,
+            )
         elif deadline_at is None and not withdrawn <= self._previous:
             self._start_plan(withdrawn, self._deadline_at)
         else:

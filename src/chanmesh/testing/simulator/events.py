@@ -1,5 +1,6 @@
 """What the operators and the cooperative do in one seed: saves, reads, what-ifs, solves and cancellations."""
 
+from collections.abc import Callable
 from random import Random
 
 from chanmesh.checkers.neighbours import list_named_neighbours
@@ -35,6 +36,8 @@ class EventPlan:
         self._cancelled: set[str] = set()
         self._retried: set[str] = set()
         self._has_ended_names = False
+        self.publish_plan: Callable[[frozenset[int]], None] | None = None
+        """Replaces the direct publication of the plan that lacks these channels."""
 
     def schedule_events(self, faults: FaultInjector | None) -> float:
         """Return when the last event and its faults are over."""
@@ -184,6 +187,9 @@ class LossEventPlan(EventPlan):
 
     def _withdraw_channel(self, channel: int) -> None:
         """Publish a plan that has every other channel, and so restores the last one's."""
+        if self.publish_plan is not None:
+            self.publish_plan(frozenset([channel]))
+            return
         self._recorder.log(f"BAND PLAN without {channel}")
         self._recorder.history.band_plans.append((self._cluster.scheduler.now, frozenset([channel])))
         bands = (Band(0, channel - 1), Band(channel + 1, MAX_CHANNEL))

@@ -31,16 +31,20 @@ class WithdrawalEvents:
             time = random.uniform(first_at, last_at)
             start_s = random.choice([None, 0.5, 5.0, 5.0, 20.0])
             deadline_s = random.choice([None, *((start_s or 0.0) + each for each in (0.5, 5.0, 20.0))])
-            call_at(time, self._publish_plan, self.draw_channels(), start_s, deadline_s)
+            call_at(time, self.publish_plan, self.draw_channels(), start_s, deadline_s)
             if random.random() < 0.3:
                 call_at(time + random.uniform(0.0, deadline_s or 5.0), self._cancel_withdrawal)
         if random.random() < 0.3:
-            call_at(random.uniform(first_at, last_at), self._set_wrong_clock, random.choice([-_DAY_S, _DAY_S]))
+            call_at(
+                random.uniform(first_at, last_at), self._set_wrong_clock, random.choice([-_DAY_S, _DAY_S])
+            )
 
     def draw_channels(self) -> frozenset[int]:
         return frozenset(self._random.sample(self._channels, self._random.choice([0, 1, 1, 1, 1, 2])))
 
-    def _publish_plan(self, withdrawn: frozenset[int], start_s: float | None, deadline_s: float | None) -> None:
+    def publish_plan(
+        self, withdrawn: frozenset[int], start_s: float | None = None, deadline_s: float | None = None
+    ) -> None:
         with suppress(ConflictError):
             self.administrator.publish_plan(withdrawn, start_s, deadline_s)
 
@@ -59,6 +63,7 @@ class WithdrawalSeedRun(SeedRun):
     def add_withdrawals(self, random: Random) -> Self:
         self._withdrawals = WithdrawalEvents(self.cluster, self.recorder, random, self._generator.channels)
         self._withdrawals.schedule_events(0.0, _LAST_REQUEST_AT)
+        self._events.publish_plan = self._withdrawals.publish_plan
         return self
 
     def _wait_for_quiescence(self) -> Snapshot | None:

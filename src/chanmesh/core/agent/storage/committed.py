@@ -220,7 +220,9 @@ class CommittedState:
     def restrict_document(self, revision: Revision, document: Document, variant: Variant | None) -> Document:
         """Return `document`, which is that of `revision`, as the band plan and the saved locks limit it."""
         header = self.header
-        document = self.restrictions.apply_announcement(revision, document, self.last_known_values)
+        if self.restrictions.schedule.announcement is not None:
+            known = self.collect_regained_cells() if self.tracker.lacks_state else None
+            document = self.restrictions.apply_announcement(revision, document, self.last_known_values, known)
         # Completing the revision in force changes only its `deferred`.
         is_held = (revision.number, revision.variant) == (header.in_force.number, header.in_force.variant)
         # The last known channels of a lost state still show which locks were held.

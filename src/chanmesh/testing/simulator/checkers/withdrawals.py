@@ -4,7 +4,9 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
-from chanmesh.testing.simulator.history import MAX_TRANSACTION_S, Epoch, History
+from chanmesh.checkers.neighbours import list_private_cells
+from chanmesh.testing.simulator.fault_model import has_undetectable_fault
+from chanmesh.testing.simulator.history import MAX_TRANSACTION_S, Epoch, History, OperatorState
 
 
 def check_announcements(history: History) -> Iterator[str]:
@@ -19,17 +21,29 @@ def check_announcements(history: History) -> Iterator[str]:
                 yield f"an announcement that was taken back changed {earlier} to {result}"
 
 
+def _list_unknown_cells(
+    history: History, operator: str, states: list[OperatorState], epoch: Epoch
+) -> set[str]:
+    """Return the cells whose channels a lost disk has taken, and that no neighbour is sure to have had."""
+    if not history.was_disk_lost(operator, states[-1].epoch.time if states else 0.0, epoch.time):
+        return set()
+    cells = set(epoch.committed[operator])
+    if len(states) != 1 or history.has_cold_start(0.0, epoch.time):
+        return cells
+    return cells - (states[0].channels.keys() - list_private_cells(states[0].revision.document))
+
+
 def _check_epoch(history: History, previous: Epoch, epoch: Epoch, announced: frozenset[int]) -> Iterator[str]:
     for operator, channels in epoch.committed.items():
         states = history.list_current_states(operator, previous)
-        if history.was_disk_lost(operator, states[-1].epoch.time if states else 0.0, epoch.time):
-            # The store knows only an earlier state, or `current`.
-            states = list(history.iterate_states(operator, previous))
+        since, document = states[-1].epoch.time if states else 0.0, epoch.in_force[operator].document
+        if has_undetectable_fault(history, operator, since, epoch.time):
+            continue
+        unknown = _list_unknown_cells(history, operator, states, epoch)
         for cell, channel in channels.items():
-            current = epoch.in_force[operator].document["cells"][cell].get("current")
-            is_known = bool(states) and not history.was_disk_lost(operator, 0.0, epoch.time)
-            earlier = {each.channels.get(cell, current) for each in states} | ({current} if not is_known else set())
+            current = document["cells"][cell].get("current")
+            earlier = {each.channels.get(cell, current) for each in states} or {current}
             if history.was_revoked(operator, 0.0, epoch.time):
                 earlier.add(current)
-            if channel in announced and channel not in earlier:
+            if channel in announced and channel not in earlier and cell not in unknown:
                 yield f"epoch {epoch.number} moves {operator}/{cell} onto the announced channel {channel}"
