@@ -4,7 +4,6 @@ from functools import partial
 
 import pytest
 
-from chanmesh.core.options import LeaderOptions
 from tests.support.slow_searches import SlowHubSearch, create_slow_star
 
 RECOVERY_TIMEOUT_S = 120
@@ -33,16 +32,9 @@ class SharedCpuSearch(SlowHubSearch):
         return output
 
 
-REPEATS_SEARCHES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="joint attempts and turns repeat the longest search"
-)
-
-
-@pytest.mark.parametrize("are_concurrent", [False, pytest.param(True, marks=REPEATS_SEARCHES)])
+@pytest.mark.parametrize("are_concurrent", [False, True])
 def test_changes_that_need_100_cpu_seconds_commit_within_the_recovery_timeout(monkeypatch, are_concurrent):
     monkeypatch.setattr("tests.support.slow_searches.SlowHubSearch", partial(SharedCpuSearch, {}))
-    options = partial(LeaderOptions, min_merge_overlap=1)
-    monkeypatch.setattr("tests.support.cooperative.LeaderOptions", options)
     durations_s = {"a": 60} | dict.fromkeys("bcde", 10)
     cooperative = create_slow_star(monkeypatch, durations_s)
     cooperative.agents["h"].agent.load.inbox_delay_s = 0.5

@@ -18,7 +18,7 @@ class SlowHubSearch(SlowSearch):
     def __init__(self, durations_s, operator, *arguments):
         super().__init__(operator, *arguments)
         self._durations_s = durations_s if operator == "h" else {}
-        self._views = {}
+        self._views, self._moved = {}, []
 
     def set_view(self, peer, values):
         self._views[peer] = values
@@ -28,8 +28,12 @@ class SlowHubSearch(SlowSearch):
         super().begin_attempt(context, now)
         self._started_at, self._has_peer_moved = now, context.has_peer_moved
 
+    def list_unsettled_cells(self):
+        """The engine, which has had no step, would name every cell."""
+        return set(self._moved) if self._is_busy else self._engine.list_unsettled_cells()
+
     def step(self, now):
-        moved = [
+        moved = self._moved = [
             peer
             for peer, view in self._views.items()
             if view and self._has_peer_moved(peer, "x", view.get("x"))

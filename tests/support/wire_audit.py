@@ -63,7 +63,7 @@ CONTENTS = {
         Content.LITERALS: "Nogood",
         Content.METADATA: """
             AttemptId Datagram Declaration EndOrigin LinkHandshake
-            BatchNotice NonceMessage Ping Refusal TraceReply TraceRequest UsedConstraint
+            BatchNotice Contention NonceMessage Ping Refusal TraceReply TraceRequest UsedConstraint
             Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
             ClaimAck ClaimRequest CycleAnswer CycleProbe CycleWave

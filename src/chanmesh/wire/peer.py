@@ -30,13 +30,15 @@ class AttemptKind(IntEnum):
     RELAXED = 5
     """A blocked change, whose search omits the links to fixed members. Only its votes check those."""
     BATCH = 6
-    """The members of a batch take part at their saved revisions. A retry follows the checkpoint, and has no
-    votes."""
+    """The members of a batch take part at their saved revisions. With a retry count, it is a shared
+    search from its start, and has no votes."""
     CHECKPOINT = 7
     """Puts the members of a batch into force without a search. They defer the violated links."""
     COMPLETION = 8
     """Adds deferred links of its initiator, or commits its saved revision. Cells move only to their
-    candidates in the search of a batch, or in a joint attempt."""
+    candidates in a shared search."""
+    AUDIT = 9
+    """Audits one empty nogood of a batch's search, which goes on."""
 
 
 _INITIATOR_COUNTS = {
@@ -44,6 +46,7 @@ _INITIATOR_COUNTS = {
     AttemptKind.BATCH: 0,
     AttemptKind.CHECKPOINT: 0,
     AttemptKind.COMPLETION: 1,
+    AttemptKind.AUDIT: 0,
 }
 _BATCH_KINDS = frozenset((AttemptKind.BATCH, AttemptKind.CHECKPOINT))
 _LARGE_KINDS = _BATCH_KINDS | {AttemptKind.COLD}
@@ -60,9 +63,9 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     retry_count: Annotated[int, Meta(ge=0, le=16)] = 0
     """How many earlier attempts at the same revisions timed out. Timeouts double with it."""
     yield_count: Annotated[int, Meta(ge=0, le=MAX_YIELD_COUNT)] = 0
-    """How many turns of its initiator have yielded to a joint attempt."""
+    """How many turns of its initiator have yielded to other searches."""
     batch_number: Counter = 0
-    """The batch that the attempt belongs to, the joint attempt whose candidate a completion takes, or 0."""
+    """The batch that the attempt belongs to, or 0. In an audit, it is the number of the audited search."""
 
     def __post_init__(self) -> None:
         if (expected := _INITIATOR_COUNTS.get(self.kind)) not in (None, len(self.initiators)):
@@ -105,7 +108,8 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     @property
     def tag(self) -> bytes:
         """The bytes that bind link digests, sealed literals and nogood ids to this attempt."""
-        return self.cluster_id.to_bytes(8) + self.number.to_bytes(8)
+        number = self.batch_number if self.kind is AttemptKind.AUDIT else self.number
+        return self.cluster_id.to_bytes(8) + number.to_bytes(8)
 
 
 class EndOrigin(Struct, frozen=True, array_like=True, gc=False):

@@ -6,6 +6,7 @@ open attempts, unless a closed attempt has stopped the change until a retry is d
 
 from dataclasses import dataclass
 from math import inf
+from typing import NamedTuple
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.state import AttemptState
@@ -15,7 +16,7 @@ from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.core.consent.grants import has_withdrawn_grant
-from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
+from chanmesh.core.options import MAX_RETRY_COUNT, scale_timeout
 from chanmesh.model.entries import iterate_changed_entries
 from chanmesh.wire.control import (
     MAX_WAITING_FOR_COUNT,
@@ -56,7 +57,6 @@ class _Change:
     """While it is blocked: the earliest retry after an event that may have ended the cause."""
     early_retry_count: int = 0
     relax_at: float = -inf
-    yielded_at: float = -inf
     abort_count: int = 0
     block_count: int = 0
     retry_count: int = 0
@@ -67,6 +67,15 @@ class _Change:
     """That of the last refuted variant's attempt. The next variant needs timeouts that are as long."""
     is_blocked: bool = False
     """The last attempt ended blocked, and none of `waiting_for` has become reachable since."""
+
+
+class SharedSearchPolicy(NamedTuple):
+    """How the member of a shared search starts its own attempts."""
+
+    yield_count: int | None
+    """None while it starts none."""
+    deferred: frozenset[str]
+    """The peers that a new revision goes on deferring."""
 
 
 def _get_pause_end(attempt: AttemptState, now: float) -> float:
@@ -112,6 +121,7 @@ class ChangeScheduler:
         """As in the last update. They get no relaxed attempt."""
         self.batch_state: ChangeState | None = None
         """Unless it is None, a batch searches for the saved revision, which gets no attempt of its own."""
+        self.shared_search_policy: SharedSearchPolicy | None = None
         self.awaits_batch = False
         """The leader has yet to say whether a batch takes the saved revision."""
 
@@ -140,6 +150,24 @@ class ChangeScheduler:
             and not self._repair_blockers
             and self._repair_count <= _MAX_PROMPT_COUNT
         )
+
+    @property
+    def may_have_remainder(self) -> bool:
+        """Whether a refuted or blocked revision has a variant or deferred links that may come into force."""
+        has_remainder = self._variant is not None or bool(self._context.committed.header.in_force.deferred)
+        return has_remainder and self.state in (_REFUTED, _BLOCKED)
+
+    def select_goal(self, now: float) -> Revision | None:
+        """Return the most of the saved revision that may come into force next."""
+        if self.state in (_QUEUED, _SEARCHING):
+            return self._attempts.select_saved()
+        self._follow_variant(now)
+        is_incomplete = self._variant is None and self._context.committed.header.in_force.deferred
+        return next(iter(self._list_completions()), None) if is_incomplete else self._variant
+
+    def _find_yield_count(self, own_count: int) -> int | None:
+        """Return that of a new attempt, or None while the shared search works in its place."""
+        return own_count if (policy := self.shared_search_policy) is None else policy.yield_count
 
     def update_state(self, owned: list[ProofNotice]) -> None:
         """Follow the saved revision, the applied epochs, and the proofs in `owned` against the revision."""
@@ -185,7 +213,8 @@ class ChangeScheduler:
         if outcome is Outcome.SOLVED:
             self._yield_count = 0
         elif outcome is Outcome.YIELDED and attempt.id.kind is AttemptKind.CHANGE and not attempt.id.is_joint:
-            self._yield_count = max(self._yield_count, count_yields(attempt.id, closure))
+            yield_count = 0 if self.shared_search_policy else count_yields(attempt.id, closure)
+            self._yield_count = max(self._yield_count, yield_count)
         if attempt.id.is_joint or not self._is_latest(attempt):
             return
         if outcome is Outcome.CANCELLED:
@@ -198,9 +227,7 @@ class ChangeScheduler:
                 change.relax_at = max(change.relax_at, due_at)
             change.relaxed_yield_count = count_yields(attempt.id, closure)
             change.relax_at = max(change.relax_at, _get_pause_end(attempt, now))
-        elif outcome is Outcome.YIELDED:
-            change.yielded_at = now
-        elif outcome is not Outcome.SOLVED:
+        elif outcome not in (Outcome.SOLVED, Outcome.YIELDED):
             # The second try asks the initiator for its links. Only a timeout lengthens the timeouts further.
             has_timed_out = now - attempt.started_at >= self._context.options.peer_timeout_s
             change.retry_count = min(max(change.retry_count + has_timed_out, 1), MAX_RETRY_COUNT)
@@ -282,13 +309,6 @@ class ChangeScheduler:
 
     def _is_latest(self, attempt: AttemptState) -> bool:
         return attempt.revision.number == self._change.revision.number
-
-    def _get_search_deadline(self, attempt: AttemptState) -> float:
-        """Return until when the change needs no other attempt. Those that yielded return one by one."""
-        if not attempt.id.is_joint:
-            return inf
-        change, index = self._change, attempt.id.initiators.index(self._context.operator)
-        return change.yielded_at + FIRST_TURN_S * (1 << self._yield_count) * (1 + index / 2)
 
     def schedule_attempts(self, now: float, has_session: bool) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
@@ -373,19 +393,19 @@ class ChangeScheduler:
         if change.state in (_BLOCKED, _CANCELLED) and now < change.retry_at:
             self._start_relaxed_attempt(attempts, now)
             return change.retry_at
-        attempts = [each for each in attempts if each.id.kind is AttemptKind.CHANGE]
-        searched_until = max(map(self._get_search_deadline, filter(self._is_latest, attempts)), default=-inf)
-        if now < searched_until:
+        own = [each for each in attempts if each.id.kind is AttemptKind.CHANGE and not each.id.is_joint]
+        yield_count = self._find_yield_count(self._yield_count)
+        if yield_count is None or any(map(self._is_latest, own)):
             change.state = _SEARCHING
-            return searched_until
-        own = [each for each in attempts if not each.id.is_joint]
+            return inf
         start_at = max(change.retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
         # Without a session, a vote could rest on peers that only seem offline, or commit after it is undone.
         may_start = self._has_session and not self.awaits_batch
         if now < start_at or not may_start:
             change.state = _QUEUED
             return start_at if may_start else inf
-        if not self._is_pending(revision := self._attempts.select_saved()):
+        deferred = self.shared_search_policy.deferred if self.shared_search_policy else frozenset()
+        if not self._is_pending(revision := self._attempts.select_saved(deferred)):
             change.state, change.waiting_for = _BLOCKED, revision.deferred
             return inf
         if len(own) >= options.max_own_attempt_count:
@@ -394,9 +414,7 @@ class ChangeScheduler:
             index = max(range(1, len(own)), key=lambda index: ages[index] / ages[index - 1], default=0)
             self._attempts.leave_attempt(own[index].id.number)
         change.state, kind = _SEARCHING, AttemptKind.CHANGE
-        attempt = self._attempts.start_attempt(
-            kind, revision, change.retry_count, now, None, self._yield_count
-        )
+        attempt = self._attempts.start_attempt(kind, revision, change.retry_count, now, None, yield_count)
         self._connected_numbers.add(attempt.id.number)
         return inf
 
@@ -458,9 +476,8 @@ class ChangeScheduler:
         kind = AttemptKind.RELAXED if self._relaxes_repair else AttemptKind.CHANGE
         first_count = self._change.variant_retry_count if revision == self._variant else 0
         retry_count = min(first_count + self._repair_count, MAX_RETRY_COUNT)
-        repair = self._attempts.start_attempt(
-            kind, revision, retry_count, now, None, self._repair_yield_count
-        )
+        yield_count = self._find_yield_count(self._repair_yield_count) or 0
+        repair = self._attempts.start_attempt(kind, revision, retry_count, now, None, yield_count)
         self._repair_number, self._repair_count = repair.id.number, self._repair_count + 1
         self._variant_number = repair.id.number if revision == self._variant else -1
         self._context.counters["variant_attempt_count"] += revision == self._variant
@@ -473,8 +490,9 @@ class ChangeScheduler:
     def _select_repair(self) -> Revision | None:
         """Return the revision of the repair that the committed state needs, if any."""
         committed, peers = self._context.committed, self._context.peers
+        may_extend = self._find_yield_count(0) is not None
         if committed.is_newcomer:
-            return self._variant
+            return self._variant if may_extend else None
         if not committed.is_in_force:
             held = committed.select_repair_revision()
             # While the proof that refuted the last repair holds, another would only add a copy of it.
@@ -482,14 +500,14 @@ class ChangeScheduler:
             is_refuted = is_refuted and self._repair_document is committed.index.document
             is_due = held.number and self._change.revision.is_newer_than(held) and not is_refuted
             return held if is_due else None
-        revisions = [] if self._variant is None else [self._variant]
+        revisions = [self._variant] if self._variant is not None and may_extend else []
         if (in_force := committed.header.in_force).deferred:
             peers.watch_peers(in_force.deferred)
             # A name without a state binds nothing, so it need not wait for the saved revision.
             revision = in_force.include_peers(filter(peers.is_absent, in_force.deferred))
             if revision != in_force and self.state not in (_QUEUED, _SEARCHING):
                 return revision
-            revisions += [] if self.batch_state else self._list_completions()
+            revisions += self._list_completions() if may_extend and not self.batch_state else []
         # A commit of the saved revision checks the band plan too, and retunes no cell twice.
         checks_plan = is_plan_check_due(committed) and self.state not in (_QUEUED, _SEARCHING)
         if checks_plan or any(

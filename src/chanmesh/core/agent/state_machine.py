@@ -25,7 +25,6 @@ from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.editing import DocumentEditor, Edit
 from chanmesh.core.agent.held.selector import VariantSelector
-from chanmesh.core.agent.joint_completion import JointCompletionScheduler
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.state import Link
@@ -114,7 +113,6 @@ class Agent:
         self._change = ChangeScheduler(context, attempts, self._completions, self._variants)
         self.what_ifs = WhatIfTable(context, attempts)
         self._batch = BatchMembership(context, attempts, self._auditor, self._change)
-        self._joint_completions = JointCompletionScheduler(context, attempts)
         self.session = LeaderSession(context, attempts, self._auditor, self._change, recovery, self._batch)
         self.view = CommittedView(context, self.session)
         self._read_deadline = -inf
@@ -498,9 +496,7 @@ class Agent:
     def _start_attempts(self, now: float) -> None:
         batch_at = self._batch.step(now)
         change_at = self._change.schedule_attempts(now, self.session.is_answered)
-        is_searching = self._change.state is ChangeState.SEARCHING and self.session.is_answered
-        completion_at = self._joint_completions.step(is_searching, now)
-        self._event_at = min(self._event_at, batch_at, change_at, completion_at)
+        self._event_at = min(self._event_at, batch_at, change_at)
         self.what_ifs.reuse_answer()
         self.what_ifs.start_attempts(now)
 
@@ -510,7 +506,7 @@ class Agent:
             wake_at = min(wake_at, self._read_deadline)
         elif self._is_reported:
             self.completed_read = self.session.answered_sequence
-        if self._auditor.is_restart_due(now):
+        if self._auditor.is_restart_due(now) or self._batch.is_restart_due(now):
             self.session.request_catch_up()
         self._delete_unused_rows()
         context.output.peer_messages += context.peers.take_due_pings(now)

@@ -9,7 +9,7 @@ from chanmesh.core.leader.audits import Audit
 from chanmesh.core.leader.status import AttemptKindName, AttemptStatus, format_attempt_id
 from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Sync, Vote
-from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId
+from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId, AttemptKind
 
 MAX_STALL_TIMEOUT_S = 180.0
 MAX_LISTED_NAME_COUNT = 100
@@ -53,7 +53,7 @@ class OpenAttempt:
     @property
     def has_owner(self) -> bool:
         """False once no session wants the attempt any more."""
-        return bool(self.confirmed) or self.id.is_global
+        return bool(self.confirmed) or self.id.is_global or self.id.kind is AttemptKind.AUDIT
 
     def needs_vote(self, operator: str) -> bool:
         return self.id.has_initiator(operator)

@@ -5,7 +5,9 @@ from typing import Literal
 from msgspec import Struct
 
 EpochKind = Literal["change", "nightly", "cold", "recovery"]
-AttemptKindName = Literal["change", "what-if", "cold", "relaxed", "batch", "checkpoint", "completion"]
+AttemptKindName = Literal[
+    "change", "what-if", "cold", "relaxed", "batch", "checkpoint", "completion", "audit"
+]
 ChangeStateName = Literal["queued", "searching", "blocked", "cancelled", "refuted", "offline"]
 Verdict = Literal["solved", "partial", "unsatisfiable"]
 """A partial epoch leaves out refuted revisions. Only a migrated summary can be unsatisfiable."""

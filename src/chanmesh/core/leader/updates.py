@@ -26,8 +26,7 @@ def iterate_updates(
             registry.update_record(operator, is_volatile=True)
         vote = votes.get(global_attempt) if global_attempt else None
         announced = [each.id for each in attempts.list_initiated(operator) if each.id.is_joint]
-        if (batch := batches.find_batch(operator)) is not None:
-            announced += (each.id for each in batch.list_attempts())
+        announced += batches.list_announced(operator)
         saved, saved_epoch = changes.get_last_saved(operator)
         update = Update(
             header.cluster_id,
@@ -45,7 +44,7 @@ def iterate_updates(
             saved,
             registry.timeline.list_changes_after(previous),
             registry.list_resets_after(previous),
-            None if batch is None else batch.notice,
+            batches.find_notice(operator),
             tuple([each.number for each in votes.values()]),
             tuple(session.stale_votes),
             tuple(session.closures),

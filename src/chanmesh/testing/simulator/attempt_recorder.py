@@ -13,7 +13,7 @@ from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.history import Attempt, Cell, History
 from chanmesh.wire.fields import Codebook
-from chanmesh.wire.peer import Frame
+from chanmesh.wire.peer import AttemptKind, Frame
 from chanmesh.wire.search import Backtrack
 from chanmesh.wire.search.spaces import SpaceNogoods, SpaceValues
 
@@ -66,6 +66,10 @@ class AttemptRecorder:
         operator, epoch = driver.operator, driver.agent.applied_epoch
         for state in driver.agent.attempts.open.values():
             attempt_id, document = state.id, state.index.document
+            if attempt_id.kind is AttemptKind.AUDIT:  # It only copies rows of its search.
+                if (search := self._attempts.get(attempt_id.batch_number)) is not None:
+                    self._attempts[attempt_id.number] = search
+                continue
             if (attempt := self._attempts.get(attempt_id.number)) is None:
                 attempt = self._attempts[attempt_id.number] = Attempt(attempt_id.initiators, epoch, epoch)
                 self._history.attempts[attempt_id.tag] = attempt

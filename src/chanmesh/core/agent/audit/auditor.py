@@ -124,7 +124,7 @@ class Auditor:
     def receive_message(self, sender: str, message: AuditMessage, now: float) -> None:
         if isinstance(message, NonceMessage):
             self.sealer.receive_nonce(sender, message)
-        elif self._has_known_solution(message.attempt):
+        elif self._only_retracts(message.attempt):
             if (state := self._attempts.join_attempt(message.attempt, now)) is not None:
                 self._get_retraction(state).receive_message(sender, message, now)
         elif not isinstance(message, TraceRequest):
@@ -133,9 +133,9 @@ class Auditor:
         elif (trace := self._find_trace(message, now)) is not None:
             trace.receive_request(sender, message)
 
-    def _has_known_solution(self, attempt: AttemptId) -> bool:
-        """Return whether `attempt` searches only revisions in force, so that it needs no audit."""
-        return attempt.is_global and attempt.number not in self.proofs
+    def _only_retracts(self, attempt: AttemptId) -> bool:
+        """Return whether `attempt` searches only revisions in force, or audits in attempts of their own."""
+        return (attempt.is_global or attempt.kind is AttemptKind.BATCH) and attempt.number not in self.proofs
 
     def _get_retraction(self, state: AttemptState) -> Retraction:
         if self._retraction is None or self._retraction.state is not state:
@@ -184,7 +184,7 @@ class Auditor:
     def step(self, now: float) -> float:
         """Advance the audits, and return when to step again."""
         for number, state in self._attempts.open.items():
-            if state.empty_nogood_id is not None and self._has_known_solution(state.id):
+            if state.empty_nogood_id is not None and self._only_retracts(state.id):
                 self._get_retraction(state)
             elif state.empty_nogood_id is not None and number not in self.proofs:
                 self._open_first_trace(state)
@@ -204,8 +204,8 @@ class Auditor:
                 proof.report_result(trace.result)
                 self._invalidate_proof(number)
         owned = [each.core for each in self._list_owned() if each.attempt.kind is not AttemptKind.WHAT_IF]
-        # A member of a batch leaves it once it fails alone. Until then, no refutation needs its exclusions.
-        return min(wake_at, self.sealer.step([] if self._attempts.batches.notice else owned, now))
+        # A joiner leaves its batch once it fails alone. Until then, no refutation needs its exclusions.
+        return min(wake_at, self.sealer.step([] if self._attempts.batches.is_joining else owned, now))
 
     # Reports
 

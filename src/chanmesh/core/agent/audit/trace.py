@@ -131,7 +131,7 @@ class Trace:
         while stack:
             if (nogood_id := stack.pop()) in self._nogoods:
                 continue
-            derivation = context.rows.load_derivation(self._attempt.number, nogood_id)
+            derivation = context.rows.load_audited_derivation(self._attempt, nogood_id)
             # The id is a hash over the content and the premises' ids, which rules out cycles and edits.
             is_intact = derivation is not None and derivation.compute_id(self._attempt.tag) == nogood_id
             if derivation is None or not is_intact or derivation.nogood.author != context.operator:

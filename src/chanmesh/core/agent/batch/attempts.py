@@ -1,15 +1,16 @@
 """Creates this agent's part in the attempts of batches, its own and others'."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.state import AttemptState
+from chanmesh.core.agent.batch.audit import SearchAudit
 from chanmesh.core.agent.batch.checkpoint import Checkpoint
 from chanmesh.core.agent.batch.completion import Completion, find_search
 from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.batch.state import BatchOverlay
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.wire.control import BatchNotice, Revision
+from chanmesh.wire.control import BatchNotice, BatchPhase, Revision
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
 
@@ -19,13 +20,27 @@ class BatchAttempts:
         self._attempts = attempts
         self.notice: BatchNotice | None = None
         """The batch that this agent is a member of."""
+        self.goal: Revision | None = None
+        """The revision at which this member takes part in a shared search."""
         self._candidate: Mapping[str, int] = {}
         """The last candidate of a search that has ended before the checkpoint."""
 
+    @property
+    def is_joining(self) -> bool:
+        """Whether this agent is a member of a batch that has yet to put its members into force."""
+        return self.notice is not None and self.notice.phase < BatchPhase.COMPLETING
+
     def is_member(self, attempt: AttemptId) -> bool:
-        """Return whether this agent takes part in `attempt` with its saved revision, as a member."""
+        """Return whether this agent takes part in `attempt` with a pending revision, as a member."""
         is_own = self.notice is not None and attempt.is_batch and attempt.batch_number == self.notice.number
         return is_own and (attempt.kind is AttemptKind.BATCH or not self._context.committed.is_in_force)
+
+    def iterate_searches(self) -> Iterator[BatchSearch]:
+        return (each for each in self._attempts.values() if isinstance(each, BatchSearch))
+
+    def find_audited_search(self, attempt: AttemptId) -> BatchSearch | None:
+        search = self._attempts.get(attempt.batch_number) if attempt.kind is AttemptKind.AUDIT else None
+        return search if isinstance(search, BatchSearch) else None
 
     def create_state(
         self, attempt: AttemptId, incarnation: int, revision: Revision, now: float
@@ -35,6 +50,10 @@ class BatchAttempts:
             return Completion(
                 LinkOverlay(context, attempt, index), incarnation, revision, self._attempts, now
             )
+        if attempt.kind is AttemptKind.AUDIT:
+            audited = self.find_audited_search(attempt)
+            index = index if audited is None else audited.index
+            return SearchAudit(LinkOverlay(context, attempt, index), revision, audited, now)
         overlay = BatchOverlay(context, attempt, index, self.is_member(attempt))
         if attempt.kind is AttemptKind.BATCH:
             return BatchSearch(overlay, incarnation, revision, now)

@@ -70,7 +70,8 @@ class Checkpoint(BatchState):
         if peer in self._overlay.links and not self._context.peers.is_reachable(peer, self.id):
             self._overlay.reset_links(frozenset((peer,)))
 
-    def drop_peers(self, peers: frozenset[str], incarnation: int, now: float) -> None:
+    def drop_peers(self, peers: frozenset[str], now: float) -> None:
+        """Go on without `peers`, which `PeerDirectory.detached` has."""
         self._report_at, self._reported, self.wake_at = min(self._report_at, now), None, now
         self._overlay.reset_links(peers)
 

@@ -1,10 +1,10 @@
-"""One agent's part in a completion, which commits one solved area of a batch or a joint attempt.
+"""One agent's part in a completion, which commits one solved area of a shared search.
 
 The initiator adds deferred links, or takes its saved revision. Each cell that then violates a constraint
 takes its channel in the search's candidate, which may make a neighbour's cell follow. That ends at a solution
 if the candidate has no conflict on the way. Only the cells that are needed move, so a hub takes part with the
 cells of one town, whatever its other towns do. Nothing is searched, and the votes are those of an ordinary
-change.
+change. Another member of the search takes its pending revision too, if the candidate needs that.
 
 The initiators of one area would all move the same cells. A cell therefore waits while it has moved in a
 completion with a lower number, whose commit leaves little for the others to do.
@@ -18,8 +18,9 @@ from chanmesh.core.agent.attempt.pins import has_moved_pin
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.batch.candidates import follow_candidate
 from chanmesh.core.agent.batch.search import BatchSearch
-from chanmesh.core.agent.link.guard import iterate_violated
+from chanmesh.core.agent.link.guard import iterate_violated, satisfies_document
 from chanmesh.core.agent.link.state import build_end, map_values
+from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.wire.control import Revision
 
 RECHECK_INTERVAL_S = 0.25
@@ -33,6 +34,25 @@ def find_search(attempts: Mapping[int, AttemptState], batch_number: int) -> Batc
     searches = (each for each in attempts.values() if isinstance(each, BatchSearch))
     matching = (each for each in searches if each.id.batch_number == batch_number)
     return max(matching, key=lambda each: each.started_at, default=None)
+
+
+def select_start_values(
+    committed: CommittedState, revision: Revision, search: BatchSearch | None
+) -> Mapping[str, int] | None:
+    """Return the committed channels, with those of `search` where `revision` has none or forbids them.
+
+    The result for a new revision is a new object, because the vote's check trusts the committed one.
+    """
+    header, document = committed.header, committed.get_index(revision).document
+    if revision.completed == header.in_force.completed:
+        return header.values
+    if search is None or search.candidate.keys() != document.cells.keys():
+        return None
+    values = {
+        name: header.values[name] if header.values.get(name) in document.cells[name].domain else channel
+        for name, channel in search.candidate.items()
+    }
+    return follow_candidate(document, values, search.candidate, ())
 
 
 class Completion(AttemptState):
@@ -50,6 +70,7 @@ class Completion(AttemptState):
         self._moved_cells: set[str] = set()
         self._unsettled_since = inf
         self._is_reported = overlay.is_initiator
+        self._may_take_goal = not overlay.is_initiator
 
     def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
         if is_state_changed:
@@ -57,57 +78,60 @@ class Completion(AttemptState):
         super().rebase(peers, is_state_changed, now)
 
     def _advance_search(self, now: float) -> float:
-        overlay = self._overlay
-        if (values := overlay.values or self._select_start_values()) is None:
-            return self._give_up()
-        while True:
+        wake_at = self._follow_search(now)
+        if wake_at is None and self._try_take_goal(now):
+            wake_at = self._follow_search(now)
+        if wake_at is None:
+            self._moved_cells = set()
+            self._request_abort()  # Unless it has yielded to the search, which is still at work.
+        return inf if wake_at is None else wake_at
+
+    def _follow_search(self, now: float) -> float | None:
+        """Return when to continue, or None if the search's candidate does not end the violations."""
+        overlay, search = self._overlay, find_search(self._attempts, self.id.batch_number)
+        values = overlay.values or select_start_values(self._context.committed, self.revision, search)
+        while values is not None:
             if values is not overlay.values:
                 overlay.set_values(values)
                 self._propagate_changes()
             if self._builder.check_candidate(values):
                 return self._try_vote(now)
             self._begin_moving()
-            search = self._find_search()
             cells = self._find_cells_to_move(values, search)
-            if cells is None:
-                return self._give_up()
             if not cells or search is None:
-                return inf
+                return None if cells is None else inf
             followed = follow_candidate(self.index.document, values, search.candidate, cells)
             cells = {cell for cell, channel in followed.items() if channel != values[cell]}
-            if has_moved_pin(overlay.pins, followed):
-                return self._give_up()
-            if not cells.isdisjoint(self._moved_cells):
-                return self._give_up()  # The candidate has changed.
             if not cells.isdisjoint(search.list_unsettled_cells()):
                 self._unsettled_since = min(self._unsettled_since, now)
-                is_overdue = now >= self._unsettled_since + MAX_UNSETTLED_S
-                return self._give_up() if is_overdue else now + RECHECK_INTERVAL_S
+                if now < self._unsettled_since + MAX_UNSETTLED_S:
+                    return now + RECHECK_INTERVAL_S
+                self._may_take_goal = False
+                self.request_yield()
+                return None
+            if not cells.isdisjoint(self._moved_cells):
+                self._may_take_goal = False  # The candidate has changed.
+                return None
+            if has_moved_pin(overlay.pins, followed) or not satisfies_document(self.index.document, followed):
+                return None
             if any(not cells.isdisjoint(each) for each in self._iterate_preceding_moves()):
                 return now + RECHECK_INTERVAL_S
             self._moved_cells |= cells
             values = followed
+        return None
 
-    def _find_search(self) -> AttemptState | None:
-        number = self.id.batch_number
-        return self._attempts.get(number) or find_search(self._attempts, number)
-
-    def _select_start_values(self) -> Mapping[str, int] | None:
-        """Return the committed channels, with the search's where the revision has none or forbids them.
-
-        The result for a new revision is a new object, because the vote's check trusts the committed one.
-        """
-        header, document = self._context.committed.header, self.index.document
-        if self.revision.completed == header.in_force.completed:
-            return header.values
-        search = self._find_search()
-        if search is None or search.candidate.keys() != document.cells.keys():
-            return None
-        values = {
-            name: header.values[name] if header.values.get(name) in document.cells[name].domain else channel
-            for name, channel in search.candidate.items()
-        }
-        return follow_candidate(document, values, search.candidate, ())
+    def _try_take_goal(self, now: float) -> bool:
+        """Continue at the revision that this agent has in the search, if that may permit the candidate."""
+        search = find_search(self._attempts, self.id.batch_number)
+        if not self._may_take_goal or search is None or not search.is_member:
+            return False
+        goal, self._may_take_goal = search.revision, False
+        if goal.completed == self.revision.completed or not goal.is_newer_than(self.revision):
+            return False
+        self._context.counters["joined_completion_count"] += 1
+        self.revision, self._overlay.is_initiator = goal, True
+        self.rebase({}, True, now)
+        return True
 
     def _begin_moving(self) -> None:
         """The report makes the leader send the closure, without which the moved cells would delay a retry."""
@@ -117,12 +141,7 @@ class Completion(AttemptState):
             self._is_reported = True
             self._send_progress(False, ())
 
-    def _give_up(self) -> float:
-        self._moved_cells = set()
-        self._request_abort()
-        return inf
-
-    def _find_cells_to_move(self, values: Mapping[str, int], search: AttemptState | None) -> set[str] | None:
+    def _find_cells_to_move(self, values: Mapping[str, int], search: BatchSearch | None) -> set[str] | None:
         """Return an empty set if only peers have to move, and None if a violation would remain."""
         overlay, cells, has_violation = self._overlay, set(), False
         candidate = {} if search is None else search.candidate
@@ -134,8 +153,11 @@ class Completion(AttemptState):
                 if candidate.get(bound.own_cell) not in (None, values[bound.own_cell]):
                     cells.add(bound.own_cell)
                     continue
-                channel = None if search is None else search.find_peer_channel(peer, bound.peer_cell)
-                if channel in (None, map_values(end)[bound.peer_cell]) or not overlay.is_reachable(peer):
+                if search is None or not overlay.is_reachable(peer):
+                    return None
+                channel = search.find_peer_channel(peer, bound.peer_cell)
+                may_relax = search.find_peer_declaration(peer) not in (None, link.declaration)
+                if channel in (None, map_values(end)[bound.peer_cell]) and not may_relax:
                     return None
         return cells if has_violation else None
 

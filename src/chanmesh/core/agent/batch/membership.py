@@ -1,7 +1,7 @@
-"""Whether this agent's first revision is in a batch, and the completions that it starts as a member.
+"""Whether this agent's pending revision is in a batch, and at which revision it takes part.
 
-A member starts no attempt of its own. It leaves the batch once that can do nothing more for it, and its
-saved revision is then an ordinary change.
+A joiner starts no attempt of its own until its batch is in force. A member of a shared search commits by
+completions, and `turns` limits its own attempts.
 """
 
 from math import inf
@@ -10,13 +10,15 @@ from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.batch.audit import SearchAudit
+from chanmesh.core.agent.batch.checkpoint import Checkpoint
 from chanmesh.core.agent.batch.completion import RECHECK_INTERVAL_S, find_search
+from chanmesh.core.agent.batch.completion_scheduler import CompletionScheduler
 from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.batch.state import BatchState
-from chanmesh.core.agent.change import ChangeScheduler
+from chanmesh.core.agent.batch.turns import TurnSchedule
+from chanmesh.core.agent.change import ChangeScheduler, SharedSearchPolicy
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.guard import iterate_violated
-from chanmesh.core.agent.link.state import build_end
 from chanmesh.wire.control import (
     NO_REVISION,
     Abort,
@@ -26,17 +28,16 @@ from chanmesh.wire.control import (
     Closure,
     Outcome,
     Presence,
+    Revision,
     Update,
 )
 from chanmesh.wire.peer import AttemptKind
 
-IDLE_TIMEOUT_S = 300.0
-"""A member leaves if the search has been idle at its agent for this long, although it goes on elsewhere."""
-MAX_FAILURE_COUNT = 8
-FAILING_TIMEOUT_S = 30.0
-"""Replaces `IDLE_TIMEOUT_S` after `MAX_FAILURE_COUNT` completions in a row have failed."""
-MAX_OUTSIDE_FAILURE_COUNT = 2
-_RETRY_BACKOFF = Backoff(0.25, 8.0)
+CANCELLATION_S = 64.0
+"""For this long after the cooperative has cancelled its search or completion, a member joins no batch."""
+MAX_AUDIT_FAILURE_COUNT = 2
+"""A member leaves once its goal has been in this many audits that the leader has not accepted."""
+_DECLINE_BACKOFF = Backoff(4.0, CANCELLATION_S)
 
 
 class BatchMembership:
@@ -45,147 +46,191 @@ class BatchMembership:
     ) -> None:
         self._context = context
         self._attempts = attempts
+        self._batches = attempts.batches
         self._auditor = auditor
         self._change = change
+        self._completions = CompletionScheduler(context, attempts)
+        self._turns: TurnSchedule | None = None
+        """None unless this agent is a member of a shared search."""
         self._expects_batch = self._is_listed = False
-        self._reported = self._declined = NO_REVISION
-        """The last saved revisions that the leader has heard of, and that has left a batch by itself."""
-        self._joined_at = self._completed_at = inf
-        """When the checkpoint committed, and when that or the last own completion did."""
-        self._completion_number = -1
-        self._failure_count, self._retry_at = 0, -inf
-        self._settled: dict[str, tuple[int, ...]] = {}
-        """For each deferred peer: the settled candidate of the own conflicting cells at the last check."""
+        self._reported = NO_REVISION
+        """The last saved revision that the leader has heard of."""
+        self._declined_until = -inf
+        """While it is finite, this agent joins no batch."""
+        self._decline_count = self._audit_failure_count = 0
+        self._entered_at = self._check_at = -inf
+        self._detaching_numbers: set[int] = set()
+        """The searches that go on without this agent."""
 
     @property
     def notice(self) -> BatchNotice | None:
-        return self._attempts.batches.notice
+        return self._batches.notice
 
     @property
     def accepts_batch(self) -> bool:
-        """Whether the saved revision is a first one, and has no verdict apart from its deferred links."""
-        committed, saved = self._context.committed, self._context.revisions.saved
-        header = committed.header
-        is_first = header.in_force.completed == saved if header.state_epoch else bool(saved.number)
-        is_open = self._change.state in (ChangeState.QUEUED, ChangeState.SEARCHING)
-        return is_open and is_first and committed.tracker.is_intact and saved != self._declined
+        committed, change = self._context.committed, self._change
+        has_state = committed.is_in_force or not committed.header.state_epoch
+        if not (has_state and committed.tracker.is_intact) or self._declined_until > -inf:
+            return False
+        is_open = change.state in (ChangeState.QUEUED, ChangeState.SEARCHING)
+        return is_open or (change.may_have_remainder and not self._batches.is_joining)
 
     @property
-    def is_leaving(self) -> bool:
-        """Whether the leader has yet to hear that this member has left."""
-        return self._is_listed and not self.accepts_batch
+    def reported_state(self) -> object:
+        """A change of it needs a sync."""
+        is_leaving = self._is_listed and not self.accepts_batch
+        return is_leaving, self._declined_until > -inf, len(self._detaching_numbers)
+
+    def is_restart_due(self, now: float) -> bool:
+        return any(now >= search.restart_at for search in self._batches.iterate_searches())
+
+    def _decline_batches(self, now: float, duration_s: float = 0.0) -> None:
+        self._decline_count += 1
+        self._declined_until = now + (duration_s or _DECLINE_BACKOFF.get_delay_s(self._decline_count))
+
+    # Updates
 
     def apply_update(self, update: Update, now: float) -> None:
         """Call it after the update's epochs, closures and proofs."""
-        attempts, context = self._attempts, self._context
         self._expects_batch, self._reported = update.expects_batch, update.saved
         self._is_listed = update.batch is not None
         self._set_notice(update.batch if self.accepts_batch else None, now)
-        for number, peers in update.dropped.items():
-            if isinstance(state := attempts.open.get(number), BatchState):
-                dropped = context.peers.detached[number] = context.peers.get_detached(state.id).union(peers)
-                if context.operator in dropped:
-                    attempts.leave_attempt(number)
-                else:
-                    state.drop_peers(dropped, update.version[1], now)
+        self._select_goal(now)
+        operator, attempts = self._context.operator, self._attempts
+        self._detaching_numbers = {number for number, peers in update.dropped.items() if operator in peers}
+        for number in self._detaching_numbers:
+            attempts.leave_attempt(number)
+        for state in attempts.open.values():
+            if isinstance(state, BatchState):
+                self._follow_dropped_peers(state, update, now)
         for attempt in update.attempts:
-            is_known = attempt.number in self._auditor.proofs or context.operator in update.dropped.get(
-                attempt.number, ()
-            )
-            if attempt.is_batch and attempts.has_left(attempt.number) and not is_known:
-                context.output.control_messages.append(Abort(attempt))
+            if attempts.has_left(attempt.number) and attempt.number not in self._detaching_numbers:
+                if attempt.kind is AttemptKind.BATCH:
+                    attempts.reopen_attempt(attempt, update.version[1])
+                elif attempt.is_batch:
+                    self._context.output.control_messages.append(Abort(attempt))
+
+    def _follow_dropped_peers(self, state: BatchState, update: Update, now: float) -> None:
+        peers, number = self._context.peers, state.id.number
+        previous, dropped = peers.get_detached(state.id), frozenset(update.dropped.get(number, ()))
+        if isinstance(state, Checkpoint) and number in update.dropped:
+            peers.detached[number] = previous | dropped
+            state.drop_peers(previous | dropped, now)
+        elif isinstance(state, BatchSearch):
+            if dropped != previous:
+                peers.detached[number] = dropped
+                state.follow_detached(dropped, previous, update.version[1], now)
+            if now >= state.restart_at:
+                state.restart_search(update.version[1], now)
 
     def _set_notice(self, notice: BatchNotice | None, now: float) -> None:
-        previous, self._attempts.batches.notice = self.notice, notice
-        if previous is not None and (notice is None or notice.number != previous.number):
-            self._joined_at = self._completed_at = inf
-            for number, state in list(self._attempts.open.items()):
-                if isinstance(state, BatchState) and state.is_member:
-                    if isinstance(state, BatchSearch) and self._context.committed.is_in_force:
-                        state.leave_batch(now)
-                    else:
-                        self._attempts.leave_attempt(number)
+        previous, self._batches.notice = self.notice, notice
+        if notice is None or notice.phase is not BatchPhase.COMPLETING:
+            self._turns = self._batches.goal = None
+        elif self._turns is None:
+            self._turns = TurnSchedule(self._context.random_bytes, previous is not None, now)
+            self._entered_at, self._audit_failure_count = now, 0
+        if previous is None or (notice is not None and notice.number == previous.number):
+            return
+        self._completions.reset()
+        for number, state in list(self._attempts.open.items()):
+            if isinstance(state, BatchState) and state.is_member:
+                if isinstance(state, BatchSearch) and self._context.committed.is_in_force:
+                    state.follow_goal(None, now)
+                else:
+                    self._attempts.leave_attempt(number)
+                    if isinstance(state, BatchSearch):  # Its neighbours must not wait for a timeout.
+                        self._context.output.control_messages.append(Abort(state.id))
 
     def on_attempt_closed(self, state: AttemptState, closure: Closure, now: float) -> None:
-        if state.id.number != self._completion_number:
-            return
-        if closure.outcome is Outcome.SOLVED:
-            self._failure_count, self._completed_at = 0, now
-        elif closure.outcome is Outcome.CANCELLED:
-            self._declined = self._context.revisions.saved
-        else:
-            self._failure_count += 1
-            self._retry_at = now + _RETRY_BACKOFF.get_delay_s(self._failure_count)
+        is_completion = state.id.number == self._completions.number
+        is_own_change = state.id.kind is AttemptKind.CHANGE and state.id.initiators == (
+            self._context.operator,
+        )
+        is_own_search = isinstance(state, BatchSearch) and state.is_member
+        if closure.outcome is Outcome.CANCELLED and (is_completion or is_own_search):
+            self._decline_batches(now, CANCELLATION_S)
+        elif is_completion:
+            self._completions.on_completion_closed(closure.outcome, now)
+        elif isinstance(state, SearchAudit) and state.search is not None and state.search.is_member:
+            state.search.awaits_checkpoint |= closure.outcome is Outcome.REFUTED
+            if closure.outcome is not Outcome.REFUTED and self._turns is not None:
+                self._count_failed_audit(state, now)
+        elif (
+            self._turns is not None and is_own_change and closure.outcome in (Outcome.SOLVED, Outcome.YIELDED)
+        ):
+            self._turns.on_attempt_ended(state.id.yield_count, now)
+            if self._batches.goal and self._batches.goal.completed == state.revision.completed:
+                self._turns.tried = state.revision.completed
+
+    def _count_failed_audit(self, audit: SearchAudit, now: float) -> None:
+        """The leader keeps no proof against a variant alone, and only an own attempt takes note of one."""
+        proof = self._auditor.proofs.get(audit.id.number)
+        if proof is not None and not proof.core.is_contained_in(self._context.committed.index):
+            self._audit_failure_count += 1
+            if self._audit_failure_count >= MAX_AUDIT_FAILURE_COUNT:
+                self._decline_batches(now)
+
+    # Stepping
 
     def step(self, now: float) -> float:
         """Call it before `ChangeScheduler.schedule_attempts`. Return when to call again."""
-        context, wake_at = self._context, inf
-        if self.notice is not None and self.accepts_batch and context.committed.is_in_force:
-            wake_at = self._complete_links(self.notice, now)
+        context, change, wake_at = self._context, self._change, inf
+        if change.state is ChangeState.COMMITTED:
+            self._declined_until, self._decline_count = -inf, 0
+        elif now >= self._declined_until:
+            self._declined_until = -inf
+        for search in self._batches.iterate_searches():
+            if search.was_retracted and search.is_member and self._turns is not None:
+                self._decline_batches(now)  # Its own attempt shows whether fixed channels block it.
+            search.was_retracted = False
+            search.schedule_resumption(now)
+            wake_at = min(wake_at, search.restart_at if now < search.restart_at else inf)
+        self._select_goal(now)
+        change.batch_state = change.shared_search_policy = None
+        if (notice := self.notice) is not None:
+            if (goal := self._batches.goal) is not None:
+                wake_at = min(wake_at, self._pursue_goal(goal, notice, now))
+            else:
+                is_collecting = notice.phase is BatchPhase.COLLECTING
+                change.batch_state = ChangeState.QUEUED if is_collecting else ChangeState.SEARCHING
+        is_unanswered = self._expects_batch and self._reported != context.revisions.saved
+        change.awaits_batch = is_unanswered and not context.committed.header.state_epoch
+        return min(wake_at, self._declined_until if self._declined_until > -inf else inf)
+
+    def _select_goal(self, now: float) -> None:
+        """Leave the batch if it can do nothing more for this member."""
+        if self._turns is not None and self.accepts_batch:
+            goal = self._batches.goal = self._change.select_goal(now)
+            if goal is None or not self._needs_search(goal, now):
+                self._decline_batches(now)
         if self.notice is not None and not self.accepts_batch:
             self._set_notice(None, now)
-        if (notice := self.notice) is not None:
-            is_collecting = notice.phase is BatchPhase.COLLECTING
-            self._change.batch_state = ChangeState.QUEUED if is_collecting else ChangeState.SEARCHING
-        else:
-            self._change.batch_state = None
-            if self._completion_number in self._attempts.open:
-                self._attempts.leave_attempt(self._completion_number)
-        is_unanswered = self._expects_batch and self._reported != context.revisions.saved
-        self._change.awaits_batch = is_unanswered and not context.committed.header.state_epoch
-        return wake_at
 
-    def _complete_links(self, notice: BatchNotice, now: float) -> float:
-        """Start a completion once the search has settled a deferred link, or else leave the batch."""
+    def _needs_search(self, goal: Revision, now: float) -> bool:
+        """Return False if `goal` adds only links to members that are offline, or not in force."""
         context, in_force = self._context, self._context.committed.header.in_force
-        presence, search = context.peers.presence, find_search(self._attempts.open, notice.number)
-        if self._joined_at == inf:
-            self._joined_at = self._completed_at = now
-        online = [peer for peer in in_force.deferred if presence.get(peer) is Presence.ONLINE]
-        # The presence of the other members follows their commit.
-        is_early = now < self._joined_at + context.options.peer_timeout_s
-        has_peers = online or (is_early and Presence.JOINING in map(presence.get, in_force.deferred))
-        active_at = max(self._completed_at, -inf if search is None else search.active_at)
-        timeout_s = FAILING_TIMEOUT_S if self._failure_count >= MAX_FAILURE_COUNT else IDLE_TIMEOUT_S
-        if not has_peers or now >= active_at + timeout_s or self._has_failed_outside(search, online, now):
-            self._declined = context.revisions.saved
-            return inf
-        if self._completion_number not in self._attempts.open and now >= self._retry_at:
-            previous, self._settled = self._settled, {}
-            if ready := [peer for peer in online if self._is_ready(peer, search, previous)]:
-                self._start_completion(notice, ready, now)
-        return now + RECHECK_INTERVAL_S
+        if goal.completed != in_force.completed:
+            return goal.is_newer_than(in_force)
+        # The presence of the other members follows the checkpoint's commit.
+        is_early = now < self._entered_at + context.options.peer_timeout_s
+        has_joiner = is_early and Presence.JOINING in map(context.peers.presence.get, in_force.deferred)
+        return goal.is_newer_than(in_force) and (has_joiner or bool(self._completions.list_added_peers(goal)))
 
-    def _has_failed_outside(self, search: BatchSearch | None, peers: list[str], now: float) -> bool:
-        """Return whether the completions fail, and the search works on no link to `peers`."""
-        if search is None or self._failure_count < MAX_OUTSIDE_FAILURE_COUNT:
-            return False
-        is_young = now < search.started_at + self._context.options.peer_timeout_s
-        return not (is_young or any(map(search.has_peer, peers)))
-
-    def _is_ready(self, peer: str, search: BatchSearch | None, previous: dict[str, tuple[int, ...]]) -> bool:
-        """Return whether the link fits the channels in force, or its conflicts have stayed settled."""
-        committed = self._context.committed
-        if (link := committed.links.get(peer)) is None:
-            return True
-        own = committed.get_index(committed.header.in_force.completed).get_declaration(peer)
-        cells = [
-            each.own_cell for each in iterate_violated(build_end(own, committed.header.values), link.peer)
-        ]
-        if not cells:
-            return True
-        if search is None or not search.candidate or not search.list_unsettled_cells().isdisjoint(cells):
-            return False
-        self._settled[peer] = tuple(search.candidate[cell] for cell in cells)
-        return previous.get(peer) == self._settled[peer]
-
-    def _start_completion(self, notice: BatchNotice, ready: list[str], now: float) -> None:
-        """After a failure, the peers take turns, because one of them may be in an unsolved area."""
-        context, in_force = self._context, self._context.committed.header.in_force
-        peers = [ready[self._failure_count % len(ready)]] if self._failure_count else ready
-        revision = in_force.include_peers((*peers, *filter(context.peers.is_absent, in_force.deferred)))
-        context.counters["completion_count"] += 1
-        state = self._attempts.start_attempt(
-            AttemptKind.COMPLETION, revision, 0, now, batch_number=notice.number
+    def _pursue_goal(self, goal: Revision, notice: BatchNotice, now: float) -> float:
+        in_force, turns = self._context.committed.header.in_force, self._turns
+        assert turns is not None
+        if (search := find_search(self._attempts.open, notice.number)) is not None:
+            search.follow_goal(goal, now)
+        if now >= self._check_at:
+            self._check_at = now + RECHECK_INTERVAL_S
+            self._completions.step(goal, notice.number, search, now)
+        if goal.completed == in_force.completed:
+            turns.tried = goal.completed
+        yield_count = turns.find_yield_count(goal, self._completions.stuck_since, notice.member_count, now)
+        # A later save does not wait for the links that the search has yet to solve.
+        deferred = (
+            set(in_force.deferred).difference(in_force.suspended) if goal.number > in_force.number else ()
         )
-        self._completion_number = state.id.number
+        self._change.shared_search_policy = SharedSearchPolicy(yield_count, frozenset(deferred))
+        return self._check_at

@@ -1,40 +1,65 @@
 """One agent's part in the search of a batch.
 
-The search votes until the members are in force. After a checkpoint it goes on without votes, at the whole
-revisions, and the completions commit its candidates area by area.
+The search of first revisions votes until the members are in force. Without votes, it is a *shared search*:
+members enter and leave it while it runs, and completions commit its candidates area by area.
+
+No event ends it. An empty nogood, a detached peer and a returned one each restart it only at the agents that
+they concern. Its nogoods can be invalid after a member has left, which the audit of an empty one detects.
 """
 
+from collections.abc import Set
 from math import inf
 
 from msgspec.structs import replace
 
+from chanmesh.backoff import Backoff
 from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
+from chanmesh.search.interface import Refutation
 from chanmesh.wire.control import Progress, Revision
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.peer import Frame
 
 LASTING_S = 2.0
 """Most conflicts and small regions end sooner."""
+RESUME_DELAY_S = 0.5
+"""After an audit, the owners of the proof withdraw their ends within this time."""
+_RESTART_BACKOFF = Backoff(0.25, 30.0)
+_RESTART_WINDOW_S = 60.0
+"""A restart after this long without one has no backoff."""
 
 
 class BatchSearch(BatchState):
     def __init__(self, overlay: BatchOverlay, incarnation: int, revision: Revision, now: float) -> None:
         super().__init__(overlay, incarnation, revision, now)
-        self.active_at = now
-        """When this agent last moved a cell into a conflict, or sent a search item."""
+        self.is_blocked = False
+        """Whether `empty_nogood_id` assumes fixed channels, so that it is retracted and not audited."""
+        self.was_retracted = False
+        """The derivation of such a nogood has reached this agent. The membership resets it."""
+        self.awaits_checkpoint = False
+        """A proof holds on the saved revisions, so the search stays paused while it has votes."""
         committed = overlay.context.committed
         self._is_joiner = not committed.is_in_force
         self._is_voting = not (self.id.retry_count or (overlay.is_initiator and committed.is_in_force))
         self._committed_values = committed.header.values
         self._region_at, self._is_in_region = inf, False
         self._progress_at = min(self._progress_at, now + LASTING_S)
+        self._audit_numbers: set[int] = set()
+        self._restart_count, self._restarted_at = 0, -inf
+        self._announced_restart_at = inf
 
     def has_peer(self, peer: str) -> bool:
         """Return False if the search has never reached `peer`, or goes on without it."""
         link = self._overlay.links.get(peer)
         return link is not None and link.has_received_frame and self._overlay.is_reachable(peer)
 
+    def find_peer_declaration(self, peer: str) -> Declaration | None:
+        link = self._overlay.links.get(peer)
+        return None if link is None else link.declaration
+
+    # Reports and votes
+
     def report_progress(self, now: float) -> None:
         """A lasting conflict and a lasting region are each reported at once, for the checkpoint's timing."""
-        self.active_at = now
         self._region_at = min(self._region_at, now) if self.tick_at < inf else inf
         is_in_region = now >= self._region_at + LASTING_S
         if self._is_voting and is_in_region > self._is_in_region:
@@ -52,6 +77,8 @@ class BatchSearch(BatchState):
     def _on_vote_blocked(self, blockers: tuple[str, ...]) -> None:
         """The checkpoint defers those peers, and the search is still useful to the other members."""
 
+    # Revisions
+
     def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
         """Without votes, a full link does not depend on the committed one, so the search is left alone."""
         committed, links = self._context.committed, self._overlay.links
@@ -61,8 +88,9 @@ class BatchSearch(BatchState):
         previous, self._committed_values = self._committed_values, committed.header.values
         if not self._is_voting:
             peers = {peer: None for peer in peers if peer not in links or not links[peer].is_full}
-            if is_state_changed and committed.is_in_force:
-                self.revision = self._select_revision()
+            is_pending = self.is_member and self.revision.is_newer_than(committed.header.in_force)
+            if is_state_changed and committed.is_in_force and not is_pending:
+                self.revision = committed.header.in_force
             if (
                 is_state_changed
                 and self._run
@@ -80,20 +108,93 @@ class BatchSearch(BatchState):
         is_new = link is not None and link.has_received_frame and link.base is None
         return is_new and peer in self._context.committed.links
 
-    def _select_revision(self) -> Revision:
-        """A member adds the links that its checkpoint has deferred, which may have had a later revision."""
-        in_force = self._context.committed.header.in_force
-        added = set(in_force.deferred).difference(self.revision.deferred) if self.is_member else ()
-        return in_force.include_peers(added)
-
-    def leave_batch(self, now: float) -> None:
-        """Go on at the revision in force."""
-        self._overlay.is_initiator = False
-        if self.revision != self._context.committed.header.in_force:
-            self._is_voting, self.vote = False, None
+    def follow_goal(self, goal: Revision | None, now: float) -> None:
+        """Go on as a member at `goal` or, with None, at the revision in force. The regions are kept."""
+        committed = self._context.committed
+        revision = goal or committed.header.in_force
+        self._overlay.is_initiator = goal is not None
+        self._needs_search |= goal is not None
+        if revision != self.revision or committed.get_index(revision).document != self.index.document:
+            self.revision, self._is_voting, self.vote = revision, False, None
             super().rebase({}, True, now)
 
-    def drop_peers(self, peers: frozenset[str], incarnation: int, now: float) -> None:
-        if self.is_searching_with(peers):
-            self._context.counters["search_restart_count"] += 1
+    # Pauses and restarts
+
+    def pause_for_audit(self, audit_number: int) -> dict[str, Declaration]:
+        """Return the other ends of the reached links."""
+        self._audit_numbers.add(audit_number)
+        super().pause_search(inf)
+        return self.begin_audit()
+
+    def on_audit_ended(self, audit_number: int) -> None:
+        self._audit_numbers.discard(audit_number)
+        self._context.has_event = True
+
+    def schedule_resumption(self, now: float) -> None:
+        """Restart a search that audits have paused, once those are over."""
+        if self._is_refuted and self.restart_at == inf:
+            self._request_restart(now + RESUME_DELAY_S)
+
+    def pause_search(self, restart_at: float) -> None:
+        self.was_retracted = self._context.has_event = True
+        super().pause_search(restart_at)
+
+    def _on_search_blocked(self, refutation: Refutation) -> None:
+        self.empty_nogood_id, self.is_blocked = refutation.nogood_id, True
+
+    def _request_abort(self, waiting_for: tuple[str, ...] = ()) -> None:
+        """Where another attempt would be retried, this agent restarts its part."""
+        self._request_restart(-inf)
+
+    def _request_restart(self, earliest: float) -> None:
+        due_at = self._restarted_at + _RESTART_BACKOFF.get_delay_s(self._restart_count)
+        if not (self._audit_numbers or (self.awaits_checkpoint and self._is_voting)):
+            self.restart_at = min(self.restart_at, max(earliest, due_at))
+
+    def restart_search(self, incarnation: int, now: float) -> None:
+        self._context.counters["search_restart_count"] += 1
+        is_repeated = now < self._restarted_at + _RESTART_WINDOW_S
+        self._restart_count, self._restarted_at = self._restart_count * is_repeated + 1, now
+        self.is_blocked = self.awaits_checkpoint = False
+        super().restart_search(incarnation, now)
+
+    def step(self, now: float) -> None:
+        super().step(now)
+        if self.restart_at != self._announced_restart_at:  # The membership asks for a new incarnation.
+            self._announced_restart_at, self.wake_at, self._context.has_event = self.restart_at, now, True
+
+    # Peers that leave and return
+
+    def receive_frame(self, peer: str, frame: Frame, now: float) -> None:
+        if self._run is None or peer not in self._overlay.fixed:
+            super().receive_frame(peer, frame, now)
+        elif frame.base != frame.sequence and self._context.peers.is_reachable(peer, self.id):
+            self._request_restart(now)
+            self.wake_at = now
+
+    def on_reachability_changed(self, peer: str, now: float) -> None:
+        super().on_reachability_changed(peer, now)
+        self._include_returned_peer(peer, now)
+
+    def _include_returned_peer(self, peer: str, now: float) -> None:
+        """Restart if the fixed channels of `peer`, which can move again, restrict an unsettled cell."""
+        is_back = peer in self._overlay.fixed and self._context.peers.is_reachable(peer, self.id)
+        if is_back and not self.list_unsettled_cells().isdisjoint(self.index.get_declaration(peer).cells):
+            self._request_restart(now)
+            self.wake_at = now
+
+    def follow_detached(
+        self, detached: frozenset[str], previous: Set[str], incarnation: int, now: float
+    ) -> None:
+        """Go on without the `detached` peers, and with those of `previous` that are attached again."""
+        links, added = self._overlay.links, sorted(detached - previous)
+        involved = (
+            peer for peer in added if peer in links and (links[peer].base or links[peer].has_received_frame)
+        )
+        if self.is_searching_with(involved):
             self.restart_search(incarnation, now)
+        elif unreached := [peer for peer in added if peer in links and peer not in self._overlay.fixed]:
+            self._overlay.update_links(unreached)
+            self.wake_at = now
+        for peer in sorted(previous - detached):
+            self._include_returned_peer(peer, now)

@@ -66,7 +66,3 @@ class BatchState(AttemptState):
             self._joined_peers.add(peer)
         else:
             super().on_reachability_changed(peer, now)
-
-    def drop_peers(self, peers: frozenset[str], incarnation: int, now: float) -> None:
-        """The attempt goes on without `peers`, which `PeerDirectory.detached` has."""
-        raise NotImplementedError

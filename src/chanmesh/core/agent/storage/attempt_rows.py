@@ -3,12 +3,13 @@
 from collections.abc import Mapping
 
 from msgspec import Raw
+from msgspec.msgpack import encode
 
 from chanmesh.core.io import format_number
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.search.derivation import LOG_PREFIX, Derivation, format_log_key
-from chanmesh.wire.control import Revision
-from chanmesh.wire.peer import AttemptId
+from chanmesh.wire.control import NO_REVISION, Revision
+from chanmesh.wire.peer import AttemptId, AttemptKind
 
 MAX_GENERATION_COUNT = 64
 """The generation is stored for this many attempts whose rows are deleted."""
@@ -41,6 +42,15 @@ class AttemptRows:
         return self._transaction.load(
             self._get_current_prefix(number) + format_log_key(nogood_id), Derivation
         )
+
+    def load_audited_derivation(self, attempt: AttemptId, nogood_id: bytes) -> Derivation | None:
+        """The audit of a batch's search copies each step that it reads, so that its proof outlives that."""
+        derivation = self.load_derivation(attempt.number, nogood_id)
+        if derivation is not None or attempt.kind is not AttemptKind.AUDIT:
+            return derivation
+        if (derivation := self.load_derivation(attempt.batch_number, nogood_id)) is not None:
+            self.write_rows(attempt, NO_REVISION, {format_log_key(nogood_id): encode(derivation)})
+        return derivation
 
     def write_rows(self, attempt: AttemptId, revision: Revision, rows: Mapping[str, bytes | None]) -> None:
         if attempt.number not in self.stored:

@@ -1,1 +1,1 @@
-"""Lets many first revisions join in one search (journal/decisions/batched-joins.md)."""
+"""Lets many pending revisions share one search (docs/batches.md)."""

@@ -1,10 +1,15 @@
 """Detects a burst of first revisions. A joiner outside a burst starts its own attempt."""
 
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.wire.control import Presence, Revision, Sync
+from chanmesh.wire.control import ChangeState, Presence, Revision, Sync
 
 MAX_BATCH_COUNT = 3
 """A first revision that has left this many batches without a verdict joins as an ordinary change."""
+
+
+def accepts_joining(sync: Sync) -> bool:
+    """Return whether a batch may put the saved revision of `sync` into force. It takes no variant."""
+    return sync.accepts_batch and sync.state in (ChangeState.QUEUED, ChangeState.SEARCHING)
 
 
 class ArrivalTable:
@@ -46,7 +51,7 @@ class ArrivalTable:
 
     def _is_waiting(self, operator: str) -> bool:
         is_joining = self._sessions.get_presence(operator) is Presence.JOINING
-        return is_joining and self._sessions.sessions[operator].sync.accepts_batch
+        return is_joining and accepts_joining(self._sessions.sessions[operator].sync)
 
     def take_burst(self, min_count: int, now: float) -> list[str]:
         """Remove and return the recent joiners that have no verdict yet, if they are at least `min_count`."""

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from chanmesh.core.leader.commit import is_link_balanced
 from chanmesh.core.leader.open_attempt import OpenAttempt
-from chanmesh.wire.control import Outcome, Progress, Vote
+from chanmesh.wire.control import Progress, Vote
 
 
 @dataclass(eq=False, slots=True)
@@ -16,14 +16,12 @@ class BatchAttempt(OpenAttempt):
     members: dict[str, None] = field(default_factory=dict)
     """The members of the batch, which owns this dictionary. It is empty until a batch has the attempt."""
     is_voting: bool = True
-    outcome: Outcome | None = None
-    """Set once the search cannot be solved. The batch then closes it with this outcome."""
+    has_proof: bool = False
+    """The search cannot be solved as a whole."""
     is_lasting: bool = False
     """An agent has reported a region."""
     unassigned: set[str] = field(default_factory=set)
     """The agents that are still searching, and that have cells without a `current` channel."""
-    blockers: set[str] = field(default_factory=set)
-    """The fixed members whose channels an empty nogood assumes."""
     unmatched: dict[str, set[str]] = field(default_factory=dict)
     """For each voter, the peers of the links that the other end's vote does not balance."""
     dropped: dict[str, set[str]] = field(default_factory=dict)

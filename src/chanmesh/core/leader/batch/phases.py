@@ -4,14 +4,15 @@ Every vote commits by the ordinary rule. This module only decides which attempts
 they wait for. A new leader rebuilds a batch from its members' syncs.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 
-from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.batch.attempt import BatchAttempt
+from chanmesh.core.leader.batch.contention import is_contradictory
+from chanmesh.core.leader.batch.returns import ReturnSchedule
 from chanmesh.core.leader.batch.stragglers import StragglerTable, collect_waiters
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome
+from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome, Sync
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
 STALL_S_PER_MEMBER = 0.000_075
@@ -27,10 +28,11 @@ CROWDED_DELAY_S = 120.0
 """Replaces `checkpoint_delay_s` while more members than both of those search for first channels."""
 STRAGGLER_INTERVAL_S = 0.5
 """A checkpoint without progress for this long looks for stragglers, and again at this interval."""
-MAX_FAILURE_COUNT = 3
-"""This many searches that have ended without a member leaving end the batch."""
-MEMBERS_PER_REFUTATION = 32
-"""A search finds one contradiction. With fewer members than this for each after the first, the batch ends."""
+STRAGGLER_INTERVAL_S_PER_MISSING = 0.000_1
+"""Each search for stragglers visits every member without a vote, and asks it whom it waits for."""
+BURST_RATE = 200.0
+"""A batch that gains this many members a second collects for up to `BURST_DELAY_FACTOR` times as long."""
+BURST_DELAY_FACTOR = 10
 BROADCAST_INTERVAL_S = 1.0
 
 
@@ -39,25 +41,27 @@ class Batch:
         self, tables: LeaderTables, notice: BatchNotice, on_released: Callable[[str, bool], None], now: float
     ) -> None:
         """`on_released` takes a member that leaves, and whether another batch may take it."""
-        self._registry, self._sessions, self._attempts, self._proofs, *_ = tables
+        self._registry, self._sessions, self._attempts, self._proofs, self._changes, *_ = tables
         self._options, self._counters = tables.options, tables.counters
         self._on_released = on_released
-        self.notice = notice
+        self.number, self.phase = notice.number, notice.phase
         self.members: dict[str, None] = {}
         self.search: BatchAttempt | None = None
         self.checkpoint: BatchAttempt | None = None
         self.resumes_at = -inf
         """After a change of leader: until when the members reconnect."""
+        self.admitted_at = -inf
+        """When a change last entered the shared search."""
+        self.returns = ReturnSchedule()
         self._created_at = self._progress_at = now
         self._stragglers: StragglerTable | None = None
         self._stragglers_at = -inf
-        self._voter_count = self._failure_count = self._refutation_count = 0
-        self._failed_search: BatchAttempt | None = None
+        self._voter_count = 0
         self._broadcast_at, self._needs_broadcast = -inf, False
 
     @property
-    def phase(self) -> BatchPhase:
-        return self.notice.phase
+    def notice(self) -> BatchNotice:
+        return BatchNotice(self.number, self.phase, len(self.members))
 
     @property
     def is_joining(self) -> bool:
@@ -71,7 +75,7 @@ class Batch:
 
     def advance_phase(self, phase: BatchPhase, now: float) -> None:
         if phase > self.phase:
-            self.notice, self._progress_at, self._voter_count = BatchNotice(self.notice.number, phase), now, 0
+            self.phase, self._progress_at, self._voter_count = phase, now, 0
             if phase is BatchPhase.COMPLETING:
                 self._end_voting()
 
@@ -125,7 +129,7 @@ class Batch:
     def _open_attempt(self, kind: AttemptKind, now: float) -> BatchAttempt:
         retry_count = int(self.phase is BatchPhase.COMPLETING)
         number, cluster_id = self._attempts.draw_number(), self._registry.header.cluster_id
-        attempt_id = AttemptId(cluster_id, number, kind, (), retry_count, 0, self.notice.number)
+        attempt_id = AttemptId(cluster_id, number, kind, (), retry_count, 0, self.number)
         attempt = self._attempts.open_attempt(attempt_id, (), now)
         assert isinstance(attempt, BatchAttempt)
         self._attach_attempt(attempt)
@@ -148,13 +152,20 @@ class Batch:
             self.advance_phase(BatchPhase.COMPLETING, now)
             for operator in [name for name in self.members if not self.is_incomplete(name)]:
                 self.release_member(operator, may_return=True)
-        elif is_search and outcome in (Outcome.REFUTED, Outcome.ABORTED):
-            self._failed_search = attempt
-        else:
+            self.release_contradictory(self.members)
+        elif not (is_search and self.is_joining and outcome is Outcome.ABORTED):
             self.release_all(outcome, may_return=outcome is Outcome.SOLVED)
 
     def is_incomplete(self, operator: str) -> bool:
-        return bool(self._registry.get_record(operator).in_force.deferred)
+        return self._registry.is_in_force(operator) and operator in self._changes.pending
+
+    def release_contradictory(self, operators: Iterable[str]) -> None:
+        """Release one owner of each proof that holds on several members: a refuted one, or else the last."""
+        ordered = sorted(operators, key=self._registry.refuted.__contains__)
+        for name in reversed(ordered):
+            if name in self.members and is_contradictory(self._proofs, name, self.members):
+                self._counters["eviction_count"] += 1
+                self.release_member(name)
 
     def _end_voting(self) -> None:
         attempts, checkpoint, self.checkpoint = self.list_attempts(), self.checkpoint, None
@@ -178,13 +189,18 @@ class Batch:
                 self._watch_search(now)
             elif self.phase is BatchPhase.CHECKPOINTING:
                 self._watch_checkpoint(now)
+            elif self._sessions.sessions.keys().isdisjoint(self.members):
+                self.release_all(Outcome.ABORTED)
             elif self.search is None:
-                self._repeat_search(now)
+                self.search = self._open_attempt(AttemptKind.BATCH, now)
 
     def _collect_members(self, has_expected_joiners: bool, may_start: bool, now: float) -> None:
         options = self._options
         idle_s = options.batch_idle_timeout_s if has_expected_joiners else options.min_batch_delay_s
-        due_at = min(self._progress_at + idle_s, self._created_at + options.max_batch_delay_s)
+        max_delay_s = options.max_batch_delay_s
+        if len(self.members) >= BURST_RATE * max(now - self._created_at, max_delay_s):
+            max_delay_s *= BURST_DELAY_FACTOR
+        due_at = min(self._progress_at + idle_s, self._created_at + max_delay_s)
         if may_start and now >= max(due_at, self._created_at + options.min_batch_delay_s):
             self._counters["batch_count"] += 1
             self._counters["batch_member_count"] += len(self.members)
@@ -192,12 +208,15 @@ class Batch:
             self.search = self._open_attempt(AttemptKind.BATCH, now)
 
     def _maintain_search(self, now: float) -> None:
-        """Close a search that cannot be solved, and detach the agents that others wait for."""
+        """Detach the agents that others wait for, and attach those that have returned."""
         if (search := self.search) is None:
             return
-        if search.outcome is not None and self.phase is not BatchPhase.SEARCHING:
-            self._attempts.close_attempt(search, search.outcome)
-            return
+        for name in filter(search.detached.__contains__, self.returns.take_due(now)):
+            del search.detached[name]
+            self._counters["reattached_count"] += 1
+            self._notify_neighbours(search, name)
+            if name in self.members:
+                self.update_member(name)
         requests, search.detach_requests = search.detach_requests, []
         for name in requests:
             is_known = (
@@ -206,12 +225,34 @@ class Batch:
             if is_known and name not in search.detached:
                 self._attempts.detach_voter(search, name)
                 self._counters["detached_count"] += 1
-                self._needs_broadcast = True
+                self._notify_neighbours(search, name)
                 if name in self.members and self.phase is BatchPhase.COMPLETING:
                     self.release_member(name)
         if self._needs_broadcast and now >= self._broadcast_at:
             self._needs_broadcast, self._broadcast_at = False, now + BROADCAST_INTERVAL_S
             self._sessions.add_recipients(search.listeners, is_broadcast=True)
+
+    def _notify_neighbours(self, search: BatchAttempt, operator: str) -> None:
+        """Any other agent is told once it waits for `operator`. The neighbours of a joiner are unknown."""
+        registry = self._registry
+        neighbours = registry.find_neighbours(operator) if registry.is_in_force(operator) else None
+        self._needs_broadcast |= neighbours is None
+        names = (
+            *(neighbours or ()),
+            *registry.list_members_naming(operator),
+            *registry.list_members_deferring(operator),
+        )
+        self._sessions.add_recipients((operator, *filter(search.listeners.__contains__, names)))
+
+    def follow_detached(self, operator: str, sync: Sync | None, now: float) -> None:
+        """`sync` is None if `operator` has disconnected."""
+        if (search := self.search) is None or operator not in search.detached:
+            return
+        can_search = operator in self.members or self._registry.is_in_force(operator)
+        if sync is not None and sync.is_available and can_search and search.id not in sync.attempts:
+            self.returns.add_operator(operator, now)
+        else:
+            self.returns.remove_operator(operator)
 
     def _measure_idle_time(self, attempt: BatchAttempt, now: float) -> float:
         """Return for how long `attempt` has had hardly any new voter."""
@@ -235,7 +276,7 @@ class Batch:
         Where much of the batch has no channels yet, a checkpoint would commit many that are soon replaced.
         """
         has_stalled = self._measure_idle_time(search, now) >= self._get_stall_timeout(search)
-        if search.outcome is not None:
+        if search.has_proof:
             return has_stalled or search.is_lasting
         is_crowded = len(search.unassigned) > max(MIN_CROWDED_COUNT, CROWDED_FRACTION * len(self.members))
         delay_s = CROWDED_DELAY_S if is_crowded else self._options.checkpoint_delay_s
@@ -249,10 +290,11 @@ class Batch:
             return
         leaving, checkpoint.detach_requests = checkpoint.detach_requests, []
         idle_s, timeout_s = self._measure_idle_time(checkpoint, now), self._get_stall_timeout(checkpoint)
-        is_due = idle_s >= STRAGGLER_INTERVAL_S and now >= self._stragglers_at
+        interval_s = STRAGGLER_INTERVAL_S + STRAGGLER_INTERVAL_S_PER_MISSING * len(checkpoint.missing)
+        is_due = idle_s >= interval_s and now >= self._stragglers_at
         if is_due:
             self._stragglers = self._stragglers or StragglerTable(checkpoint)
-            self._stragglers_at = now + STRAGGLER_INTERVAL_S
+            self._stragglers_at = now + interval_s
             overdue = self._stragglers.list_overdue(timeout_s, now)
             leaving += overdue if idle_s >= timeout_s else ()
         for name in leaving:
@@ -278,23 +320,3 @@ class Batch:
             for name in sorted(waiters[peer]):
                 dropped.setdefault(name, set()).add(peer)
                 self._sessions.add_recipients((name,))
-
-    def _repeat_search(self, now: float) -> None:
-        """Search on without the members that the last search failed for. They continue alone."""
-        failed, self._failed_search = self._failed_search, None
-        if failed is not None:
-            proof = self._proofs.proofs.get(failed.id.number)
-            names = [] if proof is None else verdicts.list_owners(proof)
-            for blocker in sorted(failed.blockers):
-                names += (blocker, *(self._registry.find_neighbours(blocker) or ()))
-            leaving = list(filter(self.members.__contains__, dict.fromkeys(names)))
-            for name in leaving:
-                self.release_member(name)
-            self._failure_count += not leaving
-            self._refutation_count += proof is not None
-        is_contradictory = len(self.members) < MEMBERS_PER_REFUTATION * (self._refutation_count - 1)
-        if is_contradictory or self._failure_count >= MAX_FAILURE_COUNT:
-            self.release_all(Outcome.ABORTED)
-        elif self.members:
-            self._counters["batch_retry_count"] += 1
-            self.search = self._open_attempt(AttemptKind.BATCH, now)

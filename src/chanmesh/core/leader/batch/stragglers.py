@@ -13,6 +13,8 @@ TIMEOUT_S_PER_LINK = 0.001
 """For the links of all stragglers together, which are many if a machine with many agents is late."""
 MAX_SUMMED_LINK_COUNT = 30
 """What one straggler adds to that sum, so that a late hub does not prolong the others' timeouts."""
+MIN_SUMMED_LINK_COUNT = 8
+"""A typical member's. If most agents are slow, their links are unknown, because nobody has reported them."""
 
 
 def collect_waiters(checkpoint: BatchAttempt) -> dict[str, set[str]]:
@@ -40,7 +42,9 @@ class StragglerTable:
             for name in self._list_stragglers(waiters)
         }
         self._since = {name: self._since.get(name, now) for name in link_counts}
-        total_count = sum(min(count, MAX_SUMMED_LINK_COUNT) for count in link_counts.values())
+        total_count = sum(
+            min(max(count, MIN_SUMMED_LINK_COUNT), MAX_SUMMED_LINK_COUNT) for count in link_counts.values()
+        )
         timeout_s = base_timeout_s + TIMEOUT_S_PER_LINK * total_count
         overdue: dict[str, None] = {}
         for count, name in sorted((count, name) for name, count in link_counts.items()):

@@ -1,20 +1,24 @@
-"""The batches, and which joiner is in which. Only one at a time puts its members into force."""
+"""The batches, and which member is in which. Only one at a time puts its members into force."""
 
 from collections import OrderedDict
 from collections.abc import Iterator
 from math import inf
 
-from chanmesh.core.leader.batch.arrivals import ArrivalTable
+from chanmesh.core.leader import verdicts
+from chanmesh.core.leader.batch.arrivals import ArrivalTable, accepts_joining
 from chanmesh.core.leader.batch.attempt import BatchAttempt
+from chanmesh.core.leader.batch.contention import ContentionTable
 from chanmesh.core.leader.batch.phases import Batch
 from chanmesh.core.leader.detachment import list_detached_for
 from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome, Sync
-from chanmesh.wire.peer import AttemptId
+from chanmesh.wire.control import BatchNotice, BatchPhase, Contention, Outcome, Sync
+from chanmesh.wire.peer import AttemptId, AttemptKind
 
 STEP_INTERVAL_S = 0.1
 MAX_ENDED_COUNT = 1_000
+ADMISSION_WINDOW_S = 60.0
+"""A shared search takes the changes of further areas until none has entered it for this long."""
 
 
 class BatchTable:
@@ -22,6 +26,7 @@ class BatchTable:
         self._tables = tables
         self._registry, self._sessions, self._attempts, *_, self._options, _ = tables
         self._arrivals = ArrivalTable(tables)
+        self._contention = ContentionTable(tables)
         self._batches: dict[int, Batch] = {}
         self._by_member: dict[str, Batch] = {}
         self._ended: OrderedDict[int, None] = OrderedDict()
@@ -37,6 +42,8 @@ class BatchTable:
         """Call it once the attempts that `sync` lists are open."""
         if is_new_session and sync.batch is not None and operator not in self._by_member:
             self._resume_member(operator, sync.batch, now)
+        for each in self._batches.values():
+            each.follow_detached(operator, sync, now)
         if (batch := self._by_member.get(operator)) is not None:
             if self._belongs_to(batch, operator, sync):
                 batch.update_member(operator)
@@ -47,10 +54,8 @@ class BatchTable:
 
     def _belongs_to(self, batch: Batch, operator: str, sync: Sync) -> bool:
         if batch.phase is BatchPhase.COMPLETING:
-            is_pending = batch.is_incomplete(operator)
-        else:
-            is_pending = not self._registry.is_in_force(operator)
-        return is_pending and sync.accepts_batch and sync.is_available
+            return operator in self._tables.changes.pending and sync.accepts_batch and sync.is_available
+        return not self._registry.is_in_force(operator) and accepts_joining(sync) and sync.is_available
 
     def _resume_member(self, operator: str, notice: BatchNotice, now: float) -> None:
         """Rebuild a batch of the previous leader. It decides nothing until its members have reconnected."""
@@ -60,6 +65,9 @@ class BatchTable:
             return
         batch.resumes_at = max(batch.resumes_at, now + self._options.batch_idle_timeout_s)
         batch.advance_phase(notice.phase, now)
+        self._add_member(batch, operator, now)
+
+    def _add_member(self, batch: Batch, operator: str, now: float) -> None:
         self._by_member[operator] = batch
         batch.add_member(operator, now)
 
@@ -67,12 +75,61 @@ class BatchTable:
         for attempt_id in attempt_ids:
             attempt = self._attempts.open.get(attempt_id.number)
             is_orphan = isinstance(attempt, BatchAttempt) and attempt.members is not batch.members
-            if is_orphan and attempt is not None and attempt.id.batch_number == batch.notice.number:
+            if is_orphan and attempt is not None and attempt.id.batch_number == batch.number:
                 assert isinstance(attempt, BatchAttempt)
                 if not batch.try_adopt_attempt(attempt, now):
                     self._attempts.close_attempt(attempt, Outcome.ABORTED)
 
-    def on_disconnected(self, operator: str) -> None:
+    def on_contention(self, attempt_id: AttemptId, contention: Contention, now: float) -> None:
+        """An agent searches a cell both in `attempt_id` and in another attempt."""
+        attempt, rival = (
+            self._attempts.open.get(attempt_id.number),
+            self._batches.get(contention.batch_number),
+        )
+        if attempt is None or attempt.id != attempt_id or (rival is not None and rival.is_joining):
+            return
+        if attempt_id.kind is AttemptKind.BATCH:
+            self._merge_batches(self._batches.get(attempt_id.batch_number), rival, now)
+        elif attempt_id.kind is AttemptKind.CHANGE and len(attempt_id.initiators) == 1:
+            self._contention.record_report(attempt, now)
+            if (batch := self._by_member.get(initiator := attempt_id.initiators[0])) is None:
+                self._admit_change(initiator, rival, now)
+            elif batch.phase is BatchPhase.COMPLETING and contention.must_yield:
+                self._contention.yield_if_due(attempt, now)
+
+    def _admit_change(self, operator: str, rival: Batch | None, now: float) -> None:
+        recent = (each for each in self._batches.values() if now < each.admitted_at + ADMISSION_WINDOW_S)
+        batch = rival or max(recent, key=lambda each: each.admitted_at, default=None)
+        if batch is not None:
+            names = [operator] if batch.phase is BatchPhase.COMPLETING else []
+        elif names := self._contention.take_group(operator, self._by_member, now):
+            self._tables.counters["merge_count"] += 1
+            batch = self._create_batch(
+                BatchNotice(self._attempts.draw_number() or 1, BatchPhase.COMPLETING), now
+            )
+        else:
+            return
+        self._admit_members(batch, names, now)
+
+    def _admit_members(self, batch: Batch, operators: list[str], now: float) -> None:
+        for name in operators:
+            if self._contention.may_enter(name, batch.members):
+                self._tables.counters["admission_count"] += 1
+                self._arrivals.remove_member(name)
+                self._add_member(batch, name, now)
+                batch.admitted_at = now
+
+    def _merge_batches(self, first: Batch | None, second: Batch | None, now: float) -> None:
+        """Two shared searches contend, so the one with fewer members ends."""
+        if first and second and first is not second and first.phase == second.phase == BatchPhase.COMPLETING:
+            smaller, larger = sorted((first, second), key=lambda each: len(each.members))
+            names = list(smaller.members)
+            self._end_batch(smaller.number, Outcome.YIELDED)
+            self._admit_members(larger, names, now)
+
+    def on_disconnected(self, operator: str, now: float) -> None:
+        for each in self._batches.values():
+            each.follow_detached(operator, None, now)
         if (batch := self._by_member.get(operator)) is not None:
             batch.update_member(operator)
         else:
@@ -87,10 +144,25 @@ class BatchTable:
             if (batch := self._batches.get(attempt.id.batch_number)) is not None:
                 batch.on_attempt_closed(attempt, outcome, now)
                 self._step_at = now
-        elif outcome is Outcome.SOLVED and attempt.id.batch_number:
-            for operator in filter(self._by_member.__contains__, attempt.id.initiators):
-                if not (batch := self._by_member[operator]).is_incomplete(operator):
+        elif attempt.id.kind is AttemptKind.AUDIT:
+            self._on_audit_closed(attempt.id)
+        elif self._batches:
+            for operator in filter(self._by_member.__contains__, attempt.votes):
+                batch = self._by_member[operator]
+                if batch.phase is BatchPhase.COMPLETING and operator not in self._tables.changes.pending:
                     batch.release_member(operator)
+        self._contention.on_attempt_closed(attempt)
+
+    def _on_audit_closed(self, audit_id: AttemptId) -> None:
+        """The checkpoint of first revisions leaves fewer owners, so their proofs release nobody before it."""
+        search = self._attempts.open.get(audit_id.batch_number)
+        proof = self._tables.proofs.proofs.get(audit_id.number)
+        if proof is not None and isinstance(search, BatchAttempt):
+            search.has_proof = True
+            batch = self._batches.get(search.id.batch_number)
+            if batch is not None and batch.phase is BatchPhase.COMPLETING:
+                owners = set(verdicts.list_owners(proof))
+                batch.release_contradictory(filter(owners.__contains__, batch.members))
 
     def _on_released(self, operator: str, may_return: bool) -> None:
         del self._by_member[operator]
@@ -118,7 +190,7 @@ class BatchTable:
                 if batch.members:
                     batch.step(bool(self._arrivals.unsaved), may_start, now)
                 if not batch.members:
-                    self._end_batch(number)
+                    self._end_batch(number, Outcome.SOLVED)
             self._step_at = now + STEP_INTERVAL_S if self._batches else inf
         is_expected = self._arrivals.may_burst or self._find_collecting() is not None
         if is_expected and not self.expects_batch:
@@ -134,11 +206,10 @@ class BatchTable:
         for operator in self._arrivals.take_burst(1 if batch else self._options.min_batch_count, now):
             number = 0 if batch else self._attempts.draw_number() or 1
             batch = batch or self._create_batch(BatchNotice(number, BatchPhase.COLLECTING), now)
-            self._by_member[operator] = batch
-            batch.add_member(operator, now)
+            self._add_member(batch, operator, now)
 
-    def _end_batch(self, number: int) -> None:
-        self._batches.pop(number).release_all(Outcome.SOLVED)
+    def _end_batch(self, number: int, outcome: Outcome) -> None:
+        self._batches.pop(number).release_all(outcome)
         self._ended[number] = None
         if len(self._ended) > MAX_ENDED_COUNT:
             self._ended.popitem(last=False)
@@ -148,14 +219,25 @@ class BatchTable:
     def iterate_attempts(self) -> Iterator[BatchAttempt]:
         return (attempt for batch in self._batches.values() for attempt in batch.list_attempts())
 
-    def find_batch(self, operator: str) -> Batch | None:
-        return self._by_member.get(operator)
+    def find_notice(self, operator: str) -> BatchNotice | None:
+        return None if (batch := self._by_member.get(operator)) is None else batch.notice
+
+    def list_announced(self, operator: str) -> list[AttemptId]:
+        """Return the attempts that `operator` joins without a frame: as a member, or after its return."""
+        announced = []
+        for batch in self._batches.values():
+            if operator in batch.members:
+                announced += [each.id for each in batch.list_attempts()]
+            elif operator in batch.returns.return_counts and self._registry.is_in_force(operator):
+                announced += [each.id for each in batch.list_attempts() if each is batch.search]
+        return announced
 
     def collect_dropped_peers(self, operator: str) -> dict[int, tuple[str, ...]]:
         """Return `Update.dropped`."""
         dropped = {}
         for batch in self._batches.values():
-            if (search := batch.search) is not None and search.detached and operator in search.listeners:
+            search = batch.search
+            if search and search.detached and (operator in search.listeners or operator in search.detached):
                 dropped[search.id.number] = list_detached_for(operator, search, self._registry)
             if (checkpoint := batch.checkpoint) is not None and operator in checkpoint.dropped:
                 dropped[checkpoint.id.number] = tuple(sorted(checkpoint.dropped[operator]))

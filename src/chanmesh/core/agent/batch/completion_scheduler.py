@@ -1,0 +1,124 @@
+"""Starts a member's completions, once the shared search has settled the cells that its goal has to move."""
+
+from collections.abc import Iterable, Mapping
+from math import inf
+
+from chanmesh.backoff import Backoff
+from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.batch.completion import select_start_values
+from chanmesh.core.agent.batch.search import BatchSearch
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.guard import iterate_violated
+from chanmesh.core.agent.link.state import build_end
+from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.wire.control import Outcome, Presence, Revision
+from chanmesh.wire.peer import AttemptKind
+
+MAX_OUTSIDE_FAILURE_COUNT = 2
+_RETRY_BACKOFF = Backoff(0.25, 4.0)
+_WHOLE_GOAL = ""
+"""Stands for a goal with a new document, as the name of a deferred peer stands for its link."""
+
+
+class CompletionScheduler:
+    def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
+        self._context = context
+        self._attempts = attempts
+        self.number = -1
+        """That of the last own completion."""
+        self.stuck_since = inf
+        """Since when the search has had no work on the needed cells, although the goal is still pending."""
+        self._failure_count, self._retry_at = 0, -inf
+        self._settled: dict[str, tuple[int, ...]] = {}
+        """For each part of the goal whose cells were settled at the last check: their candidate."""
+
+    def reset(self) -> None:
+        if self.number in self._attempts.open:
+            self._attempts.leave_attempt(self.number)
+        self.stuck_since, self._failure_count, self._retry_at, self._settled = inf, 0, -inf, {}
+
+    def on_completion_closed(self, outcome: Outcome, now: float) -> None:
+        """A completion yields where it reaches a cell that the search has yet to settle."""
+        if outcome is not Outcome.ABORTED:
+            self.stuck_since = inf
+        if outcome is Outcome.SOLVED:
+            self._failure_count = 0
+        else:
+            self._failure_count += 1
+            self._retry_at = now + _RETRY_BACKOFF.get_delay_s(self._failure_count)
+
+    def list_added_peers(self, goal: Revision) -> list[str]:
+        """Return the online members that the revision in force defers, and `goal` does not."""
+        presence, deferred = self._context.peers.presence, set(goal.deferred)
+        added = (peer for peer in self._context.committed.header.in_force.deferred if peer not in deferred)
+        return [peer for peer in added if presence.get(peer) is Presence.ONLINE]
+
+    def step(self, goal: Revision, batch_number: int, search: BatchSearch | None, now: float) -> None:
+        """Start a completion for the parts of `goal` whose candidate is the same as at the last call."""
+        if (completion := self._attempts.open.get(self.number)) is not None:
+            if completion.revision.completed == goal.completed:
+                return
+            self._attempts.leave_attempt(self.number)
+        cells_by_part = self._collect_needed_cells(goal, search)
+        candidate = {} if search is None else search.candidate
+        unsettled = set() if search is None else search.list_unsettled_cells()
+        previous, self._settled = (
+            self._settled,
+            {
+                part: tuple(map(candidate.__getitem__, cells))
+                for part, cells in cells_by_part.items()
+                if unsettled.isdisjoint(cells) and all(cell in candidate for cell in cells)
+            },
+        )
+        if not self._settled.items() <= previous.items():
+            self._failure_count, self._retry_at = 0, -inf
+        has_work = any(not unsettled.isdisjoint(cells) for cells in cells_by_part.values())
+        self.stuck_since = inf if has_work else min(self.stuck_since, now)
+        if self._has_failed_outside(search, cells_by_part, now):
+            self.stuck_since = -inf
+        elif now >= self._retry_at:
+            ready = [part for part, each in self._settled.items() if each in ((), previous.get(part))]
+            if ready:
+                self._start_completion(goal, batch_number, ready, now)
+
+    def _collect_needed_cells(self, goal: Revision, search: BatchSearch | None) -> dict[str, list[str]]:
+        """Return, for each part of `goal` that can commit alone, the own cells that it puts in a conflict."""
+        committed = self._context.committed
+        index, values = committed.get_index(goal), committed.header.values
+        if goal.completed == committed.header.in_force.completed:
+            peers = self.list_added_peers(goal)
+            return {peer: self._list_conflicted_cells(index, values, (peer,)) for peer in peers}
+        if (start_values := select_start_values(committed, goal, search)) is None:
+            return {}
+        cells = [cell for cell, channel in start_values.items() if values.get(cell) != channel]
+        changed_peers = index.find_changed_peers(committed.index)
+        return {_WHOLE_GOAL: cells + self._list_conflicted_cells(index, start_values, changed_peers)}
+
+    def _list_conflicted_cells(
+        self, index: DeclarationIndex, values: Mapping[str, int], peers: Iterable[str]
+    ) -> list[str]:
+        links = self._context.committed.links
+        return [
+            bound.own_cell
+            for peer in filter(links.__contains__, peers)
+            for bound in iterate_violated(build_end(index.get_declaration(peer), values), links[peer].peer)
+        ]
+
+    def _has_failed_outside(self, search: BatchSearch | None, parts: Iterable[str], now: float) -> bool:
+        """Return whether the completions of deferred links fail, and the search has none of their peers."""
+        if search is None or self._failure_count < MAX_OUTSIDE_FAILURE_COUNT:
+            return False
+        is_young = now < search.started_at + self._context.options.peer_timeout_s
+        return not (is_young or any(part == _WHOLE_GOAL or search.has_peer(part) for part in parts))
+
+    def _start_completion(self, goal: Revision, batch_number: int, ready: list[str], now: float) -> None:
+        """After a failure, the peers take turns, because one of them may be in an unsolved area."""
+        context, in_force, revision = self._context, self._context.committed.header.in_force, goal
+        if ready != [_WHOLE_GOAL]:
+            peers = [ready[self._failure_count % len(ready)]] if self._failure_count else ready
+            revision = in_force.include_peers((*peers, *filter(context.peers.is_absent, in_force.deferred)))
+        context.counters["completion_count"] += 1
+        kind = AttemptKind.COMPLETION
+        self.number = self._attempts.start_attempt(
+            kind, revision, 0, now, batch_number=batch_number
+        ).id.number

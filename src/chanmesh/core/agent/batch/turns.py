@@ -1,0 +1,50 @@
+"""When a member of a shared search may start an attempt of its own. No verdict depends on that search.
+
+A *probe* yields as soon as it contends with another search. A *turn* does not, for a time that doubles with
+each turn, so a change gets its verdict beside an undecidable one.
+"""
+
+from collections.abc import Callable
+from math import inf
+
+from chanmesh.core.options import FIRST_TURN_S
+from chanmesh.wire.control import NO_REVISION, Revision
+from chanmesh.wire.peer import MAX_YIELD_COUNT
+
+FIRST_YIELD_COUNT = 3
+"""The first turn lasts `FIRST_TURN_S * 2**FIRST_YIELD_COUNT`, which most full towns need."""
+CONCURRENT_TURN_COUNT = 2
+"""The members spread their turns at random, so that about this many of them have one at a time."""
+FIRST_PROBE_DELAY_S = 8.0
+MAX_PROBE_COUNT = 4
+
+
+class TurnSchedule:
+    def __init__(self, random_bytes: Callable[[int], bytes], has_checkpoint: bool, now: float) -> None:
+        """With `has_checkpoint`, the first turn is later, because its commit would retune the town twice."""
+        self._random_bytes = random_bytes
+        self.tried = NO_REVISION
+        """The goal, without its deferrals, that needs no probe for being new."""
+        self._yield_count = FIRST_YIELD_COUNT + has_checkpoint
+        self._probe_count, self._probed_at = 0, -inf
+        self._begin_waiting(now)
+
+    def _begin_waiting(self, now: float) -> None:
+        self._waiting_since, self._fraction = now, int.from_bytes(self._random_bytes(2)) / 2**16
+
+    def on_attempt_ended(self, yield_count: int, now: float) -> None:
+        """An own attempt with `yield_count` has yielded or committed."""
+        if yield_count >= self._yield_count:
+            self._yield_count = min(self._yield_count + 1, MAX_YIELD_COUNT)
+            self._begin_waiting(now)
+        self._probe_count, self._probed_at = min(self._probe_count + 1, MAX_PROBE_COUNT), now
+
+    def find_yield_count(
+        self, goal: Revision, stuck_since: float, member_count: int, now: float
+    ) -> int | None:
+        """Return that of an own attempt that may start now, which is 0 for a probe, or None."""
+        spread = self._fraction * max(member_count - 1, 0) / CONCURRENT_TURN_COUNT
+        if now >= self._waiting_since + FIRST_TURN_S * 2**self._yield_count * (1 + spread):
+            return self._yield_count
+        probe_at = max(stuck_since, self._probed_at) + FIRST_PROBE_DELAY_S * 2**self._probe_count
+        return 0 if goal.completed != self.tried or now >= probe_at else None
