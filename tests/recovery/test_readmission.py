@@ -129,3 +129,23 @@ def test_link_from_before_a_revocation_that_the_registry_has_lost_blocks_no_chan
     result = cooperative.read_latest("a")
     assert (result.assignment, result.unbound) == ({"x": 2}, ("b",))
     cooperative.check_promises()
+
+
+def test_removal_that_a_restored_registry_learns_from_a_copy_leaves_no_result_for_the_dropped_log():
+    cooperative = create_pair()
+    cooperative.agents["a"].call_when_durable(lambda: None)
+    cooperative.run_for(1)
+    cooperative.stop_agent("a")
+    cooperative.patch_document("b", {"cells": {"x": {"shared_with": []}}})
+    cooperative.run_for(5)
+    unbinding_epoch, backup = cooperative.history.epochs[-1].number, cooperative.take_registry_backup()
+    cooperative.cluster.revoke_member("a")
+    cooperative.run_for(1)
+    cooperative.restore_registry(backup, keeps_replica_files=True)
+    cooperative.run_for(10)
+    cooperative.cluster.enrol_member("a")
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").unbound
+    assert all(each.unbound for each in cooperative.history.results.get(("a", unbinding_epoch), ()))
+    cooperative.check_promises()

@@ -49,6 +49,8 @@ class LogReplayer:
             cold_epoch = max((epoch for epoch, name in update.resets if name == ALL_MEMBERS), default=inf)
             has_missed_entries = any(applied < entry.epoch < cold_epoch for entry in update.entries)
             self._recovery.open_gap(applied + 1, has_missed_entries or update.truncated_epoch > applied)
+        elif header.gap is None and self._is_removal_unannounced(update):
+            self._history.append(Entry(applied + 1))
         verdicts = [each for each in update.verdicts if is_diverged or each[0] > applied]
         self._history.add_verdicts((max(epoch, applied + 1), verdict) for epoch, verdict in verdicts)
         is_removed = bool(update.entries or update.resets) and self._apply_entries(update, applied)
@@ -64,6 +66,12 @@ class LogReplayer:
             self._context.transaction.require_sync()
         self._recovery.on_update_applied(update, applied + 1)
         return is_removed or is_diverged or committed.has_missed_entries
+
+    def _is_removal_unannounced(self, update: Update) -> bool:
+        """A registry that learns a removal from a copy drops the member's record, and its log with it."""
+        header = self._committed.header
+        is_dropped = header.state_epoch and not update.state_epoch and update.epoch > header.applied_epoch
+        return bool(is_dropped) and all(name != self._operator for _, name in update.resets)
 
     def _apply_entries(self, update: Update, applied: int) -> bool:
         """Return whether an epoch took this member out of force."""
