@@ -3,9 +3,9 @@
 import itertools
 from math import inf
 
+from scripts.promise_check.checks.air import iterate_bound_pairs
 from scripts.promise_check.model.answers import get_state
-from scripts.promise_check.model.consent import find_bound_terms
-from scripts.promise_check.model.documents import get_peer, satisfies_relation, split_reference
+from scripts.promise_check.model.documents import satisfies_relation
 
 
 def check_protections(checker):
@@ -65,30 +65,39 @@ def check_protections(checker):
                 check_lost_member(checker, operator, told_epoch, epoch)
 
 
+def find_voted_channels(checker, operator, told_epoch):
+    """Return the channels that a vote which the lost store never heard of may have committed, or none.
+
+    That needs a joint epoch before the loss. The record then gives the member's shared cells those channels.
+    """
+    loss_s = min(each for each in checker.loss_times[operator] if checker.get_max_epoch(each) >= told_epoch)
+    summaries = (
+        checker.history["epochs"].get(str(each), {})
+        for each in checker.list_epochs(told_epoch + 1, checker.get_max_epoch(loss_s))
+    )
+    if all(each.get("voter_count", 2) < 2 for each in summaries):
+        return {}
+    states = (
+        get_state(checker.table[each].get(operator)) for each in checker.list_epochs(told_epoch + 1, inf)
+    )
+    return next((values for revision, values in states if revision), {})
+
+
 def check_lost_member(checker, operator, told_epoch, epoch):
-    """A neighbour that is `solved` in `epoch` must fit the channels that `operator` lost."""
+    """A neighbour that is `solved` in `epoch` must fit the channels that `operator` lost, or voted for."""
     document, values = (
         checker.get_document(operator, told_epoch),
         get_state(checker.table[told_epoch][operator])[1],
     )
+    voted = values | find_voted_channels(checker, operator, told_epoch)
     for peer, answer in checker.table[epoch].items():
         if answer and answer["status"] == "solved" and (other := checker.get_document(peer, epoch)):
-            for first, second, own, others in (
-                (document, other, values, answer["assignment"]),
-                (other, document, answer["assignment"], values),
-            ):
-                for name in (
-                    name
-                    for name, entry in first["constraints"].items()
-                    if get_peer(entry) == second["operator"]
-                ):
-                    if terms := find_bound_terms(first, name, second):
-                        checker.counts["lost_member_constraints"] += 1
-                        if not satisfies_relation(
-                            terms, (own[terms["cells"][0]], others[split_reference(terms["cells"][1])[1]])
-                        ):
-                            checker.report(
-                                "P12 lost member unprotected",
-                                f"{name}: {operator} had {values} in epoch {told_epoch}; "
-                                f"epoch {epoch}: {answer}",
-                            )
+            for cell in values:
+                for name, terms, other_cell, is_own in iterate_bound_pairs(document, other, cell):
+                    checker.counts["lost_member_constraints"] += 1
+                    pairs = ((each, answer["assignment"][other_cell]) for each in (values[cell], voted[cell]))
+                    if not any(satisfies_relation(terms, pair[:: 1 if is_own else -1]) for pair in pairs):
+                        checker.report(
+                            "P12 lost member unprotected",
+                            f"{name}: {operator} had {values} in epoch {told_epoch}; epoch {epoch}: {answer}",
+                        )
