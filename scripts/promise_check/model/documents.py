@@ -6,12 +6,14 @@ import itertools
 SECTIONS = ("rules", "constraints", "accepted", "declined")
 RELATION_FIELDS = {
     "separation": {"distance"},
+    "max_separation": {"distance"},
     "offset": {"distance"},
     "forbidden": {"tuples"},
     "allowed": {"tuples"},
     "max_distinct": {"count"},
     "intermodulation": set(),
 }
+OPTIONAL_FIELDS = {"offset": {"direction"}, "forbidden": {"ranges"}, "intermodulation": {"receivers"}}
 
 
 def split_reference(reference):
@@ -35,11 +37,11 @@ def apply_merge_patch(target, patch):
 
 
 def normalize_entry(entry):
-    defaults = {"direction": "either"} | (
+    defaults = {"direction": "either", "ranges": []} | (
         {"distance": 1, "transmitters": 2} if entry["type"] == "intermodulation" else {}
     )
     entry = {key: value for key, value in entry.items() if defaults.get(key) != value}
-    return entry | {"tuples": sorted(entry["tuples"])} if "tuples" in entry else entry
+    return entry | {field: sorted(entry[field]) for field in entry.keys() & {"tuples", "ranges"}}
 
 
 def normalize_document(document):
@@ -61,8 +63,8 @@ def normalize_document(document):
 def mirror_constraint(entry, operator):
     """Return `entry`, whose first cell belongs to `operator`, as the other party writes it."""
     mirrored = entry | {"cells": [split_reference(entry["cells"][1])[1], f"{operator}/{entry['cells'][0]}"]}
-    if "tuples" in entry:
-        mirrored["tuples"] = [row[::-1] for row in entry["tuples"]]
+    for field in entry.keys() & {"tuples", "ranges"}:
+        mirrored[field] = [row[::-1] for row in entry[field]]
     if "direction" in entry:
         mirrored["direction"] = {"above": "below", "below": "above", "either": "either"}[entry["direction"]]
     return normalize_entry(mirrored)
@@ -102,15 +104,25 @@ def satisfies_relation(entry, values):
     kind, values = entry["type"], list(values)
     if kind == "separation":
         return all(abs(a - b) >= entry["distance"] for a, b in itertools.combinations(values, 2))
+    if kind == "max_separation":
+        return max(values) - min(values) <= entry["distance"]
     if kind == "offset":
         signs = {"above": (1,), "below": (-1,), "either": (1, -1)}[entry.get("direction", "either")]
         return any(values[1] - values[0] == sign * entry["distance"] for sign in signs)
     if kind == "max_distinct":
         return len(set(values)) <= entry["count"]
     if kind == "intermodulation":
+        receivers = entry.get("receivers", ())
         return all(
-            abs(2 * a - b - c) >= entry.get("distance", 1) for a, b, c in itertools.permutations(values, 3)
+            abs(2 * a - b - c) >= entry.get("distance", 1)
+            for (first, a), (second, b), (third, c) in itertools.permutations(
+                zip(entry["cells"], values, strict=True), 3
+            )
+            if not receivers or (third in receivers and first not in receivers and second not in receivers)
         )
+    for row in entry.get("ranges", ()):
+        if all(first <= value <= last for value, (first, last) in zip(values, row, strict=True)):
+            return False
     return (values in entry["tuples"]) == (kind == "allowed")
 
 
@@ -154,8 +166,8 @@ def is_valid_document(document):
     ):
         return False
     return all(
-        entry.keys() - {"direction"} == {"type", "cells", *RELATION_FIELDS.get(entry.get("type"), ())}
-        and ("direction" not in entry or entry["type"] == "offset")
+        entry.keys() - OPTIONAL_FIELDS.get(entry.get("type"), set())
+        == {"type", "cells", *RELATION_FIELDS.get(entry.get("type"), ())}
         and all(cell in cells or "/" in cell for cell in entry["cells"])
         for section in ("rules", "constraints", "accepted")
         for entry in document[section].values()

@@ -176,14 +176,17 @@ async def edit_rule(recorder, operator, document):
     if document["rules"] and choice < 0.4:
         return {"rules": {recorder.rng.choice(list(document["rules"])): None}}
     if len(cells) > 2 and choice < 0.7:
+        cells = recorder.rng.sample(cells, 3)
         rule = recorder.rng.choice(
             [
                 {"type": "max_distinct", "count": 2},
+                {"type": "max_separation", "distance": 3},
                 {"type": "intermodulation"},
+                {"type": "intermodulation", "receivers": cells[1:2]},
                 {"type": "separation", "distance": 1},
             ]
         )
-        return {"rules": {f"r{next(recorder.counter)}": rule | {"cells": recorder.rng.sample(cells, 3)}}}
+        return {"rules": {f"r{next(recorder.counter)}": rule | {"cells": cells}}}
     if len(cells) > 1:
         return {
             "rules": {

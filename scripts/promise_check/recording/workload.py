@@ -16,8 +16,13 @@ def is_town_entry(name):
 
 def create_relation(rng, cells, channel_count):
     choice, channels = rng.random(), range(1, channel_count + 1)
+    if choice < 0.7:
+        return {"type": "separation", "cells": cells, "distance": 1 if choice < 0.52 else 2}
+    if choice < 0.74:
+        return {"type": "max_separation", "cells": cells, "distance": rng.randint(1, channel_count // 2)}
     if choice < 0.8:
-        return {"type": "separation", "cells": cells, "distance": 1 if choice < 0.6 else 2}
+        ranges = sorted([sorted(rng.choices(channels, k=2)) for _ in cells] for _ in range(2))
+        return {"type": "forbidden", "cells": cells, "tuples": [], "ranges": ranges}
     if choice < 0.84:
         return {
             "type": "offset",
