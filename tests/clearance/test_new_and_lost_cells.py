@@ -139,3 +139,17 @@ def test_cell_on_a_deferred_link_is_not_retuned_until_that_link_is_in_force(move
     cooperative.run_for(30)
     assert cooperative.get_air()[operator] == 9
     assert cooperative.list_air_violations() == []
+
+
+def test_cell_on_a_deferred_link_does_not_return_from_an_unconfirmed_channel():
+    cooperative = RadioCooperative(create_cell_document("a", [1]), create_cell_document("b", [2]))
+    cooperative.set_client("a", "per_cell", is_confirming=False)
+    cooperative.move_cell("a", 3)
+    cooperative.set_client("a", "absent")
+    cooperative.stop_agent("b")
+    constraints = {"k": create_separation("x", "b/x", 2)}
+    cooperative.patch_document("a", {"cells": {"x": {"channels": [1, 9]}}, "constraints": constraints})
+    cooperative.run_for(10)
+    cooperative.set_client("a", "per_cell")
+    cooperative.run_for(10)
+    assert (cooperative.get_cell("a").target, cooperative.get_air()["a"]) == (1, 3)

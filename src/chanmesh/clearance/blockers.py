@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from chanmesh.clearance.neighbour_claims import NeighbourClaims
 from chanmesh.clearance.own_cells import OwnCells
-from chanmesh.clearance.rows import Tombstone
+from chanmesh.clearance.rows import CellRow, Tombstone
 from chanmesh.core.agent.committed_view import BoundConstraint, CommittedView, LinkView
 from chanmesh.model.clearance import Blocker
 from chanmesh.model.document import split_reference
@@ -13,6 +13,11 @@ from chanmesh.model.document import split_reference
 def has_conflict(bound: BoundConstraint | Tombstone, own: Iterable[int], other: Iterable[int]) -> bool:
     """Return whether a channel of `own` for the own cell violates `bound` with one of `other`."""
     return not all(bound.constraint.holds((a, b) if bound.is_own else (b, a)) for a in own for b in other)
+
+
+def _may_have_left(row: CellRow, target: int | None) -> bool:
+    """Return whether a run to `target` may move the radio, which may have followed an unconfirmed one."""
+    return {row.confirmed, *row.manual_targets, *(each.channel for each in row.instructions)} != {target}
 
 
 class BlockerTable:
@@ -49,7 +54,7 @@ class BlockerTable:
             if (cell := constraint.cells[0]) in rows and rows[cell].is_new:
                 yield cell, Blocker(peer, split_reference(constraint.cells[1])[1], name, "consent")
         for cell in self._view.list_unlinked_cells(peer):
-            if cell in rows and rows[cell].confirmed != targets.get(cell):
+            if cell in rows and _may_have_left(rows[cell], targets.get(cell)):
                 yield cell, Blocker(peer, "", "", "no_link")
         if link is None:
             return
