@@ -19,7 +19,6 @@ from pathlib import Path
 import click
 import uvloop
 
-from benchmarks.load import MAX_RATE_PER_PROCESS, apply_stream
 from benchmarks.session import LocalSession, open_local_session
 from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway
 from chanmesh.errors import ChanmeshError
@@ -34,6 +33,8 @@ from chanmesh.testing.workloads.files import Change
 TARGETS = ("leader", "follower", "etcd-leader", "etcd-follower", "hub")
 FAULTS = ("none", *(f"{action}-{target}" for target in TARGETS for action in ("pause", "kill")))
 GRACEFUL_STOPS = ("stop-leader", "stop-follower")
+START_DELAY_S = 3.0
+"""For the clients' worker processes to start."""
 FAULT_DELAY_S = 2.0
 IN_FLIGHT_S = 1.0
 """The changes of this long before a fault count towards its row."""
@@ -97,8 +98,8 @@ def summarize_latencies(outcomes: Sequence[ChangeOutcome]) -> Report:
     }
 
 
-async def apply_changes(local: LocalSession, changes: list[Change]) -> list[ChangeOutcome]:
-    outcomes = await apply_stream(local.cluster.driver, changes, len(changes) / changes[-1].at_s)
+async def apply_changes(local: LocalSession, changes: list[Change], starts_at: float) -> list[ChangeOutcome]:
+    outcomes = await local.cluster.driver.apply_changes(changes, starts_at)
     local.session.record_changes(changes)
     return outcomes
 
@@ -107,9 +108,10 @@ async def measure_fault(local: LocalSession, fault: str, changes: list[Change]) 
     cluster, (action, _, target) = local.cluster, fault.partition("-")
     name, operator_count = await find_target(local, target) if target else ("", 0)
     election_count = await count_elections(cluster, name)
-    ends_at = time.monotonic() + changes[-1].at_s + DRAIN_S
-    stream = asyncio.create_task(apply_changes(local, changes))
-    await asyncio.sleep(FAULT_DELAY_S)
+    starts_at = time.monotonic() + START_DELAY_S
+    ends_at = starts_at + changes[-1].at_s + DRAIN_S
+    stream = asyncio.create_task(apply_changes(local, changes, starts_at))
+    await asyncio.sleep(START_DELAY_S + FAULT_DELAY_S)
     if action == "pause":
         cluster.pause_process(name)
     elif action != "none":
@@ -175,10 +177,6 @@ def main(
     rate: float,
     duration_s: float,
 ) -> None:
-    if rate > 0.9 * MAX_RATE_PER_PROCESS and set(faults) != {"none"}:
-        raise click.UsageError(
-            f"--rate is {rate:g}, at which the stream starts late; use it with `none` only"
-        )
     uvloop.run(measure_faults(faults or FAULTS, operator_count, process_count, seed, rate, duration_s))
 
 

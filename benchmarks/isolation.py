@@ -22,7 +22,6 @@ import uvloop
 
 from benchmarks import disturbances, fairness
 from benchmarks.cases import REFERENCE_WAN
-from benchmarks.load import apply_stream
 from benchmarks.session import CHANGE_RATE, LocalSession, Session, open_local_session
 from chanmesh.errors import ChanmeshError, EpochUnavailableError
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
@@ -217,7 +216,7 @@ async def measure_situation(situation: str, rate: float, local: LocalSession, op
 
     click.echo(f"{situation}: applying {len(changes)} additions", err=True)
     started_at, usages = time.monotonic(), cluster.measure_usage()
-    tasks = [stream := asyncio.create_task(apply_stream(driver, changes, rate))]
+    tasks = [stream := asyncio.create_task(driver.apply_changes(changes))]
     await asyncio.sleep(FAULT_DELAY_S)
     async with contextlib.AsyncExitStack() as repairs:
         for name, inject_fault in faults.items():

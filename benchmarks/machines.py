@@ -3,7 +3,8 @@
 SCENARIO is from `chanmesh generate --current`, and --data-dir from `chanmesh cluster prepare`. Run `start`
 before the bundles, so that it sees the whole start-up. The machines' clocks must agree. Each phase prints one
 JSON line, which names no host. --data-dir keeps the saved changes, so faults can be injected between runs.
-All phases but `start` and `usage` work around offline members and stuck hubs.
+All phases but `start` and `usage` work around offline members and stuck hubs. `results` writes every
+agent's answer to `results.jsonl` in --data-dir, for `chanmesh verify`.
 """
 
 import asyncio
@@ -29,13 +30,16 @@ from chanmesh.checkers.problem import build_problem, get_neighbour, merge_patch
 from chanmesh.checkers.refuted import get_in_force
 from chanmesh.checkers.verify import check_assignments
 from chanmesh.errors import ChanmeshError
+from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.testing.launcher.chaos.clients import ClientLoad
+from chanmesh.testing.launcher.chaos.radios import add_rotations
 from chanmesh.testing.launcher.chaos.recorder import Recorder
 from chanmesh.testing.launcher.chaos.run import LoadOptions, record_history
 from chanmesh.testing.launcher.chaos.workload import generate_chaos_changes, generate_what_ifs
 from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver
+from chanmesh.testing.launcher.layout import estimate_loads
 from chanmesh.testing.launcher.manifests import ACCESS_FILE, Access, read_manifest
 from chanmesh.testing.launcher.polling import retry_request
 from chanmesh.testing.launcher.report import Report, summarize_distribution
@@ -43,7 +47,17 @@ from chanmesh.testing.workloads import files
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.network import Workload
 
-PHASES = ("start", "contradictions", "additions", "nightly", "faults", "drop-current", "cold", "usage")
+PHASES = (
+    "start",
+    "contradictions",
+    "additions",
+    "nightly",
+    "faults",
+    "drop-current",
+    "cold",
+    "results",
+    "usage",
+)
 TAIL_S = 15.0
 """An addition that has no verdict this long after the stream counts as blocked."""
 STATUS_INTERVAL_S = 2.0
@@ -226,7 +240,13 @@ async def measure_contradictions(session: MachineSession, count: int) -> Report:
     return {"contradiction_count": count, "duration_s": round(duration_s, 2)}
 
 
-async def record_faults(session: MachineSession, duration_s: float) -> Report:
+def select_radio_operators(documents: Sequence[Document], count: int) -> list[str]:
+    """Return the operators with the fewest constraints, which seldom wait for one without radios."""
+    loads = estimate_loads(documents)
+    return sorted(loads, key=loads.__getitem__)[:count]
+
+
+async def record_faults(session: MachineSession, duration_s: float, radio_count: int) -> Report:
     """Write `history.jsonl` for `chanmesh chaos check`.
 
     Inject faults meanwhile. The recording ends once `duration_s` has passed and no member is faulty. Times
@@ -240,6 +260,9 @@ async def record_faults(session: MachineSession, duration_s: float) -> Report:
     changes = session.generate_unrelated_additions(duration_s)
     changes += generate_chaos_changes(healthy, session.seed, duration_s, rate=0)
     changes.sort(key=lambda change: change.at_s)
+    radio_operators = select_radio_operators(healthy.documents, radio_count)
+    if radio_operators:
+        changes = add_rotations(changes, radio_operators, session.seed, duration_s)
     report: Report = {"online_counts": []}
 
     async def wait_for_repair(recorder: Recorder, _: ClientLoad) -> None:
@@ -255,7 +278,10 @@ async def record_faults(session: MachineSession, duration_s: float) -> Report:
             await asyncio.sleep(STATUS_INTERVAL_S)
 
     options = LoadOptions(
-        session.seed, duration_s, what_ifs=generate_what_ifs(healthy, session.seed, duration_s)
+        session.seed,
+        duration_s,
+        what_ifs=generate_what_ifs(healthy, session.seed, duration_s),
+        radio_operators=radio_operators,
     )
     path = session.directory / "history.jsonl"
     timings = await record_history(
@@ -337,6 +363,7 @@ async def measure_usage(session: Session) -> Report:
 @click.option("--seed", default=1)
 @click.option("--duration", "duration_s", default=100.0, help="Seconds of `additions` and of `faults`.")
 @click.option("--contradictions", "contradiction_count", default=20)
+@click.option("--radios", "radio_count", default=0, help="How many operators have radios in `faults`.")
 @click.option("--stuck-hubs", "stuck_hub_count", default=0, help="How many of the largest hubs are stuck.")
 @click.option("--timeout", "timeout_s", default=600.0, help="For each solve.")
 def main(scenario_path: Path, phases: tuple[str, ...], directory: Path, seed: int, **options: Any) -> None:
@@ -357,10 +384,14 @@ def main(scenario_path: Path, phases: tuple[str, ...], directory: Path, seed: in
                 return report | await measure_contradictions(session, options["contradiction_count"])
             case "additions":
                 return report | await measure_additions(session, options["duration_s"])
+            case "results":
+                results = await session.driver.read_results()
+                files.write_results(directory / "results.jsonl", results)
+                return report | {"statuses": Counter(result.status for result in results)}
             case "drop-current":
                 return report | await drop_current_channels(session)
             case "faults":
-                return report | await record_faults(session, options["duration_s"])
+                return report | await record_faults(session, options["duration_s"], options["radio_count"])
         return await measure_usage(session)
 
     async def run_phases() -> None:

@@ -147,7 +147,9 @@ class FirstHost:
                 [[operator] for operator in isolated],
                 hosts[0],
             )
-            access = provision_cluster(documents, processes, self._options, directory, directory.joinpath)
+            access = provision_cluster(
+                documents, processes, self._options, directory, directory.joinpath, writes_documents=False
+            )
             run.bundle_directories = {hosts.index(each.host): directory / each.host for each in processes}
             run.is_provisioned.set()
             self.machine = machine = SourceMachine(directory / hosts[0], source)

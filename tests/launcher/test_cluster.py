@@ -12,7 +12,7 @@ import uvloop
 
 from benchmarks.session import Session
 from chanmesh.errors import InputError
-from chanmesh.testing.launcher import keys, polling
+from chanmesh.testing.launcher import keys, polling, submitting
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.machine import Machine
@@ -60,6 +60,20 @@ def test_addition_refutation_and_retraction(tmp_path, monkeypatch):
         assert all(result.assignment == results[result.operator].assignment for result in nightly.results)
         monkeypatch.setattr("chanmesh.testing.workloads.contradictions.PHASE_GAP_S", 0.1)
         await session.measure_refutation("odd-cycle", span=5)
+
+    run_on_cluster(tmp_path, ClusterOptions(process_count=2), check_cluster)
+
+
+def test_fast_stream_is_submitted_by_workers(tmp_path, monkeypatch):
+    monkeypatch.setattr(submitting, "MIN_SPLIT_COUNT", 1)
+    monkeypatch.setattr(submitting, "MAX_RATE_PER_PROCESS", 1)
+    monkeypatch.setattr(submitting, "count_cores", lambda: 2)
+    monkeypatch.setattr(submitting, "_submit_in_process", None)
+
+    async def check_cluster(cluster, session):
+        outcomes = await session.apply_changes(changes := session.generate_changes(8))
+        assert [each.change for each in outcomes] == changes and all(each.latency_s > 0 for each in outcomes)
+        await session.verify_solution()
 
     run_on_cluster(tmp_path, ClusterOptions(process_count=2), check_cluster)
 

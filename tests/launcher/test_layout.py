@@ -107,3 +107,15 @@ def test_only_a_cluster_beyond_loopback_passes_insecure_api(tmp_path, host, is_i
         archive.extractall(tmp_path / host, filter="tar")
     machine = Machine(tmp_path / host / "bundle")
     assert {"--insecure-api" in machine.build_command(name) for name in machine.processes} == {is_insecure}
+
+
+def test_control_hosts_and_hubs_share_no_host_with_other_agents(tmp_path):
+    documents, options = generate_scenario("loose", 30, 1), ClusterOptions(coordinator_count=2)
+    access = prepare_bundles(
+        documents, ["a", "b", "hubs"], options, 7400, tmp_path, control_hosts=["c"], hub_count=2
+    )
+    assert {each.host for each in access.processes if each.role != "agent"} == {"c"}
+    sizes = sorted((each.host, len(each.operators)) for each in access.processes if each.role == "agent")
+    assert sizes == [("a", 14), ("b", 14), ("hubs", 1), ("hubs", 1)]
+    with pytest.raises(InputError, match="--hubs is 1"):
+        prepare_bundles(documents, ["a"], options, 7400, tmp_path / "other", hub_count=1)

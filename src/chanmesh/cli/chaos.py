@@ -4,8 +4,9 @@ import functools
 import shutil
 import tempfile
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -16,11 +17,13 @@ from chanmesh.cli.parameters import DEFAULT_TIMEOUT_S, DIRECTORY, EXISTING_FILE,
 from chanmesh.cli.run import add_cluster_options, check_output_paths, run_with_timeout
 from chanmesh.errors import ExitCode, InputError
 from chanmesh.model.document import Document
+from chanmesh.testing.decision_log import merge_decisions
 from chanmesh.testing.history.check import check_history
-from chanmesh.testing.history.format import read_history
+from chanmesh.testing.history.format import Decision, read_history
 from chanmesh.testing.launcher.chaos.clients import ChangeTiming
 from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS
-from chanmesh.testing.launcher.chaos.radios import generate_rotations
+from chanmesh.testing.launcher.chaos.radios import add_rotations
+from chanmesh.testing.launcher.chaos.recorder import get_start_path
 from chanmesh.testing.launcher.chaos.run import FaultOptions, LoadOptions, record_history, run_chaos
 from chanmesh.testing.launcher.chaos.workload import (
     MIN_OPERATOR_COUNT,
@@ -84,12 +87,17 @@ def _add_load_options(command: Callable[..., None]) -> Callable[..., None]:
 
 
 def _get_timeout(load: LoadOptions) -> float:
-    return DEFAULT_TIMEOUT_S + load.duration_s + (2 + load.has_radios) * load.recovery_timeout_s
+    return DEFAULT_TIMEOUT_S + load.duration_s + (2 + bool(load.radio_operators)) * load.recovery_timeout_s
 
 
-def _report_history(path: Path, timings: Sequence[ChangeTiming] = (), failed_logs: Sequence[str] = ()) -> int:
+def _report_history(
+    path: Path,
+    timings: Sequence[ChangeTiming] = (),
+    failed_logs: Sequence[str] = (),
+    decisions: Iterable[Decision] = (),
+) -> int:
     """Check the history, print the report as JSON, and return the exit code."""
-    report = check_history(read_history(path))
+    report = check_history(chain(read_history(path), decisions))
     latencies_s = [timing.covered_at - timing.due_at for timing in timings if timing.covered_at is not None]
     summary = {
         "violation_count": len(report.violations),
@@ -162,8 +170,8 @@ def run_command(
     history_path = directory / "history.jsonl"
     if radios:
         operators = [document.operator for document in workload.documents]
-        changes = [*changes, *generate_rotations(operators, load.seed, load.duration_s)]
-        changes, load = sorted(changes, key=lambda change: change.at_s), replace(load, has_radios=True)
+        changes = add_rotations(changes, operators, load.seed, load.duration_s)
+        load = replace(load, radio_operators=operators)
     faults = FaultOptions(kinds or _FAULTS.kinds, fault_interval, fault_duration, loss_interval)
     timings, failed_logs = run_with_timeout(
         lambda on_progress: run_chaos(
@@ -213,6 +221,15 @@ def record_command(
 
 @chaos_command.command("check")
 @click.argument("history_path", metavar="HISTORY", type=EXISTING_FILE)
-def check_command(history_path: Path) -> None:
-    """Check a recorded history."""
-    raise click.exceptions.Exit(_report_history(history_path))
+@click.argument("decision_directories", metavar="[DECISIONS]...", type=DIRECTORY, nargs=-1)
+def check_command(history_path: Path, decision_directories: tuple[Path, ...]) -> None:
+    """Check a recorded history. On separate machines, DECISIONS are the coordinators' `decisions`."""
+    decisions: list[Decision] = []
+    if decision_directories:
+        try:
+            started_at = float(get_start_path(history_path).read_text())
+        except (OSError, ValueError) as error:
+            raise InputError(f"{get_start_path(history_path)}: {error}; the recorder writes it") from error
+        if not (decisions := list(merge_decisions(decision_directories, started_at))):
+            raise InputError(f"{decision_directories[0]}: no directory of DECISIONS holds a leader's log")
+    raise click.exceptions.Exit(_report_history(history_path, decisions=decisions))

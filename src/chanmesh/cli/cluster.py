@@ -182,11 +182,30 @@ def env_command(operator: str | None, directory: Path) -> None:
 @click.option(
     "--hosts", "hosts_path", type=EXISTING_FILE, required=True, help="One host name or IP per line."
 )
+@click.option(
+    "--control-hosts",
+    "control_hosts_path",
+    type=EXISTING_FILE,
+    help="Hosts for the coordinators and etcd. Default: the first of --hosts.",
+)
+@click.option(
+    "--hubs",
+    "hub_count",
+    type=click.IntRange(0),
+    default=0,
+    help="This many of the largest operators get a process each, alone on the last host.",
+)
 @click.option("--first-port", type=click.IntRange(1, 65_535), default=7400, show_default=True)
 @add_directory_option
 @add_cluster_options
 def prepare_command(
-    scenario_path: Path, hosts_path: Path, first_port: int, directory: Path, options: ClusterOptions
+    scenario_path: Path,
+    hosts_path: Path,
+    control_hosts_path: Path | None,
+    hub_count: int,
+    first_port: int,
+    directory: Path,
+    options: ClusterOptions,
 ) -> None:
     """Write HOST.tar.gz for each host, with the documents and keys of that host's operators only.
 
@@ -194,8 +213,11 @@ def prepare_command(
     ports, from --first-port up. The APIs have tokens and no TLS, so use a private network.
     """
     hosts, documents = read_hosts(hosts_path), read_scenario(scenario_path)
+    control_hosts = read_hosts(control_hosts_path) if control_hosts_path else []
     with display_progress() as on_progress:
-        access = prepare_bundles(documents, hosts, options, first_port, directory, on_progress)
+        access = prepare_bundles(
+            documents, hosts, options, first_port, directory, on_progress, control_hosts, hub_count
+        )
     host_count = len({process.host for process in access.processes})
     click.echo(f"Wrote {host_count} bundles with {len(access.processes)} processes to {directory}.")
 

@@ -124,6 +124,7 @@ def run_with_timeout(
     raise_open_file_limit()
     # A full collection would traverse the loaded scenario, and its pause would count as latency.
     gc.freeze()
+    gc.enable()
     with display_progress() as show_progress:
         return uvloop.run(run_operation(show_progress))
 
@@ -195,6 +196,7 @@ def run_command(
     """
     launched_at = time.monotonic()
     check_output_paths([output_path, report_path], [scenario_path, changes_path])
+    gc.disable()  # The collections would traverse the growing scenario again and again.
     documents = read_scenario(scenario_path)
     changes = read_changes(changes_path, documents) if changes_path else []
 

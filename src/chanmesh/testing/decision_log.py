@@ -7,7 +7,7 @@ data directory. No fault replaces that file, so it outlives an operator's store 
 import contextlib
 import sys
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +21,8 @@ from chanmesh.core.leader.term_start import StartKind, TermStart
 from chanmesh.testing.history.format import Decision, InForce
 
 DECISION_DIRECTORY = "decisions"
+MAX_CLOCK_SKEW_S = 0.1
+"""A decision must not be dated later than a client on another machine could learn of it."""
 
 
 class DecisionLog:
@@ -28,7 +30,7 @@ class DecisionLog:
 
     def __init__(self, directory: Path, stored: Mapping[str, bytes], epoch: int, is_cold: bool) -> None:
         self._is_cold = is_cold
-        self._path = directory / f"{time.monotonic_ns():020}.jsonl"
+        self._path = directory / f"{time.monotonic_ns():020}-{time.time_ns()}.jsonl"
         self._epoch = epoch
         self._members: dict[str, InForce | None] = {}
         self._unwritten = b""
@@ -67,8 +69,20 @@ def _decode_in_force(data: bytes) -> InForce | None:
 def read_decisions(directory: Path) -> Iterator[Decision]:
     """Yield each leader's decisions in order, without a line that a kill has truncated."""
     for path in sorted(directory.iterdir()):
-        for line in path.read_bytes().split(b"\n")[:-1]:
-            yield msgspec.json.decode(line, type=Decision)
+        yield from _read_term(path)
+
+
+def _read_term(path: Path) -> Iterator[Decision]:
+    return (msgspec.json.decode(line, type=Decision) for line in path.read_bytes().split(b"\n")[:-1])
+
+
+def merge_decisions(directories: Iterable[Path], started_at: float) -> Iterator[Decision]:
+    """Yield the decisions from several machines. Their times count from the Unix time `started_at`."""
+    paths = (path for directory in directories for path in directory.glob("*-*.jsonl"))
+    for path in sorted(paths, key=lambda each: each.stem.partition("-")[2]):
+        monotonic_ns, unix_ns = map(int, path.stem.split("-"))
+        offset_s = (unix_ns - monotonic_ns) / 1e9 - started_at - MAX_CLOCK_SKEW_S
+        yield from (msgspec.structs.replace(each, at=each.at + offset_s) for each in _read_term(path))
 
 
 def install_decision_log(directory: Path) -> None:

@@ -9,8 +9,8 @@ from msgspec.msgpack import Decoder, encode
 from chanmesh.core.leader.transaction import RegistryTransaction
 
 NEIGHBOURS_PREFIX = "neighbours/"
-STEP_INDEX_BYTES = 40_000
-"""The rows that one step adds to the inverse. They have about 5,000 names."""
+STEP_INDEX_BYTES = 10_000
+"""The rows that one step adds to the inverse. They have about 1,200 names."""
 _decode_names = Decoder(tuple[str, ...]).decode
 
 

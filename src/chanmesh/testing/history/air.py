@@ -1,7 +1,7 @@
 """Checks the radios of a history (P13), with the epochs that the leaders' decisions and the reads show."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject
@@ -24,8 +24,22 @@ def _find_document(history: HistoryIndex, operator: str, epoch: int) -> JsonObje
     return version and version.document
 
 
-def _list_epochs(history: HistoryIndex) -> Iterator[air.AirEpoch]:
-    """An operator's targets are the last that a client was given, which includes those of each run."""
+def _list_epochs(history: HistoryIndex, operators: Collection[str]) -> Iterator[air.AirEpoch]:
+    """An operator's targets are the last that a client was given, which includes those of each run.
+
+    The documents are those of `operators`, without their entries towards the others, which have no radios.
+    """
+    others = history.logs.keys() - operators
+    restricted: dict[tuple[str, object], JsonObject] = {}
+
+    def find_document(name: str, epoch: int) -> JsonObject | None:
+        if not others:
+            return _find_document(history, name, epoch)
+        key = name, history.decisions.find_in_force(name, epoch)
+        if key not in restricted and (found := _find_document(history, name, epoch)):
+            restricted[key] = remove_neighbours(found, others)
+        return restricted.get(key)
+
     seen: dict[int, dict[str, dict[str, int]]] = {}
     for read, result in history.reads:
         if in_force := get_in_force(result):
@@ -36,10 +50,10 @@ def _list_epochs(history: HistoryIndex) -> Iterator[air.AirEpoch]:
     channels: dict[str, dict[str, int]] = {}
     times = {event.epoch: event.at for event in history.events if isinstance(event, Decision)}
     for number in sorted(times):
-        channels |= seen.get(number, {})
-        documents = {name: found for name in history.logs if (found := _find_document(history, name, number))}
+        channels |= {name: each for name, each in seen.get(number, {}).items() if name not in others}
+        documents = {name: found for name in operators if (found := find_document(name, number))}
         targets = {(name, cell): each[cell] for name, each in channels.items() for cell in each}
-        decided = ((name, history.decisions.find_in_force(name, number)) for name in history.logs)
+        decided = ((name, history.decisions.find_in_force(name, number)) for name in operators)
         peers = {name: each.deferred for name, each in decided if each and each.deferred}
         deferred = frozenset((name, peer) for name in peers for peer in peers[name])
         completed = {name: documents[name] for name in peers.keys() & documents.keys()}
@@ -56,8 +70,11 @@ def check_radios(history: HistoryIndex) -> Iterator[Violation]:
     history.counts["radio_stop_count"] = sum(each.channel is None for each in tunings)
     faults = [event for event in history.events if isinstance(event, Fault)]
     has_lost_registry = history.has_lost_registry(-math.inf, math.inf)
+    named = [each.operators for each in history.events if isinstance(each, RadiosSettled) and each.operators]
+    if not (epochs := list(_list_epochs(history, named[0] if named else history.logs))):
+        history.counts["undecided_radio_event_count"] = len(events)  # The leaders' decisions are missing.
     log = air.AirLog(
-        list(_list_epochs(history)),
+        epochs,
         events,
         losses=[(fault.at, name) for fault in faults for name in fault.lost_disks],
         saves={

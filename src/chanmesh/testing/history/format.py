@@ -189,6 +189,8 @@ class RadiosSettled(Struct, tag="radios_settled", gc=False):
     """The radios have had the time to reach their targets. No change follows."""
 
     at: float
+    operators: tuple[str, ...] = ()
+    """The operators that had radios. Empty means all."""
 
 
 RadioEvent = air.Event | Targets | RadiosSettled

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import re
-import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import cached_property
@@ -35,6 +34,7 @@ from chanmesh.testing.launcher.polling import (
     save_first_revision,
 )
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
+from chanmesh.testing.launcher.submitting import Submission, submit_changes
 from chanmesh.testing.workloads.files import Change
 
 T = TypeVar("T")
@@ -311,35 +311,29 @@ class ClusterDriver:
         return SolveOutcome(results, latencies_s, started_at)
 
     async def apply_changes(
-        self, changes: Sequence[Change], starts_at: float | None = None
+        self,
+        changes: Sequence[Change],
+        starts_at: float | None = None,
+        outcomes: dict[int, ChangeOutcome] | None = None,
     ) -> list[ChangeOutcome]:
         """Submit each change `at_s` seconds from now, and return once each is committed or refuted.
 
         The load is open loop: a change waits only for the acknowledgement of its operator's previous one.
-        `starts_at`, on the monotonic clock, replaces the current time.
+        `starts_at`, on the monotonic clock, replaces the current time. `outcomes` gets each one by its index,
+        so that they outlast a cancellation.
         """
-        started_at = starts_at or time.monotonic()
-        locks = {change.operator: asyncio.Lock() for change in changes}
-        outcomes: dict[int, ChangeOutcome] = {}
+        outcomes = {} if outcomes is None else outcomes
 
-        async def apply_change(index: int, change: Change) -> None:
-            client, key = self.get_agent_client(change.operator), secrets.token_hex(16)
-            async with locks[change.operator]:
-                revision = await retry_request(
-                    lambda: client.patch_document(change.patch, idempotency_key=key, force=True)
-                )
-            result = await client.wait_for_assignment(revision=revision)
-            latency_s = time.monotonic() - started_at - change.at_s
-            outcomes[index] = ChangeOutcome(change, revision, result, latency_s)
+        def record_outcome(index: int, revision: int, result: Result, latency_s: float) -> None:
+            outcomes[index] = ChangeOutcome(changes[index], revision, result, latency_s)
             self._on_progress("Applying changes", len(outcomes), len(changes))
 
-        try:
-            async with asyncio.TaskGroup() as group:
-                for index, change in enumerate(changes):
-                    await asyncio.sleep(max(started_at + change.at_s - time.monotonic(), 0))
-                    group.create_task(apply_change(index, change))
-        except* ChanmeshError as errors:
-            raise errors.exceptions[0] from None
+        tokens = self.access.operator_tokens
+        submissions = [
+            Submission(index, self.urls[each.operator], tokens[each.operator], each)
+            for index, each in enumerate(changes)
+        ]
+        await submit_changes(submissions, self.session, starts_at, record_outcome)
         return [outcomes[index] for index in range(len(changes))]
 
     async def read_results(self, operators: Sequence[str] | None = None) -> list[Result]:

@@ -105,21 +105,24 @@ def plan_processes(
     allocate_port: Callable[[str], int],
     dedicated_groups: Sequence[Sequence[str]] = (),
     dedicated_host: str | None = None,
+    control_hosts: Sequence[str] = (),
 ) -> list[ProcessSpec]:
     """Place coordinators and then etcd members on the first `hosts`, and the largest hubs on the last.
 
     Each of `dedicated_groups` gets a process that can fail alone, on `dedicated_host` or the last host.
+    `control_hosts`, if there are any, get the coordinators and the etcd members instead of `hosts`.
     """
     processes: list[ProcessSpec] = []
+    control_hosts = control_hosts or hosts
 
     def add_process(role: ProcessRole, index: int, host: str, operators: Sequence[str] = ()) -> None:
         ports = allocate_port(host), allocate_port(host)
         processes.append(ProcessSpec(f"{role}-{index}", role, host, *ports, tuple(operators)))
 
     for index in range(coordinator_count):
-        add_process("coordinator", index, hosts[index % len(hosts)])
+        add_process("coordinator", index, control_hosts[index % len(control_hosts)])
     for index in range(ETCD_MEMBER_COUNT if coordinator_count > 1 else 0):
-        add_process("etcd", index, hosts[(coordinator_count + index) % len(hosts)])
+        add_process("etcd", index, control_hosts[(coordinator_count + index) % len(control_hosts)])
     dedicated = {operator for group in dedicated_groups for operator in group}
     loads = {name: load for name, load in estimate_loads(documents).items() if name not in dedicated}
     placements = [

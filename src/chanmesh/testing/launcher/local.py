@@ -11,6 +11,7 @@ from chanmesh.testing.launcher.driver import ClusterDriver
 from chanmesh.testing.launcher.etcd import reserve_loopback_port, reserve_port
 from chanmesh.testing.launcher.layout import ClusterOptions, choose_process_count, count_cores, plan_processes
 from chanmesh.testing.launcher.machine import Machine
+from chanmesh.testing.launcher.manifests import Access
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.testing.launcher.provisioning import create_empty_directory, provision_cluster
 from chanmesh.testing.launcher.static_ports import find_static_ports
@@ -56,10 +57,13 @@ class LocalCluster(Machine):
             dedicated_groups,
         )
         self.access = provision_cluster(
-            documents, processes, options, directory, lambda _: directory, on_progress
+            documents, processes, options, directory, lambda _: directory, on_progress, writes_documents=False
         )
         self.driver = ClusterDriver(self.access, on_progress, documents)
         super().__init__(directory, is_detached)
+
+    def read_access(self) -> Access:
+        return self.access
 
     async def __aenter__(self) -> Self:
         try:

@@ -5,7 +5,7 @@ import dataclasses
 import os
 import signal
 import sys
-from collections.abc import Awaitable, Iterable
+from collections.abc import Awaitable
 from ipaddress import ip_address
 from pathlib import Path
 from typing import TypeVar
@@ -13,6 +13,7 @@ from typing import TypeVar
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.errors import InputError
 from chanmesh.net.connection import format_address, is_loopback_host
+from chanmesh.testing import decision_log
 from chanmesh.testing.launcher.driver import ClusterDriver
 from chanmesh.testing.launcher.etcd import build_etcd_command
 from chanmesh.testing.launcher.layout import ProcessRole, ProcessSpec
@@ -87,6 +88,8 @@ class Machine:
             return build_etcd_command(member, members, directory / "data", directory / ETCD_TLS_DIRECTORY)
         can_hang = process.role == "agent" and (self.directory / STUCK_DIRECTORY).is_dir()
         module = "chanmesh.testing.stuck_disk" if can_hang else "chanmesh"
+        if process.role == "coordinator" and (self.directory / decision_log.DECISION_DIRECTORY).is_dir():
+            module = decision_log.__name__
         command = [sys.executable, "-m", module, process.role, f"--data-dir={directory}"]
         listen_host = get_listen_host(process.host)
         command += [f"--listen={format_address(listen_host, process.port)}", f"--advertise={process.address}"]
@@ -137,17 +140,12 @@ class Machine:
     async def start(
         self, on_progress: ProgressCallback = ignore_progress, saves_documents: bool = True
     ) -> None:
-        """Start what is not running, and wait until every agent is connected and has saved its document.
-
-        Without `saves_documents`, the bundle's documents are deleted, because a driver saves them.
-        """
-        if not saves_documents:
-            (self.directory / DOCUMENTS_FILE).unlink(missing_ok=True)
+        """Start what is not running, and wait until every agent is connected and has saved its document."""
         for role in ("etcd", "coordinator", "agent"):
             for name in self.list_names(role):
                 if not self.is_running(name):
                     self.start_process(name)
-        await self.supervise(self._load_documents(on_progress))
+        await self.supervise(self._wait_for_agents(on_progress, saves_documents))
 
     async def stop(self, grace_s: float = STOP_GRACE_S) -> None:
         try:
@@ -169,14 +167,17 @@ class Machine:
             if task.cancel():
                 await asyncio.gather(task, return_exceptions=True)
 
-    async def _load_documents(self, on_progress: ProgressCallback) -> None:
-        access = Access(self.bundle.processes, self._read_tokens(self._processes_by_operator), "")
-        documents_path = self.directory / DOCUMENTS_FILE
-        async with ClusterDriver(access, on_progress) as driver:
-            documents = read_scenario(documents_path) if documents_path.exists() else []
+    async def _wait_for_agents(self, on_progress: ProgressCallback, saves_documents: bool) -> None:
+        path = self.directory / DOCUMENTS_FILE
+        async with ClusterDriver(self.read_access(), on_progress) as driver:
+            documents = read_scenario(path) if saves_documents and path.exists() else []
             await driver.wait_until_ready()
             await driver.load_documents(documents)
-        documents_path.unlink(missing_ok=True)
+        if saves_documents:
+            path.unlink(missing_ok=True)
 
-    def _read_tokens(self, operators: Iterable[str]) -> dict[str, str]:
-        return {name: OperatorDirectory(self.get_operator_directory(name)).read_token() for name in operators}
+    def read_access(self) -> Access:
+        """Return the access to this machine's agents."""
+        directories = {name: self.get_operator_directory(name) for name in self._processes_by_operator}
+        tokens = {name: OperatorDirectory(path).read_token() for name, path in directories.items()}
+        return Access(self.bundle.processes, tokens, "")

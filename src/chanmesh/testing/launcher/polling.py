@@ -1,16 +1,12 @@
 """Long-polls every agent at once, saves their first documents, and records when each one answers.
 
 One client process handles about 5,000 responses a second and has a limit on open files, so a large poll is
-split over worker processes, which run this module. A worker exits when its standard input closes.
+split over worker processes, which run this module.
 """
 
 import asyncio
 import contextlib
-import gc
 import math
-import os
-import sys
-import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from functools import partial
@@ -18,17 +14,16 @@ from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
-import uvloop
 
 from chanmesh.client import POLL_TIMEOUT_S, AgentClient, AgentUnreachableError, RateLimitError
 from chanmesh.coordinator.api.client import CoordinatorUnreachableError
-from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
-from chanmesh.limits import MAX_DOCUMENT_BYTES
+from chanmesh.errors import RevisionMismatchError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
-from chanmesh.net.descriptors import get_open_file_limit, raise_open_file_limit
+from chanmesh.net.descriptors import get_open_file_limit
 from chanmesh.testing.first_night import is_final
 from chanmesh.testing.launcher.layout import RESERVED_DESCRIPTOR_COUNT, count_cores
+from chanmesh.testing.launcher.workers import run_worker, serve_parent
 
 T = TypeVar("T")
 
@@ -191,63 +186,28 @@ async def _poll_in_worker(
     on_answer: Callable[[Answer], None],
     may_save: asyncio.Event,
 ) -> None:
-    worker = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", "chanmesh.testing.launcher.polling"),
-        stdin=asyncio.subprocess.PIPE,
-        stdout=asyncio.subprocess.PIPE,
-        limit=MAX_DOCUMENT_BYTES,
-        start_new_session=True,
-        env=os.environ | {"SSL_CERT_FILE": os.devnull},  # aiohttp loads the authorities, which takes 0.1 s.
-    )
-    assert worker.stdin is not None and worker.stdout is not None
-    decoder, stdin = msgspec.json.Decoder(Answer | None), worker.stdin
+    async def wait_for_start() -> float:
+        on_sent()
+        await may_save.wait()
+        return 0.0
+
+    await run_worker("chanmesh.testing.launcher.polling", polls, Answer, wait_for_start, on_answer)
+
+
+async def _poll_as_worker(
+    polls: list[Poll], wait_for_start: Callable[[], Awaitable[float]], on_answer: Callable[[object], None]
+) -> None:
+    are_polls_sent, may_save = asyncio.Event(), asyncio.Event()
 
     async def forward_start() -> None:
-        await may_save.wait()
-        stdin.write(b"\n")
+        await are_polls_sent.wait()
+        await wait_for_start()
+        may_save.set()
 
-    stdin.write(msgspec.json.encode(polls) + b"\n")
     forwarding = asyncio.create_task(forward_start())
-    try:
-        async for line in worker.stdout:
-            if (answer := decoder.decode(line)) is None:
-                on_sent()
-            else:
-                on_answer(answer)
-        if exit_code := await worker.wait():
-            raise ChanmeshError(f"a polling worker exited with code {exit_code}")
-    finally:
-        forwarding.cancel()
-        with contextlib.suppress(ProcessLookupError):
-            worker.kill()
-        await worker.wait()
-
-
-async def _run_worker(polls: Sequence[Poll]) -> None:
-    """A further line on standard input starts the saves."""
-    loop, may_save = asyncio.get_running_loop(), asyncio.Event()
-
-    def write_line(answer: Answer | None = None) -> None:
-        sys.stdout.buffer.write(msgspec.json.encode(answer) + b"\n")
-        sys.stdout.buffer.flush()
-
-    def follow_parent() -> None:
-        while os.read(sys.stdin.fileno(), 1):
-            loop.call_soon_threadsafe(may_save.set)
-        os._exit(1)
-
-    threading.Thread(target=follow_parent, daemon=True).start()
-    await _poll_in_process(polls, write_line, write_line, may_save)
-
-
-def main() -> None:
-    raise_open_file_limit()
-    gc.disable()  # A collection would traverse the documents, and its pause would count as latency.
-    polls = msgspec.json.decode(sys.stdin.buffer.readline(), type=list[Poll])
-    gc.freeze()
-    gc.enable()
-    uvloop.run(_run_worker(polls))
+    await _poll_in_process(polls, are_polls_sent.set, on_answer, may_save)
+    forwarding.cancel()
 
 
 if __name__ == "__main__":
-    main()
+    serve_parent(list[Poll], _poll_as_worker)

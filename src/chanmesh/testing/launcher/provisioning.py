@@ -1,23 +1,31 @@
 """Writes each machine's bundle, which holds the documents and keys of that machine's operators only."""
 
+import heapq
 import itertools
 import shutil
-import tarfile
+import subprocess
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
-from chanmesh.errors import InputError
+from chanmesh.errors import ChanmeshError, InputError
 from chanmesh.files import write_private_file
 from chanmesh.model.document import Document
 from chanmesh.net.connection import format_address, parse_address
 from chanmesh.net.pki import AUTHORITY_FILE
 from chanmesh.testing.launcher.etcd import EtcdMember, write_etcd_certificates
 from chanmesh.testing.launcher.keys import Enrolment, enrol_operators
-from chanmesh.testing.launcher.layout import ClusterOptions, ProcessSpec, plan_processes
+from chanmesh.testing.launcher.layout import (
+    ClusterOptions,
+    ProcessSpec,
+    count_cores,
+    estimate_loads,
+    plan_processes,
+)
 from chanmesh.testing.launcher.manifests import (
     ACCESS_FILE,
     BUNDLE_FILE,
@@ -72,6 +80,7 @@ def provision_cluster(
     directory: Path,
     get_bundle_directory: Callable[[str], Path],
     on_progress: ProgressCallback = ignore_progress,
+    writes_documents: bool = True,
 ) -> Access:
     """Write a bundle for each host of `processes`, and the access file in `directory`."""
     coordinators = [process for process in processes if process.role == "coordinator"]
@@ -84,10 +93,11 @@ def provision_cluster(
     documents_by_operator = {document.operator: document for document in documents}
     for host, host_processes in processes_by_host.items():
         bundle_directory = get_bundle_directory(host)
-        bundle_directory.mkdir(mode=0o700, exist_ok=True)
+        bundle_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         bundle = Bundle(options, tuple(host_processes), etcd_members)
         write_private_file(bundle_directory / BUNDLE_FILE, msgspec.json.encode(bundle), is_durable=False)
-        if operators := [operator for process in host_processes for operator in process.operators]:
+        operators = [operator for process in host_processes for operator in process.operators]
+        if operators and writes_documents:
             write_scenario(
                 bundle_directory / DOCUMENTS_FILE, map(documents_by_operator.__getitem__, operators)
             )
@@ -141,15 +151,26 @@ def prepare_bundles(
     first_port: int,
     output_directory: Path,
     on_progress: ProgressCallback = ignore_progress,
+    control_hosts: Sequence[str] = (),
+    hub_count: int = 0,
 ) -> Access:
-    """Write `HOST.tar.gz` for each host that has a process, and the access file."""
+    """Write `HOST.tar.gz` for each host that has a process, and the access file.
+
+    The `hub_count` largest operators get a process each on the last host, which then has no other agents.
+    """
+    if hub_count and (len(hosts) < 2 or hub_count >= len(documents)):
+        raise InputError(f"--hubs is {hub_count}, which needs two hosts and more operators than that")
+    loads = estimate_loads(documents) if hub_count else {}
     ports: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(first_port))
     processes = plan_processes(
         documents,
-        hosts,
+        hosts[:-1] if hub_count else hosts,
         options.process_count or 1,
         options.coordinator_count,
         lambda host: next(ports[host]),
+        [[name] for name in heapq.nlargest(hub_count, loads, key=loads.__getitem__)],
+        hosts[-1],
+        control_hosts,
     )
     if (last_port := max(process.api_port for process in processes)) > MAX_PORT:
         raise InputError(f"--first-port is {first_port}, so the last port would be {last_port}")
@@ -157,11 +178,24 @@ def prepare_bundles(
     staging_directory = output_directory / ".staging"
     staging_directory.mkdir(mode=0o700)
     access = provision_cluster(
-        documents, processes, options, output_directory, staging_directory.joinpath, on_progress
+        documents,
+        processes,
+        options,
+        output_directory,
+        lambda host: staging_directory / host / "bundle",
+        on_progress,
     )
-    for index, host in enumerate(ports, 1):
-        with tarfile.open(output_directory / f"{host}.tar.gz", "w:gz", compresslevel=1) as archive:
-            archive.add(staging_directory / host, "bundle")
-        on_progress("Writing bundles", index, len(ports))
-    shutil.rmtree(staging_directory)
+
+    def archive_bundle(host: str) -> None:
+        """The tarfile module takes a millisecond for each operator, on one core."""
+        command = ["tar", "-czf", str(output_directory.absolute() / f"{host}.tar.gz"), "bundle"]
+        tar = subprocess.run(command, cwd=staging_directory / host, capture_output=True, text=True)
+        if tar.returncode:
+            raise ChanmeshError(f"cannot write the bundle of {host}: {tar.stderr.strip()}")
+        shutil.rmtree(staging_directory / host)
+
+    with ThreadPoolExecutor(count_cores()) as executor:
+        for index, _ in enumerate(executor.map(archive_bundle, ports), 1):
+            on_progress("Writing bundles", index, len(ports))
+    staging_directory.rmdir()
     return access

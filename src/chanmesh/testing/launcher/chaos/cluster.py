@@ -62,8 +62,6 @@ class ChaosCluster(LocalCluster):
                 prefix, _, port = argument.rpartition(":")
                 argument = f"{prefix}:{ports[port]}"
             command.append(argument)
-        if self.processes[name].role == "coordinator":
-            command[command.index("-m") + 1] = decision_log.__name__
         return command
 
     def read_decisions(self) -> Iterator[Decision]:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
@@ -47,6 +47,14 @@ def generate_rotations(operators: Sequence[str], seed: int, duration_s: float) -
             yield Change(at_s, operator, {"cells": {name: cell}, "constraints": constraints})
         while (at_s := at_s + random.choice((0.3, 2.0, 5.0))) < duration_s:
             yield Change(at_s, members[0], {"cells": {name: {"channels": [random.choice(channels)]}}})
+
+
+def add_rotations(
+    changes: Sequence[Change], operators: Sequence[str], seed: int, duration_s: float
+) -> list[Change]:
+    return sorted(
+        [*changes, *generate_rotations(operators, seed, duration_s)], key=lambda change: change.at_s
+    )
 
 
 def _find_openings(changes: Sequence[Change]) -> dict[Cell, float]:
@@ -175,12 +183,12 @@ class _Station:
 
 
 class RadioLoad:
-    def __init__(self, recorder: Recorder, changes: Sequence[Change], seed: int) -> None:
+    def __init__(
+        self, recorder: Recorder, operators: Iterable[str], changes: Sequence[Change], seed: int
+    ) -> None:
         self._recorder = recorder
         openings = _find_openings(changes)
-        self._stations = [
-            _Station(recorder, name, Random(f"{seed}/{name}"), openings) for name in recorder.clients
-        ]
+        self._stations = [_Station(recorder, name, Random(f"{seed}/{name}"), openings) for name in operators]
         self._task = asyncio.create_task(
             join_tasks([asyncio.create_task(station.follow_agent()) for station in self._stations])
         )
@@ -195,7 +203,9 @@ class RadioLoad:
             async with asyncio.timeout(timeout_s):
                 while not (self._task.done() or all(each.is_settled for each in self._stations)):
                     await asyncio.sleep(RETRY_INTERVAL_S)
-        self._recorder.record_radio(RadiosSettled(self._recorder.get_time()))
+        names = tuple(station.operator for station in self._stations)
+        is_partial = len(names) < len(self._recorder.clients)
+        self._recorder.record_radio(RadiosSettled(self._recorder.get_time(), names if is_partial else ()))
 
     async def close(self) -> None:
         self._task.cancel()

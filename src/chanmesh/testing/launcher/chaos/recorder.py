@@ -49,6 +49,11 @@ WHAT_IF_TIMEOUT_S = 5.0
 _REFUSALS = (InputError, ConflictError, EpochUnavailableError, AuthenticationError, RateLimitError)
 
 
+def get_start_path(history_path: Path) -> Path:
+    """Return the file with the Unix time from which the history's times count."""
+    return history_path.with_name(f"{history_path.name}.start")
+
+
 class Recorder:
     """A context manager. `documents` were saved as revision 1, then `earlier_changes`, and nothing else."""
 
@@ -62,6 +67,7 @@ class Recorder:
         self.clients = clients
         self._file = path.open("wb")
         self._started_at = time.monotonic()
+        get_start_path(path).write_text(f"{time.time()}\n")
         self._serials = count(1)
         patches: dict[str, list[JsonObject]] = {}
         for change in earlier_changes:

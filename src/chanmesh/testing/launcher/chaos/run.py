@@ -47,7 +47,7 @@ class LoadOptions:
     cold_solve_interval_s: float | None = None
     what_ifs: Sequence[tuple[Change, bool]] = ()
     """Changes to try, each with whether it is satisfiable."""
-    has_radios: bool = False
+    radio_operators: Sequence[str] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -121,7 +121,11 @@ async def record_history(
 
     with Recorder(clients, documents, history_path, earlier_changes) as recorder:
         load = ClientLoad(recorder, documents, options.seed, earlier_changes)
-        radios = RadioLoad(recorder, changes, options.seed) if options.has_radios else None
+        radios = (
+            RadioLoad(recorder, operators, changes, options.seed)
+            if (operators := options.radio_operators)
+            else None
+        )
         operations = [
             load.run_changes(changes, options.read_rate, options.duration_s),
             load.run_what_ifs(options.what_ifs),
