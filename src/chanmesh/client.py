@@ -32,6 +32,7 @@ from chanmesh.model.explanation import Explanation, NeighbourConstraint
 from chanmesh.model.parsing import validate_operator_name
 from chanmesh.model.replies import ErrorReply, WriteReply
 from chanmesh.model.result import AgentStatus, ConsentRequest, Result, Retuning
+from chanmesh.model.upload import Conversion, Upload
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.net.http_client import Reply, create_session, send_signed_request
 from chanmesh.radio_client import RadioClient
@@ -299,6 +300,10 @@ class AgentClient:
     async def find_availability(self, cell: str) -> ChannelAvailability:
         """Return what blocks each channel of `cell`, and the free channels. No neighbour is asked."""
         return (await self._send_request("GET", "availability", ChannelAvailability, query={"cell": cell}))[0]
+
+    async def convert_tables(self, upload: Upload) -> Conversion:
+        """Return the patch that spreadsheets make of the saved document, or their errors. Save nothing."""
+        return (await self._send_request("POST", "tables", Conversion, body=upload))[0]
 
     async def get_band_plan(self) -> BandPlan | None:
         return (await self._send_request("GET", "band-plan", cast(type[BandPlan | None], BandPlan | None)))[0]

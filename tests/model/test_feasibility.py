@@ -93,3 +93,9 @@ def test_overfull_site_is_found_by_counting_and_a_hard_group_hides_no_other(monk
     cells |= {"x": Cell((1,)), "y": Cell((2,))}
     rules = {**pairs, "duplex": Offset(("x", "y"), 5)}
     assert solve_document(Document("own", cells, rules), {}) == (("x", "y"), ("duplex",))
+
+
+def test_lists_that_are_too_long_to_encode_are_solved_by_backtracking():
+    cells = {"a": Cell((0, 9_000)), "b": Cell(tuple(range(1, 10_000))), "c": Cell((5,))}
+    rules = {"pair": Offset(("a", "b"), 1), "apart": Separation(("b", "c"), 100)}
+    assert solve_document(Document("alder", cells, rules), {}) == {"a": 9_000, "b": 8_999, "c": 5}

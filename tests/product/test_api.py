@@ -102,6 +102,7 @@ def test_every_operation_succeeds_with_the_token_only(url, backend, method, temp
         "consent": {"decision": "accept", "constraints": []},
         "what-if": {"document": DOCUMENT},
         "channels": {"text": "1-3"},
+        "tables": {"files": [{"name": "cells.csv", "content": "Y2VsbCxjaGFubmVscwphLDEK"}]},
         "instructions": {},
         "confirm": {"channels": {"north": None}},
         "clear": {"cell": "north", "force": True},

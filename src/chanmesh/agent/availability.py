@@ -12,7 +12,7 @@ from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.errors import InputError
 from chanmesh.model.availability import (
     MAX_LISTED_BLOCKER_COUNT,
-    Blocker,
+    BlockingConstraint,
     ChannelAvailability,
     ChannelGroup,
 )
@@ -26,12 +26,12 @@ KeyT = TypeVar("KeyT")
 
 def _evaluate_constraints(
     index: DeclarationIndex, links: Mapping[str, Link], cell: str
-) -> tuple[dict[Blocker, ChannelSet], list[str]]:
+) -> tuple[dict[BlockingConstraint, ChannelSet], list[str]]:
     """Return the channels of `cell` that each constraint excludes, and the entries that cannot be evaluated.
 
     An own constraint counts before its neighbour consents, because the cell needs a channel that fits it.
     """
-    conflicts: dict[Blocker, ChannelSet] = {}
+    conflicts: dict[BlockingConstraint, ChannelSet] = {}
     unchecked: list[str] = []
     for peer in sorted(index.peers_by_cell.get(cell, ())):
         own = index.declarations[peer]
@@ -50,7 +50,7 @@ def _evaluate_constraints(
             if (channel := values.get(peer_cell)) is None:
                 unchecked.append(name)
                 continue
-            blocker = Blocker(peer, name, is_own, peer_cell, channel)
+            blocker = BlockingConstraint(peer, name, is_own, peer_cell, channel)
             excluded = terms.get_conflicts(int(not is_own), (channel, channel))
             conflicts[blocker] = unite_sets([excluded, conflicts.get(blocker, ())])
         unchecked += [

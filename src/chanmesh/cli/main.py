@@ -11,6 +11,7 @@ OPERATOR_COMMANDS = {
     "join": "membership:join_command",
     "leave": "membership:leave_command",
     "agent": "agent:agent_command",
+    "install-service": "service:install_service_command",
     "validate": "operator.documents:validate_command",
     "apply": "operator.documents:apply_command",
     "patch": "operator.documents:patch_command",

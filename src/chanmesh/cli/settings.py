@@ -42,9 +42,9 @@ def add_setting(flag: str, *declarations: str, **attributes: Any) -> Callable[[C
     return click.option(flag, *declarations, **{**defaults, **attributes})
 
 
-def _load_config_file(context: click.Context, config: click.Parameter, path: Path | None) -> None:
+def _load_config_file(context: click.Context, config: click.Parameter, path: Path | None) -> Path | None:
     if path is None:
-        return
+        return None
     # Imported on demand, to save an agent's memory.
     import difflib
     import tomllib
@@ -79,6 +79,7 @@ def _load_config_file(context: click.Context, config: click.Parameter, path: Pat
         except click.BadParameter as error:
             raise InputError(f"{path}: setting {key!r}: {error.message}") from error
     context.default_map = defaults
+    return path
 
 
 add_config_option = add_setting(
@@ -100,6 +101,15 @@ add_data_directory_option = add_setting(
 )
 
 
+def check_api_address(api_listen: str, insecure_api: bool) -> None:
+    if not insecure_api and not is_loopback_host(parse_address(api_listen)[0]):
+        raise InputError(
+            f"--api-listen is {api_listen!r}, which is not loopback: the API has no TLS, so its "
+            "token and data would be sent unencrypted. Use an SSH tunnel or a TLS proxy, or pass "
+            "--insecure-api on a trusted network"
+        )
+
+
 def add_api_options(default_address: str) -> Callable[[Command], Command]:
     """Add --api-listen. The HTTP APIs have no TLS, so an address beyond loopback needs --insecure-api."""
 
@@ -108,12 +118,7 @@ def add_api_options(default_address: str) -> Callable[[Command], Command]:
         @add_setting("--insecure-api", is_flag=True, help="Allow a non-loopback --api-listen, without TLS.")
         @functools.wraps(command)
         def run_command(api_listen: str, insecure_api: bool, **arguments: Any) -> Any:
-            if not insecure_api and not is_loopback_host(parse_address(api_listen)[0]):
-                raise InputError(
-                    f"--api-listen is {api_listen!r}, which is not loopback: the API has no TLS, so its "
-                    "token and data would be sent unencrypted. Use an SSH tunnel or a TLS proxy, or pass "
-                    "--insecure-api on a trusted network"
-                )
+            check_api_address(api_listen, insecure_api)
             return command(api_listen=api_listen, **arguments)
 
         return run_command

@@ -7,7 +7,7 @@ from chanmesh.model.band_plan import Band
 MAX_LISTED_BLOCKER_COUNT = 20
 
 
-class Blocker(Struct, frozen=True):
+class BlockingConstraint(Struct, frozen=True):
     """The constraint `name` with the neighbour `operator`, whose `cell` is on `channel`."""
 
     operator: str
@@ -22,7 +22,7 @@ class ChannelGroup(Struct, frozen=True):
     """Adjacent `channels` of the cell's list that violate the same entries."""
 
     channels: tuple[int, ...]
-    constraints: tuple[Blocker, ...]
+    constraints: tuple[BlockingConstraint, ...]
     """The first `MAX_LISTED_BLOCKER_COUNT` of `constraint_count` constraints."""
     constraint_count: int
     rules: tuple[str, ...]

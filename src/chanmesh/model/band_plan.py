@@ -29,6 +29,7 @@ from chanmesh.model.frequencies import (
     format_frequency,
     parse_frequency,
 )
+from chanmesh.model.input_errors import ErrorCollector
 from chanmesh.model.parsing import check_fields, load_data, prefix_errors, require_object
 from chanmesh.model.rules import Allowed, Forbidden, Rule
 from chanmesh.ranges import find_uncovered, intersect_ranges
@@ -261,10 +262,11 @@ def parse_band_plan(data: object, source: str = "") -> BandPlan:
         entries = fields["bands"]
         if not isinstance(entries, list | tuple) or not 0 < len(entries) <= limits.MAX_BAND_COUNT:
             raise InputError(f"bands is {format_value(entries)}; expected 1 to {limits.MAX_BAND_COUNT} bands")
-        bands = []
+        bands, errors = [], ErrorCollector()
         for index, entry in enumerate(entries):
-            with prefix_errors(f"bands[{index}]"):
+            with errors.catch_errors(f"bands[{index}]"):
                 bands.append(_parse_band(entry, plan))
+        errors.raise_errors()
         return _check_interleaving(replace(plan, bands=tuple(sorted(bands, key=attrgetter("first")))))
 
 
@@ -334,5 +336,5 @@ def check_document(
 
     So an edit of an entry that predates `plan` passes, and so does a return to the document in force.
     """
-    if plan is not None and (message := next(find_violations(plan, document, previous, in_force), None)):
-        raise InputError(message)
+    if plan is not None:
+        ErrorCollector(map(InputError, find_violations(plan, document, previous, in_force))).raise_errors()

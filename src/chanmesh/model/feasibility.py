@@ -1,6 +1,7 @@
 """Solves one document by itself, for `validate` and for the local answer to a what-if.
 
 Cells that no rule connects are solved apart. A greedy pass settles most groups, and a SAT solver the rest.
+Backtracking replaces that where the channel lists are too long to encode.
 The effort is bounded, so an answer can be unknown.
 """
 
@@ -15,6 +16,8 @@ MAX_ENCODING_COST = 5_000_000
 """Pairs of channels examined plus literals written, for one document. That takes a few seconds."""
 MAX_CONFLICT_COUNT = 50_000
 """SAT conflicts for one document."""
+MAX_BACKTRACKING_WORK = 500_000
+"""For one document, in the unit of `BaseRule.conflict_cost`."""
 MAX_IMPROVEMENT_CALL_COUNT = 200
 """SAT calls that shrink one core, or that restore the channels of one group."""
 IMPROVEMENT_CONFLICT_COUNT = 500
@@ -37,6 +40,7 @@ class _Budget:
     def __init__(self) -> None:
         self.encoding_cost = MAX_ENCODING_COST
         self.conflict_count = MAX_CONFLICT_COUNT
+        self.backtracking_work = MAX_BACKTRACKING_WORK
 
     def charge_encoding(self, cost: int) -> None:
         self.encoding_cost -= cost
@@ -150,22 +154,38 @@ def _order_channels(cell: Cell, domain: Sequence[int]) -> Sequence[int]:
 
 
 def _extend_greedily(
-    document: Document, group: Mapping[str, Mapping[str, Rule]], domains: Domains, kept: Mapping[str, int]
+    document: Document,
+    group: Mapping[str, Mapping[str, Rule]],
+    domains: Domains,
+    kept: Mapping[str, int],
+    budget: _Budget | None = None,
 ) -> dict[str, int] | None:
-    """Give each cell outside `kept` its first channel without a conflict. The caller checks the result."""
+    """Give each cell outside `kept` its first channel without a conflict. The caller checks the result.
+
+    With a `budget`, it backtracks from a cell that has none.
+    """
     values = dict(kept)
-    for cell in sorted((cell for cell in group if cell not in kept), key=lambda cell: len(domains[cell])):
+
+    def list_candidates(cell: str) -> Iterator[int]:
+        rules = group[cell].values()
+        if budget is not None:
+            budget.backtracking_work -= sum([rule.conflict_cost for rule in rules]) + len(domains[cell]) // 4
         conflicts = unite_sets(
-            [
-                rule.get_conflicts(rule.cells.index(cell), [values.get(other) for other in rule.cells])
-                for rule in group[cell].values()
-            ]
+            [rule.get_conflicts(rule.cells.index(cell), list(map(values.get, rule.cells))) for rule in rules]
         )
         channels = _order_channels(document.cells[cell], domains[cell])
-        channel = next((channel for channel in channels if not has_channel(conflicts, channel)), None)
-        if channel is None:
-            return None
-        values[cell] = channel
+        return (channel for channel in channels if not has_channel(conflicts, channel))
+
+    cells = sorted((cell for cell in group if cell not in kept), key=lambda cell: len(domains[cell]))
+    stack: list[Iterator[int]] = []
+    while len(stack) < len(cells):
+        stack.append(list_candidates(cells[len(stack)]))
+        while (channel := next(stack[-1], None)) is None:
+            stack.pop()
+            values.pop(cells[len(stack)], None)
+            if not stack or budget is None or budget.backtracking_work < 0:
+                return None
+        values[cells[len(stack) - 1]] = channel
     return values
 
 
@@ -228,16 +248,30 @@ def _solve_group(
     domains: Domains,
     values: Mapping[str, int],
     budget: _Budget,
-) -> dict[str, int] | Contradiction:
+) -> dict[str, int] | Contradiction | None:
     rules = {name: rule for cell_rules in group.values() for name, rule in cell_rules.items()}
     kept = {cell: values[cell] for cell in group if values.get(cell) in domains[cell]}
-    greedy = _extend_greedily(document, group, domains, kept)
-    if greedy and all(rule.holds([greedy[cell] for cell in rule.cells]) for rule in rules.values()):
+
+    def extend_kept(budget: _Budget | None) -> dict[str, int] | None:
+        found = _extend_greedily(document, group, domains, kept, budget)
+        is_valid = found and all(rule.holds([found[cell] for cell in rule.cells]) for rule in rules.values())
+        return found if is_valid else None
+
+    if greedy := extend_kept(None):
         return greedy
     for name, rule in rules.items():
         if _is_overfull(rule, domains):
             return Contradiction(rule.cells, (name,))
-    formula = _SelectorFormula({cell: domains[cell] for cell in group}, budget)
+    try:
+        return _solve_formula(document, {cell: domains[cell] for cell in group}, rules, kept, budget)
+    except _BudgetExhaustedError:
+        return extend_kept(budget)
+
+
+def _solve_formula(
+    document: Document, domains: Domains, rules: Mapping[str, Rule], kept: Mapping[str, int], budget: _Budget
+) -> dict[str, int] | Contradiction:
+    formula = _SelectorFormula(domains, budget)
     selectors = {formula.add_rule(rule): name for name, rule in rules.items()}
     is_satisfiable = formula.check_assumptions(list(selectors), MAX_CONFLICT_COUNT)
     if is_satisfiable is None:
@@ -270,11 +304,8 @@ def solve_document(
     assignment: dict[str, int] = {}
     budget = _Budget()
     for group in sorted(_group_cells(document), key=len):
-        try:
-            outcome = _solve_group(document, group, domains, values, budget)
-        except _BudgetExhaustedError:
-            continue
+        outcome = _solve_group(document, group, domains, values, budget)
         if isinstance(outcome, Contradiction):
             return outcome
-        assignment.update(outcome)
+        assignment.update(outcome or {})
     return assignment if len(assignment) == len(domains) else None

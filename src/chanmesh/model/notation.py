@@ -33,9 +33,10 @@ _ASCII_FORMS = {
     **{code: normalize("NFKC", chr(code)) for code in (*range(0xFF01, 0xFF5F), *range(0x3390, 0x3394))},
     **dict.fromkeys(map(ord, "\N{HYPHEN}\N{NON-BREAKING HYPHEN}\N{EN DASH}\N{EM DASH}\N{MINUS SIGN}"), "-"),
     ord("\N{WAVE DASH}"): "~",
+    ord("\N{HORIZONTAL ELLIPSIS}"): "...",
     ord("\N{IDEOGRAPHIC COMMA}"): ";",
 }
-_DASH = re.compile(r" ?(?:[-~至]|\.\.|\bto\b) ?")
+_DASH = re.compile(r" ?(?:[-~至]|\.\.\.?|\bto\b) ?")
 _UNIT = re.compile(r"[kmg]?hz", re.IGNORECASE | re.ASCII)
 _QUANTITY = rf"([0-9]{{1,18}}(?:\.[0-9]{{1,24}})?)(?: ?({_UNIT.pattern}))?"
 _SINGLE = re.compile(_QUANTITY, _UNIT.flags)
@@ -55,6 +56,9 @@ _DATE = re.compile(
     rf"\d+([-/.])\d+\1\d+\b.*|\d\d?[-/. ]+{_MONTH}[-/. \d]*|{_MONTH}[-/.] ?\d+|\d+/\d+|(\d+年)?\d+月(\d+日)?",
     re.IGNORECASE,
 )
+_NOT_A_DATE = re.compile(r"(?:(?:1[3-9]|[2-9][0-9]|[1-9][0-9]{2,})(?:[-/.]|$)){2}.*|([0-9]+[-/.]){3}[0-9].*")
+"""Neither of the first two numbers can be a month, or there are more than three."""
+_SLASH_LIST = re.compile(r"[0-9]+(?: ?/ ?[0-9]+){2,}")
 _NUMERIC_TEXT = re.compile(r"[(\[ ]*[-+±]?[0-9](?:[-0-9.,;|~至()\[\]\s]|[kmg]?hz|step|to)*+", re.IGNORECASE)
 _PERIOD_GROUPS = re.compile(r"[1-9][0-9]{0,2}\.[0-9]{3}")
 _BRACKETED_ROW = re.compile(r"[(\[]([^()\[\]]*)[)\]]")
@@ -214,16 +218,27 @@ def _convert_channel(number: str, unit: FrequencyUnit | None, numbers: NumberFor
     return channel
 
 
+def _may_be_date(text: str) -> bool:
+    return bool(_DATE.fullmatch(text[:64])) and not _NOT_A_DATE.fullmatch(text[:64])
+
+
 def _split_items(text: str) -> list[tuple[str, ...]]:
     """Return (first, unit, last, unit, step, unit) of each distinct item, with "" for an absent part."""
+    if _SLASH_LIST.fullmatch(text) and not _may_be_date(text):
+        text = text.replace("/", ";")
     items: dict[tuple[str, ...], None] = {}
     index = 0
     while index < len(text):
         match = _ITEM.match(text, index)
-        if match is None and _DATE.fullmatch(text[:64]):
+        if match is None and _may_be_date(text):
             raise InputError(
-                "the spreadsheet seems to have converted a range to a date; format the column as text, "
+                "the spreadsheet may have converted a range to a date; format the column as text, "
                 "and write a list as 1, 6, 11"
+            )
+        if match is None and "/" in text:
+            raise InputError(
+                "'/' may join a duplex pair or list alternatives; separate alternatives with ';', "
+                "or give each half of a pair its own cell and add an 'offset' rule"
             )
         if match is None:
             raise InputError(

@@ -1,7 +1,7 @@
 """Turns untrusted JSON and TOML into validated documents, and applies merge patches to them.
 
-Every function raises `InputError` with the source, the entry and the offending value. msgspec checks the
-types. Checks that are particular to a rule type are in its `validate` method.
+Every function raises `InputError` with the source, and with each invalid entry and its offending value.
+msgspec checks the types. Checks that are particular to a rule type are in its `validate` method.
 """
 
 import json
@@ -20,6 +20,7 @@ from chanmesh.errors import InputError
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.document import Cell, Document, split_reference
+from chanmesh.model.input_errors import ErrorCollector, add_prefix
 from chanmesh.model.patched_section import collect_named_cells, estimate_json_bytes, patch_entries
 from chanmesh.model.rules import Constraint, Rule
 from chanmesh.model.terms import have_same_terms
@@ -51,8 +52,7 @@ def prefix_errors(source: str) -> Iterator[None]:
     try:
         yield
     except InputError as error:
-        if source:
-            error.args = (f"{source}: {error}",)
+        add_prefix(source, error)
         raise
 
 
@@ -163,7 +163,7 @@ def _get_field_names(cls: type[msgspec.Struct]) -> tuple[str, ...]:
     return (tag_field, *cls.__struct_fields__) if tag_field else cls.__struct_fields__
 
 
-def _convert_struct(data: dict[str, Any], cls: type[StructT]) -> StructT:
+def convert_struct(data: dict[str, Any], cls: type[StructT]) -> StructT:
     try:
         return msgspec.convert(data, cls)
     except (msgspec.ValidationError, UnicodeError) as error:
@@ -193,7 +193,7 @@ def _check_retuning_fields(cell: Cell) -> None:
 def parse_cell(name: str, data: object, operator: str) -> Cell:
     """Validate one cell. Repeated channels and operators are dropped, since both lists are sets."""
     validate_cell_name(name)
-    cell = _convert_struct(require_object(data, "a cell"), Cell)
+    cell = convert_struct(require_object(data, "a cell"), Cell)
     channels, shared_with = tuple(dict.fromkeys(cell.channels)), tuple(dict.fromkeys(cell.shared_with))
     if not 0 < len(channels) <= limits.MAX_CHANNEL_COUNT:
         raise InputError(f"channels has {len(channels)} values; expected 1 to {limits.MAX_CHANNEL_COUNT}")
@@ -226,7 +226,7 @@ def _parse_relation(name: str, data: object, types: Mapping[str, type[Rule]]) ->
         raise InputError(f"unknown type {format_value(tag)}{suggest_name(tag, types) or choices}")
     if "ranges" in fields:
         fields = {"tuples": (), **fields}
-    relation: Rule = _convert_struct(fields, types[tag])
+    relation: Rule = convert_struct(fields, types[tag])
     return relation
 
 
@@ -292,12 +292,16 @@ def check_entry_count(section: str, entry_count: int) -> None:
 
 def _locate_error(section: str, name: object, error: InputError) -> InputError:
     is_plain = isinstance(name, str) and name.isprintable() and 0 < len(name) <= limits.MAX_NAME_LENGTH
-    return InputError(f"{section}.{name if is_plain else format_value(name)}: {error}")
+    return add_prefix(f"{section}.{name if is_plain else format_value(name)}", error)
 
 
 def _parse_section(
-    data: Mapping[str, object], section: str, parse_entry: Callable[[str, object], EntryT]
+    data: Mapping[str, object],
+    errors: ErrorCollector,
+    section: str,
+    parse_entry: Callable[[str, object], EntryT],
 ) -> dict[str, EntryT]:
+    """Return the valid entries of `section`."""
     entries = require_object(data.get(section, {}), section)
     check_entry_count(section, len(entries))
     parsed = {}
@@ -305,7 +309,7 @@ def _parse_section(
         try:
             parsed[name] = parse_entry(name, entry)
         except InputError as error:
-            raise _locate_error(section, name, error) from None
+            errors.add_error(_locate_error(section, name, error))
     return parsed
 
 
@@ -338,13 +342,17 @@ def parse_document(data: object, source: str = "") -> Document:
             if required not in fields:
                 raise InputError(f"missing required field {required!r}")
         operator = validate_operator_name(fields["operator"])
-        cells = _parse_section(fields, "cells", partial(parse_cell, operator=operator))
-        rules = _parse_section(fields, "rules", partial(parse_rule, cells=cells))
+        errors = ErrorCollector()
+        cells = _parse_section(fields, errors, "cells", partial(parse_cell, operator=operator))
+        names = fields["cells"].keys()  # With those of invalid cells, which another entry may name.
+        rules = _parse_section(fields, errors, "rules", partial(parse_rule, cells=names))
         constraints = _parse_section(
-            fields, "constraints", partial(parse_constraint, operator=operator, cells=cells)
+            fields, errors, "constraints", partial(parse_constraint, operator=operator, cells=names)
         )
-        accepted = _parse_section(fields, "accepted", partial(_parse_consent, operator=operator, cells=cells))
-        declined = _parse_section(fields, "declined", partial(_parse_consent, operator=operator, cells=None))
+        parse_consent = partial(_parse_consent, operator=operator)
+        accepted = _parse_section(fields, errors, "accepted", partial(parse_consent, cells=names))
+        declined = _parse_section(fields, errors, "declined", partial(parse_consent, cells=None))
+        errors.raise_errors()
         document = Document(operator, cells, rules, constraints, accepted, declined)
         _check_consents(document, declined)
         return check_size(document)
@@ -371,6 +379,7 @@ def _patch_section(
     patch: Mapping[str, object],
     section: str,
     parse_entry: Callable[[str, object], StructT],
+    errors: ErrorCollector,
 ) -> dict[str, StructT]:
     if section not in patch:
         return entries
@@ -386,7 +395,8 @@ def _patch_section(
         try:
             entry = parse_entry(name, _merge_entry(entries.get(name), change))
         except InputError as error:
-            raise _locate_error(section, name, error) from None
+            errors.add_error(_locate_error(section, name, error))
+            continue
         if entry != entries.get(name):
             parsed[name] = entry
     patched = patch_entries(entries, parsed)
@@ -423,14 +433,20 @@ def apply_patch(document: Document, patch: object) -> Document:
     operator = document.operator
     if fields.get("operator", operator) != operator:
         raise InputError(f"operator is {format_value(fields['operator'])}; expected {operator!r}")
-    cells = _patch_section(document.cells, fields, "cells", partial(parse_cell, operator=operator))
-    rules = _patch_section(document.rules, fields, "rules", partial(parse_rule, cells=cells))
-    constraints = _patch_section(
-        document.constraints, fields, "constraints", partial(parse_constraint, operator=operator, cells=cells)
-    )
+    errors = ErrorCollector()
+    cells = _patch_section(document.cells, fields, "cells", partial(parse_cell, operator=operator), errors)
+    names = cells.keys() | fields["cells"].keys() if errors.errors else cells
+    rules = _patch_section(document.rules, fields, "rules", partial(parse_rule, cells=names), errors)
+    parse_entry = partial(parse_constraint, operator=operator, cells=names)
+    constraints = _patch_section(document.constraints, fields, "constraints", parse_entry, errors)
     parse_consent = partial(_parse_consent, operator=operator)
-    accepted = _patch_section(document.accepted, fields, "accepted", partial(parse_consent, cells=cells))
-    declined = _patch_section(document.declined, fields, "declined", partial(parse_consent, cells=None))
+    accepted = _patch_section(
+        document.accepted, fields, "accepted", partial(parse_consent, cells=names), errors
+    )
+    declined = _patch_section(
+        document.declined, fields, "declined", partial(parse_consent, cells=None), errors
+    )
+    errors.raise_errors()
     patched = Document(operator, cells, rules, constraints, accepted, declined)
     _check_consents(
         patched,

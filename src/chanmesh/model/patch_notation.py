@@ -6,9 +6,11 @@ from typing import Any
 
 import msgspec
 
+from chanmesh.errors import InputError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Document
+from chanmesh.model.input_errors import ErrorCollector
 from chanmesh.model.notation import NumberFormat, build_relation, parse_channel, parse_channels
 from chanmesh.model.parsing import apply_patch, check_entry_count, prefix_errors
 
@@ -79,13 +81,15 @@ class TextPatch:
             names = getattr(document, section)
             growth = sum([(fields is not None) - (name in names) for name, fields in patch[section].items()])
             check_entry_count(section, len(names) + growth)
-        converted = {
-            section: {
-                name: self._convert_entry(document, section, name, fields)
-                for name, fields in patch[section].items()
-            }
-            for section in sections
-        }
+        converted: dict[str, _Fields] = {section: {} for section in sections}
+        errors = ErrorCollector()
+        for section, entries in converted.items():
+            for name, fields in patch[section].items():
+                try:
+                    entries[name] = self._convert_entry(document, section, name, fields)
+                except InputError as error:
+                    errors.add_error(error)
+        errors.raise_errors()
         return apply_patch(document, patch | converted)
 
     def _convert_entry(self, document: Document, section: str, name: str, fields: object) -> object:

@@ -6,7 +6,7 @@ from functools import partial
 from aiohttp import web
 
 from chanmesh import limits
-from chanmesh.agent.api import documents, radios
+from chanmesh.agent.api import documents, radios, spreadsheets
 from chanmesh.agent.api.admission import Admission
 from chanmesh.agent.api.backend import Backend
 from chanmesh.agent.api.requests import check_query, parse_assignment_query
@@ -107,6 +107,8 @@ def create_application(
             web.post(f"{OPERATOR_PATH}/revert", protect(documents.revert_document)),
             web.post(f"{OPERATOR_PATH}/what-if", protect(documents.run_what_if)),
             web.post(f"{OPERATOR_PATH}/channels", protect(documents.convert_channels)),
+            web.post(f"{OPERATOR_PATH}/tables", protect(spreadsheets.convert_tables)),
+            web.get(f"{OPERATOR_PATH}/export", protect(spreadsheets.export_channels)),
             web.get(f"{OPERATOR_PATH}/explanation", protect(get_explanation)),
             web.get(f"{OPERATOR_PATH}/availability", protect(get_availability)),
             *(

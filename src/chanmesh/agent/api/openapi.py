@@ -12,8 +12,10 @@ from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, ConsentDecision, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
+from chanmesh.model.frequencies import UNIT_EXPONENTS
 from chanmesh.model.replies import ErrorReply, WriteReply
 from chanmesh.model.result import AgentStatus, Result, Retuning
+from chanmesh.model.upload import Conversion, Upload
 from chanmesh.model.what_if import WhatIfResult
 
 Json = dict[str, object]
@@ -173,6 +175,31 @@ def _describe_conversion() -> Json:
     )
 
 
+def _describe_spreadsheets() -> dict[str, Json]:
+    conversion = _describe_response("The patch, or every error. Nothing was saved.", _refer_to(Conversion))
+    table = _describe_response("One row for each cell.", {"type": "string"}, "text/csv")
+    unit = _describe_parameter(
+        "query", "unit", {"enum": list(UNIT_EXPONENTS)}, "The unit of the frequencies."
+    )
+    body = _describe_body(_refer_to(Upload))
+    return {
+        "tables": {
+            "post": _describe_operation(
+                "convertTables",
+                "Convert spreadsheets to a patch",
+                conversion,
+                (400, 408, 409, 413),
+                requestBody=body,
+            )
+        },
+        "export": {
+            "get": _describe_operation(
+                "exportChannels", "Export the targets", table, (400, 409), parameters=[unit]
+            )
+        },
+    }
+
+
 def _describe_radio_operation(operation: radios_openapi.Operation, timeout: Json) -> Json:
     fields: Json = (
         {} if operation.body is None else {"requestBody": _describe_body(_refer_to(operation.body))}
@@ -227,6 +254,7 @@ def _describe_paths() -> Mapping[str, Json]:
         **_describe_writes(),
         "what-if": {"post": _describe_what_if(timeout)},
         "channels": {"post": _describe_conversion()},
+        **_describe_spreadsheets(),
         **{
             name: _describe_radio_operation(each, timeout) for name, each in radios_openapi.OPERATIONS.items()
         },
@@ -261,6 +289,8 @@ def build_description() -> Json:
         IncomingConstraint,
         Retuning,
         WhatIfResult,
+        Upload,
+        Conversion,
         *radios_openapi.STRUCTS,
     )
     _, schemas = msgspec.json.schema_components(structs, ref_template=_REFERENCE)

@@ -1,8 +1,7 @@
 """`get`, `diff` and `export`: what is saved and what was decided."""
 
 import json
-from collections.abc import Awaitable, Callable, Sequence
-from decimal import Decimal
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
@@ -27,15 +26,16 @@ from chanmesh.cli.operator.radios import print_instructions
 from chanmesh.cli.operator.withdrawals import print_withdrawals, read_withdrawals
 from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
-from chanmesh.errors import ChanmeshError, ExitCode, InputError, UndecidedError
+from chanmesh.errors import ChanmeshError, ExitCode, UndecidedError
 from chanmesh.files import write_private_file
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.cell_texts import has_same_targets
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section, refresh_current_channels
-from chanmesh.model.frequencies import UNIT_EXPONENTS, FrequencyUnit, format_decimal
+from chanmesh.model.frequencies import UNIT_EXPONENTS, FrequencyUnit
 from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
 from chanmesh.model.instructions import RadioStatus
 from chanmesh.model.result import ConsentRequest, Result, compare_assignments
-from chanmesh.model.tables import format_csv
+from chanmesh.model.tables.export import format_export
 
 MAX_READ_ATTEMPT_COUNT = 3
 
@@ -70,7 +70,7 @@ async def _read_cleared_result(
         result = await _read_result(client, epoch, is_waiting, timeout_s)
         has_states = epoch is None and result.channels is not None
         radios = await radio_output.try_read_radios(client) if has_states else None
-        if radios is None or radio_output.has_same_targets(radios, result):
+        if radios is None or has_same_targets(radios, result):
             break
     return result, radio_output.select_matching_radios(radios, result)
 
@@ -253,35 +253,6 @@ async def diff_command(
     return ExitCode.DONE
 
 
-def _format_export(
-    result: Result, radios: RadioStatus | None, plan: BandPlan | None, unit: FrequencyUnit | None
-) -> str:
-    names = sorted(channels := result.channels or {})
-    columns: dict[str, Sequence[Any]] = {
-        "cell": names,
-        "channel": [channels[name] for name in names],
-        "epoch": [result.epoch] * len(names),
-        "status": [result.status] * len(names),
-    }
-    if plan is not None:
-        unit = unit or plan.display_unit
-        frequencies = (plan.get_frequency(channels[name]) for name in names)
-        columns[f"frequency ({unit})"] = [Decimal(format_decimal(each, unit)) for each in frequencies]
-    elif unit is not None:
-        raise InputError(f"--unit is {unit}, but no band plan is known for epoch {result.epoch}")
-    if radios is not None:
-        cells = [radios.cells[name] for name in names]
-        columns |= {
-            "on_air": ["" if cell.on_air is None else cell.on_air for cell in cells],
-            "state": [cell.state for cell in cells],
-            "may_transmit": ["yes" if cell.may_transmit else "no" for cell in cells],
-            "waiting_for": [
-                "switch it off now" if cell.must_stop else radio_output.describe_wait(cell) for cell in cells
-            ],
-        }
-    return format_csv(list(columns), zip(*columns.values(), strict=True))
-
-
 @click.command("export")
 @click.option(
     "--output",
@@ -324,7 +295,7 @@ async def export_command(
     else:
         # Excel needs the byte order mark to read a file as UTF-8.
         encoding = "utf-8" if output_path is None else "utf-8-sig"
-        content = _format_export(result, radios, await read_epoch_plan(client, epoch), unit).encode(encoding)
+        content = format_export(result, radios, await read_epoch_plan(client, epoch), unit).encode(encoding)
     try:
         if output_path is None or str(output_path) == "-":
             click.echo(content, nl=False)

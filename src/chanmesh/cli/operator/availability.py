@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from chanmesh import limits
 from chanmesh.cli.operator import output
-from chanmesh.model.availability import Blocker, ChannelAvailability, ChannelGroup
+from chanmesh.model.availability import BlockingConstraint, ChannelAvailability, ChannelGroup
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.frequencies import format_decimal, format_frequency
 from chanmesh.model.notation import format_channels
@@ -24,7 +24,7 @@ def _format_bands(bands: Sequence[Band], plan: BandPlan | None) -> str:
     return output.format_names([_format_band(band, plan) for band in bands]) or "none"
 
 
-def _describe_blocker(blocker: Blocker, plan: BandPlan | None) -> str:
+def _describe_blocker(blocker: BlockingConstraint, plan: BandPlan | None) -> str:
     name = blocker.name if blocker.is_own else f"{blocker.name} of {blocker.operator}"
     return f"{name} ({blocker.operator}/{blocker.cell} is on {output.format_channel(blocker.channel, plan)})"
 

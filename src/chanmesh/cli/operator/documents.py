@@ -32,21 +32,25 @@ from chanmesh.model.band_plan import BandPlan, load_band_plan
 from chanmesh.model.consent import ChangeKind, keep_consent
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
+from chanmesh.model.input_errors import ErrorCollector
 from chanmesh.model.notation import NumberFormat
 from chanmesh.model.parsing import prefix_errors, validate_operator_name
 from chanmesh.model.patch_notation import apply_text_patch
 from chanmesh.model.rules import Offset, Separation
 from chanmesh.model.tables import merge_tables
+from chanmesh.model.tables.conversion import build_replacement
 
 
 def _check_distances(document: Document, plan: BandPlan) -> None:
     width = plan.last_channel - plan.bands[0].first
-    for name, entry in document.constraints.items():
-        if isinstance(entry, Separation | Offset) and entry.distance > width:
-            raise InputError(
-                f"constraint {name!r}: the distance is {entry.distance} channels, but no two channels of the "
-                f"band plan are more than {width} apart"
-            )
+    ErrorCollector(
+        InputError(
+            f"constraint {name!r}: the distance is {entry.distance} channels, but no two channels of the "
+            f"band plan are more than {width} apart"
+        )
+        for name, entry in document.constraints.items()
+        if isinstance(entry, Separation | Offset) and entry.distance > width
+    ).raise_errors()
 
 
 @click.command("validate")
@@ -143,16 +147,12 @@ async def apply_command(
     if defers_offline and not is_replacing:
         raise InputError("--defer-offline needs the whole document; pass --replace")
     is_frozen = is_replacing and (await read_settled_status(client)).is_frozen
-    numbers = NumberFormat(await client.get_band_plan(), comma=files.comma, allows_withdrawn=is_frozen)
-
-    def build_replacement(saved: Document) -> Document:
-        document = merge_tables(Document(client.operator, {}), loaded, numbers, replaced=saved)
-        if not document.cells:
-            raise InputError("--replace would remove every cell, because the files list none")
-        return document
+    numbers = NumberFormat(await client.get_band_plan(), comma=files.layout.comma, allows_withdrawn=is_frozen)
 
     if is_replacing:
-        return await submit_document(build_replacement, is_replacement=True)
+        return await submit_document(
+            lambda saved: build_replacement(saved, loaded, numbers), is_replacement=True
+        )
     return await submit_document(lambda saved: merge_tables(saved, loaded, numbers), is_replacement=False)
 
 

@@ -7,23 +7,33 @@ from pathlib import Path
 from typing import Any, get_args
 
 import click
+import msgspec
+from msgspec.structs import replace
 
 from chanmesh import limits
-from chanmesh.cli.operator.output import escape_controls, format_names
-from chanmesh.cli.parameters import Command
+from chanmesh.cli.operator.output import format_names, print_line
+from chanmesh.cli.parameters import FILE, Command
 from chanmesh.errors import InputError
+from chanmesh.files import resolve_output_path, write_private_file
 from chanmesh.model.band_plan import BandPlan, InexactFrequencyError, build_unrestricted_plan, check_document
-from chanmesh.model.diagnostics import suggest_name
 from chanmesh.model.document import Cell, Document
+from chanmesh.model.frequencies import UNIT_EXPONENTS
 from chanmesh.model.notation import BandPlanRequiredError, NumberFormat
-from chanmesh.model.parsing import decode_json, load_data, parse_document, prefix_errors, require_object
+from chanmesh.model.parsing import (
+    convert_struct,
+    decode_json,
+    load_data,
+    parse_document,
+    prefix_errors,
+    require_object,
+)
 from chanmesh.model.separators import CommaMeaning
-from chanmesh.model.tables import ColumnMapping, Table, find_named_cells, load_tables, merge_tables
+from chanmesh.model.tables import Table, find_named_cells, merge_tables
 from chanmesh.model.tables.assumed_plan import relax_mixed_rules
-from chanmesh.model.tables.headers import IGNORED, is_same_header
-from chanmesh.model.tables.reading import TABLE_SUFFIXES
+from chanmesh.model.tables.files import TABLE_SUFFIXES, check_suffix, parse_files, read_file
+from chanmesh.model.tables.headers import is_same_header
+from chanmesh.model.upload import Layout
 
-UNSUPPORTED_SUFFIXES = (".xls", ".xlsb", ".ods", ".numbers", ".et")
 STANDARD_INPUT = Path("-")
 ASSUMED_UNITS_HZ = (1_000, 100, 25, 1)
 """Without a band plan, `validate` reads frequencies in the first of these units that is exact."""
@@ -41,10 +51,26 @@ add_comma_option = click.option(
 @dataclass(frozen=True, slots=True)
 class InputFiles:
     paths: tuple[Path, ...]
-    mapping: ColumnMapping
-    encoding: str
-    sheet_names: tuple[str, ...]
-    comma: CommaMeaning | None
+    layout: Layout
+    required_headers: tuple[str, ...]
+    """Those of `--column`. A saved layout may also have the headers of other files."""
+    saved_layout_path: Path | None
+
+
+def _load_layout(path: Path) -> Layout:
+    data = load_data(path)
+    with prefix_errors(str(path)):
+        return convert_struct(require_object(data, "the layout"), Layout)
+
+
+def _save_layout(files: InputFiles) -> None:
+    if (path := files.saved_layout_path) is not None:
+        try:
+            write_private_file(
+                resolve_output_path(path), msgspec.json.format(msgspec.json.encode(files.layout)) + b"\n"
+            )
+        except OSError as error:
+            raise InputError(f"{path}: cannot write the file: {error.strerror}") from None
 
 
 def _parse_column_options(values: Sequence[str]) -> dict[str, str]:
@@ -79,10 +105,27 @@ def add_file_parameters(command: Command) -> Command:
     @click.option(
         "--sheet", "sheet_names", multiple=True, metavar="NAME", help="Read only this sheet. Repeatable."
     )
-    @click.option(
-        "--encoding", default="UTF-8", show_default=True, help="The encoding of CSV files, such as gbk."
-    )
+    @click.option("--encoding", help="The encoding of CSV files, such as gbk. The default is UTF-8.")
     @add_comma_option
+    @click.option("--cell", metavar="NAME", help="Read a list without a header as the channels of this cell.")
+    @click.option(
+        "--unit",
+        type=click.Choice(list(UNIT_EXPONENTS), case_sensitive=False),
+        help="The unit of the list of --cell.",
+    )
+    @click.option(
+        "--layout",
+        "layout_path",
+        type=FILE,
+        envvar="CHANMESH_LAYOUT",
+        help="Take the options above from this file.",
+    )
+    @click.option(
+        "--save-layout",
+        "saved_layout_path",
+        type=FILE,
+        help="Write the options above to this JSON file, for --layout.",
+    )
     @functools.wraps(command)
     def run_command(
         *positional: Any,
@@ -91,14 +134,32 @@ def add_file_parameters(command: Command) -> Command:
         ignored: tuple[str, ...],
         is_ignoring_unknown: bool,
         sheet_names: tuple[str, ...],
-        encoding: str,
-        comma: CommaMeaning | None,
+        layout_path: Path | None,
+        saved_layout_path: Path | None,
         **arguments: Any,
     ) -> Any:
-        mapping = ColumnMapping(_parse_column_options(columns), ignored, is_ignoring_unknown)
-        return command(
-            *positional, files=InputFiles(paths, mapping, encoding, sheet_names, comma), **arguments
+        if saved_layout_path is not None and (
+            saved_layout_path.suffix.lower() != ".json" or saved_layout_path in paths
+        ):
+            raise InputError(f"--save-layout is {str(saved_layout_path)!r}; expected a .json file of its own")
+        layout, renamed = (
+            Layout() if layout_path is None else _load_layout(layout_path),
+            _parse_column_options(columns),
         )
+        stated = {
+            name: value for name in ("encoding", "comma", "cell", "unit") if (value := arguments.pop(name))
+        }
+        layout = replace(
+            layout,
+            columns=renamed
+            | {name: column for name, column in layout.columns.items() if name not in renamed},
+            ignored_columns=tuple(dict.fromkeys(layout.ignored_columns + ignored)),
+            ignores_other_columns=layout.ignores_other_columns or is_ignoring_unknown,
+            sheets=sheet_names or layout.sheets,
+            **stated,
+        )
+        files = InputFiles(paths, layout, tuple(renamed), saved_layout_path)
+        return command(*positional, files=files, **arguments)
 
     return run_command
 
@@ -115,24 +176,6 @@ def load_input(path: Path) -> object:
         return decode_json(stream.read(limits.MAX_DOCUMENT_BYTES + 1), get_source(path))
 
 
-def _check_mapping(mapping: ColumnMapping, tables: Sequence[Table]) -> None:
-    """Refuse a --column that matches no header, and name the columns that --ignore-other-columns skips."""
-    headers = [
-        pair for table in tables for pair in zip(table.header.texts, table.header.columns, strict=True)
-    ]
-    for name in mapping.renamed:
-        if not any(is_same_header(name, text) for text, _ in headers):
-            hint = suggest_name(name, (text for text, _ in headers))
-            raise InputError(f"--column names the header {name!r}, which no table has{hint}")
-    skipped = dict.fromkeys(text for text, column in headers if column == IGNORED)
-    if mapping.is_ignoring_unknown and skipped:
-        click.echo(escape_controls(f"Ignored columns: {', '.join(skipped)}"), err=True)
-
-
-def _report_skipped_sheet(source: str) -> None:
-    click.echo(escape_controls(f"Skipped {source}, which has one column and no header"), err=True)
-
-
 @dataclass(frozen=True, slots=True)
 class DocumentFile:
     document: Document
@@ -144,19 +187,12 @@ def load_files(files: InputFiles) -> DocumentFile | list[Table]:
     """Return the document of one JSON or TOML file, or the tables of CSV files and workbooks."""
     paths = files.paths
     for path in paths:
-        if path.suffix.lower() in UNSUPPORTED_SUFFIXES:
-            raise InputError(f"{path}: save the workbook as .xlsx, or each sheet as 'CSV UTF-8'")
+        check_suffix(str(path))
     if all(path.suffix.lower() in TABLE_SUFFIXES for path in paths):
-        tables = [
-            table
-            for path in paths
-            for table in load_tables(
-                path, files.mapping, files.encoding, files.sheet_names, _report_skipped_sheet
-            )
-        ]
-        _check_mapping(files.mapping, tables)
-        for notice in (notice for table in tables for notice in table.notices):
-            click.echo(escape_controls(notice), err=True)
+        tables, notices = parse_files(map(read_file, paths), files.layout, files.required_headers)
+        for notice in notices:
+            print_line(notice, is_error=True)
+        _save_layout(files)
         return tables
     if len(paths) > 1:
         raise InputError(
@@ -195,10 +231,10 @@ def build_document(
     has_cells = any(table.header.section == "cells" for table in loaded)
     base = Document(operator, {} if has_cells else dict.fromkeys(find_named_cells(loaded), Cell((0,))))
     try:
-        document = merge_tables(base, loaded, NumberFormat(plan, comma=files.comma))
+        document = merge_tables(base, loaded, NumberFormat(plan, comma=files.layout.comma))
         rules = document.rules
     except BandPlanRequiredError:
-        document, assumed = _merge_without_plan(base, loaded, files.comma)
+        document, assumed = _merge_without_plan(base, loaded, files.layout.comma)
         notes.append(
             f"Frequencies were not checked against a band plan: {assumed.describe_unit()} here. "
             "Pass --band-plan for the cooperative's channel numbers."

@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from datetime import datetime, timedelta, timezone
 
 import click
 import msgspec
@@ -12,26 +11,15 @@ from chanmesh.cli.operator.withdrawals import describe_withdrawal
 from chanmesh.client import AgentClient
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.clearance import Blocker, CellStatus
+from chanmesh.model.cell_texts import describe_wait, format_local_time, has_same_targets
+from chanmesh.model.clearance import CellStatus
 from chanmesh.model.glossary import CLEARANCE_MODES
 from chanmesh.model.instructions import RadioStatus
 from chanmesh.model.result import Result
 from chanmesh.model.window import parse_window
 
-MAX_LISTED_BLOCKER_COUNT = 3
 MAX_STATUS_ROW_COUNT = 50
 STATE_HEADER = ("on air", "state", "may transmit", "waiting for")
-_BLOCKER_FORMATS = {
-    "channel": "{0.operator}/{0.cell}",
-    "no_report": "a report from {0.operator}",
-    "no_link": "the link with {0.operator} to come into force",
-    "consent": "consent of {0.operator} to {0.constraint}",
-    "no_room": "room for {0.constraint}, to which {0.operator} has consented",
-    "removal": "its removal to come into force",
-    "saved_entry": "{0.constraint} to come into force",
-    "own_cell": "your cell {0.cell}",
-    "band_plan": "a target inside the band plan",
-}
 
 
 async def try_read_radios(client: AgentClient) -> RadioStatus | None:
@@ -41,11 +29,6 @@ async def try_read_radios(client: AgentClient) -> RadioStatus | None:
     except ChanmeshError as error:
         output.print_line(f"Warning: no target is known to be cleared: {error}", is_error=True)
         return None
-
-
-def has_same_targets(radios: RadioStatus, result: Result) -> bool:
-    targets = {name: cell.target for name, cell in radios.cells.items() if cell.target is not None}
-    return targets == (result.channels or {})
 
 
 async def read_matching_radios(client: AgentClient, result: Result) -> RadioStatus | None:
@@ -59,25 +42,6 @@ def select_matching_radios(radios: RadioStatus | None, result: Result) -> RadioS
     message = f"Epoch {radios.epoch} has other targets, so do not use these. Run `chanmesh get`."
     output.print_line(message, is_error=True)
     return None
-
-
-def format_local_time(timestamp: float | None) -> str | None:
-    if timestamp is None:
-        return None
-    moment = datetime.fromtimestamp(timestamp).astimezone()
-    return f"{moment:%Y-%m-%d %H:%M} {timezone(moment.utcoffset() or timedelta())}"
-
-
-def _describe_blockers(blockers: Iterable[Blocker]) -> list[str]:
-    texts = list(dict.fromkeys(_BLOCKER_FORMATS[each.cause].format(each) for each in blockers))
-    if (hidden_count := len(texts) - MAX_LISTED_BLOCKER_COUNT) > 0:
-        texts[MAX_LISTED_BLOCKER_COUNT:] = [f"{hidden_count} more"]
-    return texts
-
-
-def describe_wait(cell: CellStatus) -> str:
-    window = [f"its window at {format_local_time(cell.opens_at)}"] if cell.state == "scheduled" else []
-    return ", ".join([*window, *_describe_blockers(cell.waiting_for)])
 
 
 def format_position(channel: int | None, plan: BandPlan | None) -> str:

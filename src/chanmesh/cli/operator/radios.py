@@ -12,6 +12,7 @@ from chanmesh.client import AgentClient
 from chanmesh.errors import ExitCode, InputError
 from chanmesh.model import notation
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.cell_texts import describe_wait
 from chanmesh.model.clearance import CellStatus
 from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.instructions import RadioStatus
@@ -129,7 +130,7 @@ async def clear_command(client: AgentClient, cell: str, is_forced: bool, is_json
     Use it if you know that the other cell has left the channel, and its operator cannot confirm that.
     """
     status = _get_cell(await client.radios.get_status(), cell)
-    wait = radio_output.describe_wait(status)
+    wait = describe_wait(status)
     if not is_forced:
         raise InputError(
             f"{cell!r} is {status.state}{wait and f', and waits for {wait}'}; "

@@ -140,7 +140,7 @@ async def _run_until_first_ends(*starters: Callable[[], Awaitable[ExitCode]]) ->
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
-def _check_hook_options(
+def check_hook_options(
     command: str | None, is_confirming: bool | None, is_per_cell: bool, stale_after_s: float | None
 ) -> None:
     if command is not None and not command.strip():
@@ -220,7 +220,7 @@ def watch_command(endpoint: Endpoint, state_path: Path | None, **options: Any) -
     With --exec, the command gets a channel only once no other cell can still be on a conflicting one. If it
     fails, the old channel stays reserved, and the retuning is repeated.
     """
-    _check_hook_options(
+    check_hook_options(
         options["command"], options["is_confirming"], options["is_per_cell"], options["stale_after_s"]
     )
     is_resumed = state_path is not None

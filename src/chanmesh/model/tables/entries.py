@@ -1,7 +1,7 @@
 """Turns the rows of tables into the entries of a document."""
 
 import re
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import date, timedelta
 
@@ -9,10 +9,12 @@ import msgspec
 
 from chanmesh.errors import InputError
 from chanmesh.model import notation
+from chanmesh.model.band_plan import InexactFrequencyError
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.frequencies import FrequencyUnit
-from chanmesh.model.notation import CHANNEL_NUMBERS, NumberFormat
+from chanmesh.model.input_errors import ErrorCollector, add_prefix, list_errors
+from chanmesh.model.notation import CHANNEL_NUMBERS, BandPlanRequiredError, NumberFormat
 from chanmesh.model.parsing import (
     RULE_TYPES,
     check_entry_count,
@@ -24,8 +26,9 @@ from chanmesh.model.parsing import (
 )
 from chanmesh.model.rules import Constraint, Offset, Rule
 from chanmesh.model.tables.misreadings import check_note_after_cells
-from chanmesh.model.tables.reading import Row, Table
+from chanmesh.model.tables.reading import Row, Table, iterate_row_errors
 from chanmesh.model.tables.unit_checks import check_bands, check_units
+from chanmesh.model.window import parse_window
 
 TRUE_WORDS = ("yes", "y", "true", "x", "是")
 FALSE_WORDS = ("no", "n", "false", "否")
@@ -117,20 +120,25 @@ def build_cell(
     """
     units = units or {}
     fields: dict[str, object] = {}
+    errors = ErrorCollector()
     for name in filter(texts.get, Cell.__struct_fields__):
         text, column = texts[name], replace(numbers, unit=units.get(name, units.get("channels")))
-        if name == "shared_with":
-            fields[name] = _parse_shared_with(text)
-        elif name == "retune_cost":
-            fields[name] = notation.parse_integer(name, text)
-        elif name == "window":
-            fields[name] = None if text.casefold() in (*NOBODY_WORDS, *_ANY_TIME_WORDS) else text
-        elif name == "current":
-            fields[name] = notation.parse_channel(name, text, column)
-        elif name == "locked":
-            fields[name] = _parse_lock(text, fields.get("current"), column)
-        else:
-            fields[name] = notation.parse_channels(text, column, name)
+        with errors.catch_errors():
+            if name == "shared_with":
+                fields[name] = _parse_shared_with(text)
+            elif name == "retune_cost":
+                fields[name] = notation.parse_integer(name, text)
+            elif name == "window":
+                is_any_time = text.casefold() in (*NOBODY_WORDS, *_ANY_TIME_WORDS)
+                fields[name] = None if is_any_time else str(parse_window(text))
+            elif name == "current":
+                fields[name] = 1  # If it is invalid, that causes no second error in `locked`.
+                fields[name] = notation.parse_channel(name, text, column)
+            elif name == "locked":
+                fields[name] = _parse_lock(text, fields.get("current"), column)
+            else:
+                fields[name] = notation.parse_channels(text, column, name)
+    errors.raise_errors()
     kept = {} if saved is None else msgspec.to_builtins(saved)
     return {name: value for name, value in kept.items() if name not in texts} | fields
 
@@ -190,19 +198,15 @@ def _parse_constraint_row(
 
 
 def _get_rows(tables: Iterable[Table], section: str) -> Iterable[Row]:
-    rows: dict[str, Row] = {}
-    for row in (row for table in tables if table.header.section == section for row in table.rows):
-        if (first := rows.setdefault(row.name, row)) is not row:
-            raise InputError(f"{row.source}: duplicate name {format_value(row.name)}, also in {first.source}")
-    return rows.values()
+    return (row for table in tables if table.header.section == section for row in table.rows)
 
 
-def _check_offset_signs(table: Table, entries: Mapping[str, Cell | Rule]) -> None:
+def _check_offset_signs(table: Table, entries: Mapping[str, Cell | Rule], errors: ErrorCollector) -> None:
     """A spreadsheet drops the sign of "+0.6", so an unsigned offset is ambiguous beside or over "-0.6"."""
     offsets = [
         (row, entry)
         for row in table.rows
-        if isinstance(entry := entries[row.name], Offset)
+        if isinstance(entry := entries.get(row.name), Offset)
         and entry.distance
         and not row.fields.get("direction")
     ]
@@ -210,11 +214,12 @@ def _check_offset_signs(table: Table, entries: Mapping[str, Cell | Rule]) -> Non
     has_negative = "-" in signs
     for (row, entry), sign in zip(offsets, signs, strict=True):
         if sign.isdigit() and entry.direction != "above" and (has_negative or entry.direction == "below"):
-            raise InputError(
+            message = (
                 f"{row.source}: distance is {format_value(row.fields['distance'])}, "
                 f"{'beside' if has_negative else 'in place of'} a negative offset: it has 2 readings; "
                 "write 'above', 'below' or 'either' in a column 'direction'"
             )
+            errors.add_error(InputError(message))
 
 
 def _has_decimal_comma(tables: Iterable[Table]) -> bool:
@@ -239,41 +244,71 @@ def find_named_cells(tables: Sequence[Table]) -> set[str]:
     )
 
 
+def _raise_plan_error(error: InputError, numbers: NumberFormat, source: str) -> None:
+    """Raise the part of `error` that concerns the band plan itself, and that every row would repeat."""
+    for each in list_errors(error):
+        if isinstance(each, InexactFrequencyError if numbers.is_plan_assumed else BandPlanRequiredError):
+            raise add_prefix(source, each) from None
+
+
 def merge_tables(
     document: Document,
     tables: Sequence[Table],
     numbers: NumberFormat = CHANNEL_NUMBERS,
     replaced: Document | None = None,
+    check_channel_count: Callable[[int], None] = lambda channel_count: None,
 ) -> Document:
-    """Return `document` with each row added, or updating the entry of the same name.
+    """Return `document` with each row added, or updating the entry of the same name. Raise every row's error.
 
     An existing entry keeps the fields for which its table has no column. It may also keep the channels
     that the band plan has withdrawn, as may an entry of `replaced`, the document that the result replaces.
+    A short text can name many channels, so `check_channel_count` gets their total after each cell.
     """
     numbers = replace(numbers, has_decimal_comma=_has_decimal_comma(tables))
-    check_units(tables, numbers)
-    for table in tables:
-        if numbers.comma == "decimal" and table.grouped_numbers:
-            number, text = min(table.grouped_numbers.items())
-            raise InputError(
-                f"{table.source}: row {number}: the number {text!r} has thousands separators, "
-                "but --comma is decimal; format it without them"
+    errors = ErrorCollector(iterate_row_errors(tables))
+    check_units(tables, numbers, errors)
+    for table in tables if numbers.comma == "decimal" else ():
+        for number, text in table.grouped_numbers.items():
+            message = (
+                f"the number {text!r} has thousands separators, but --comma is decimal; "
+                "format it without them"
             )
+            errors.add_error(InputError(message), f"{table.source}: row {number}")
     cells, rules, constraints = dict(document.cells), dict(document.rules), dict(document.constraints)
     sections: dict[str, Collection[str]] = {"cells": cells, "rules": rules, "constraints": constraints}
+    # An invalid cell is no error of the rows that name it.
+    names = dict.fromkeys([*cells, *(row.name for row in _get_rows(tables, "cells"))])
+    names |= {
+        name: None for table in tables if table.header.section == "cells" for name in table.invalid_names
+    }
+    channel_count = 0
     for section in sections:
+        first_rows: dict[str, Row] = {}
         for row in _get_rows(tables, section):
+            if (first := first_rows.setdefault(row.name, row)) is not row:
+                errors.add_error(
+                    InputError(f"duplicate name {format_value(row.name)}, also in {first.source}"), row.source
+                )
+                continue
             row_numbers = numbers.keep_channels(getattr(replaced or document, section).get(row.name))
-            with prefix_errors(f"{row.source} ({format_value(row.name)})"):
+            try:
                 if section == "cells":
                     cells[row.name] = _parse_cell_row(row, document, row_numbers)
                     check_bands(row.header, cells[row.name], numbers)
                 elif section == "rules":
-                    rules[row.name] = _parse_rule_row(row, document, cells, row_numbers)
+                    rules[row.name] = _parse_rule_row(row, document, names, row_numbers)
                 else:
-                    constraints[row.name] = _parse_constraint_row(row, document, cells, row_numbers)
+                    constraints[row.name] = _parse_constraint_row(row, document, names, row_numbers)
+            except InputError as error:
+                _raise_plan_error(error, numbers, source := f"{row.source} ({format_value(row.name)})")
+                errors.add_error(error, source)
+                continue
+            if section == "cells":
+                check_channel_count(channel_count := channel_count + len(cells[row.name].channels))
+            with prefix_errors(row.source):
                 check_entry_count(section, len(sections[section]))
     document = msgspec.structs.replace(document, cells=cells, rules=rules, constraints=constraints)
     for table in tables:
-        _check_offset_signs(table, getattr(document, table.header.section))
+        _check_offset_signs(table, getattr(document, table.header.section), errors)
+    errors.raise_errors()
     return check_size(document)

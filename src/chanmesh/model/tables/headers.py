@@ -1,7 +1,7 @@
 """Finds a table's header row, and maps its headers to columns."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import islice
 
@@ -9,11 +9,14 @@ from chanmesh import limits
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.frequencies import UNITS_BY_FOLDED_NAME, FrequencyUnit
+from chanmesh.model.input_errors import ErrorCollector
 from chanmesh.model.notation import RULE_PARAMETERS, normalize_keyword
 from chanmesh.model.tables.csv_files import Record
 from chanmesh.model.tables.header_units import find_unit
 
 MAX_TITLE_ROW_COUNT = 100
+RANGE_END = "channels_to"
+"""The column with the upper end of a range whose lower end is in `channels`."""
 
 # For each section: the required columns, of which the first holds the entry's name, and the optional ones.
 COLUMNS = {
@@ -21,10 +24,10 @@ COLUMNS = {
     "rules": (("rule", "type", "cells"), tuple(RULE_PARAMETERS)),
     "cells": (
         ("cell", "channels"),
-        ("shared_with", "current", "locked", "retune_cost", "preferred", "window"),
+        ("shared_with", "current", "locked", "retune_cost", "preferred", "window", RANGE_END),
     ),
 }
-FREQUENCY_COLUMNS = ("channels", "current", "locked", "preferred", "distance", "tuples")
+FREQUENCY_COLUMNS = ("channels", RANGE_END, "current", "locked", "preferred", "distance", "tuples")
 NOTE_HEADERS = ("note", "notes", "comment", "comments", "remark", "remarks", "description", "备注")
 NOTES = "notes"
 IGNORED = "(ignored)"
@@ -32,12 +35,25 @@ IGNORED = "(ignored)"
 _ALL_COLUMNS = sorted({column for groups in COLUMNS.values() for group in groups for column in group})
 _UNIT_ROW_LABELS = ("", "unit", "units", "单位")
 _UNIT_SUFFIX = re.compile(r"(.+?)(?:_in)?(?:_|(?<![a-z]))([kmg]?hz)")
+_LOWER_END = re.compile(
+    r"(?<![a-z])(low(er|est)?|min(imum)?|start|from|first|bottom)(?![a-z])|起始|下限|最低"
+)
+_UPPER_END = re.compile(
+    r"(?<![a-z])(high(er|est)?|upper|max(imum)?|end|stop|to|last|top)(?![a-z])|终止|截止|上限|最高"
+)
 _CHANNEL_COUNT_SUFFIX = re.compile(r"(?:_in)?_(?:channels|steps)$")
+
+
+class HeaderError(InputError):
+    """A table's header is missing or invalid. `texts` are those of the row that resembles one most."""
+
+    texts: Sequence[str] = ()
 
 
 def _split_unit(header: str) -> tuple[str, FrequencyUnit | None]:
     """Split "Channels (MHz)" into ("channels", "MHz")."""
     keyword = normalize_keyword(header[: limits.MAX_NAME_LENGTH]).replace("neighbor", "neighbour")
+    keyword = re.sub("^channels_from(?![a-z])", "channels", keyword)
     if _CHANNEL_COUNT_SUFFIX.sub("", keyword) == "distance":
         return "distance", None
     match = _UNIT_SUFFIX.fullmatch(keyword)
@@ -108,6 +124,16 @@ class Header:
         return len({*required, *optional}.intersection(self.columns)), -len(self.list_missing_columns())
 
 
+def _mark_range_end(texts: Sequence[str], columns: list[str]) -> None:
+    """Read two columns of `channels` as one range, if their headers name its lower and its upper end."""
+    if columns.count("channels") == 2:
+        indices = [index for index, column in enumerate(columns) if column == "channels"]
+        for low, high in (indices, indices[::-1]):
+            words = [re.sub("(?<=[a-z])(?=[A-Z])", " ", texts[index]).casefold() for index in (low, high)]
+            if _LOWER_END.search(words[0]) and _UPPER_END.search(words[1]) and RANGE_END not in columns:
+                columns[high] = RANGE_END
+
+
 def _list_candidates(record: Record, mapping: ColumnMapping) -> Iterable[Header]:
     """Yield `record` as the header of each section."""
     number, texts = record[0], record[1][: limits.MAX_COLUMN_COUNT]
@@ -115,6 +141,7 @@ def _list_candidates(record: Record, mapping: ColumnMapping) -> Iterable[Header]
     for section, (required, optional) in COLUMNS.items():
         aliases = ("name", "id", f"{required[0]}_name", f"{required[0]}_id")
         columns = [column for column, _ in mapped]
+        _mark_range_end(texts, columns)
         if required[0] not in columns:
             columns = [required[0] if column in aliases else column for column in columns]
         if mapping.is_ignoring_unknown:
@@ -144,10 +171,12 @@ def find_header(records: Mapping[str, Iterable[Record]], mapping: ColumnMapping)
                     closest = header
     if closest is not None:
         _check_header(closest)
-    raise InputError(
-        f"{describe_missing_header()}, got {format_value(widest)}; "
-        "map your own headers with --column HEADER=COLUMN"
-    )
+    remedy = "map your own headers with --column HEADER=COLUMN"
+    if len(widest) == 1 or not any(text[0].isalpha() for text in widest):
+        remedy = "pass --cell NAME to read the file as the channels of one cell"
+    error = HeaderError(f"{describe_missing_header()}, got {format_value(widest)}; {remedy}")
+    error.texts = widest[: limits.MAX_COLUMN_COUNT]
+    raise error
 
 
 def describe_missing_header() -> str:
@@ -183,22 +212,29 @@ def apply_unit_row(header: Header, record: Record) -> Header | None:
     return header
 
 
-def _check_header(header: Header) -> None:
+def _describe_header_errors(header: Header) -> Iterator[str]:
     required, optional = COLUMNS[header.section]
-    known = (*required, *optional)
-    prefix = f"row {header.number}: "
-    for text, column in zip(header.texts, header.columns, strict=True):
+    known, has_unknown = (*required, *optional), False
+    for index, (text, column) in enumerate(zip(header.texts, header.columns, strict=True)):
         if column in ("", NOTES, IGNORED):
             continue
         if column not in known:
-            hint = suggest_name(column, known) or f"; expected {', '.join(known)}."
-            raise InputError(
-                f"{prefix}unknown column {format_value(text)} in a table of {header.section}{hint} "
+            has_unknown, hint = True, suggest_name(column, known) or f"; expected {', '.join(known)}."
+            yield (
+                f"unknown column {format_value(text)} in a table of {header.section}{hint} "
                 "Map it with --column, or pass --ignore-column or --ignore-other-columns"
             )
-        if header.columns.count(column) > 1:
-            raise InputError(f"{prefix}duplicate column {column!r}")
-        if column in header.units and column not in FREQUENCY_COLUMNS:
-            raise InputError(f"{prefix}the header {format_value(text)} has a unit, but {column} takes none")
-    if missing := header.list_missing_columns():
-        raise InputError(f"{prefix}a table of {header.section} needs the column {missing[0]!r}")
+        elif column in header.columns[:index]:
+            hint = f"; if it ends a range, map it to {RANGE_END}" * (column == "channels")
+            yield f"duplicate column {column!r}{hint}"
+        elif column in header.units and column not in FREQUENCY_COLUMNS:
+            yield f"the header {format_value(text)} has a unit, but {column} takes none"
+    for column in () if has_unknown else header.list_missing_columns():
+        yield f"a table of {header.section} needs the column {column!r}"
+
+
+def _check_header(header: Header) -> None:
+    errors = [HeaderError(f"row {header.number}: {text}") for text in _describe_header_errors(header)]
+    for error in errors:
+        error.texts = header.texts
+    ErrorCollector(errors).raise_errors()

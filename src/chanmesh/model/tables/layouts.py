@@ -10,14 +10,26 @@ from itertools import takewhile, zip_longest
 
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value
-from chanmesh.model.notation import convert_full_width
-from chanmesh.model.tables.headers import IGNORED, NOTES, Header
+from chanmesh.model.notation import convert_full_width, has_unit
+from chanmesh.model.tables.headers import IGNORED, NOTES, RANGE_END, Header
 
 _ONE_CHANNEL = re.compile(r"[0-9]+([.,][0-9]+)?( ?[kmg]?hz)?", re.IGNORECASE)
+_RANGE_END = re.compile(r"[0-9]+([.,][0-9]+| [0-9]{3})*( ?[kmg]?hz)?", re.IGNORECASE)
 
 
 def is_one_channel(text: str) -> bool:
     return bool(_ONE_CHANNEL.fullmatch(convert_full_width(text)))
+
+
+def join_range_ends(fields: Mapping[str, str], header: Header) -> str:
+    """Return the range from `channels` to `RANGE_END`, with the unit of each end."""
+    ends = []
+    for column, other in (("channels", RANGE_END), (RANGE_END, "channels")):
+        if not _RANGE_END.fullmatch(text := convert_full_width(fields[column])):
+            raise InputError(f"{column} is {format_value(fields[column])}; expected one end of a range")
+        unit = None if has_unit(text) else header.units.get(column, header.units.get(other))
+        ends.append(f"{text} {unit}" if unit else text)
+    return "-".join(ends)
 
 
 def join_channel_columns(columns: Sequence[str], values: Sequence[str], is_workbook: bool) -> list[str]:

@@ -1,35 +1,40 @@
-"""Turns a CSV file or a workbook into tables: rows of text by column, not yet parsed."""
+"""Turns CSV text or a workbook's sheet into a table: rows of text by column, not yet parsed."""
 
 import re
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, takewhile, zip_longest
-from pathlib import Path
 
-from chanmesh import limits
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value
-from chanmesh.model.notation import convert_full_width
+from chanmesh.model.frequencies import FrequencyUnit
+from chanmesh.model.input_errors import ErrorCollector, list_errors
+from chanmesh.model.notation import convert_full_width, has_unit
 from chanmesh.model.parsing import check_entry_count, prefix_errors
 from chanmesh.model.tables import misreadings
-from chanmesh.model.tables.csv_files import DELIMITERS, Record, decode_csv, read_records
+from chanmesh.model.tables.csv_files import DELIMITERS, Record, read_records
+from chanmesh.model.tables.header_units import find_unit
 from chanmesh.model.tables.headers import (
     COLUMNS,
     IGNORED,
     MAX_TITLE_ROW_COUNT,
     NOTES,
+    RANGE_END,
     ColumnMapping,
     Header,
     apply_unit_row,
-    describe_missing_header,
     find_header,
     has_column_names,
 )
-from chanmesh.model.tables.layouts import RowJoiner, is_one_channel, join_channel_columns, merge_row_fields
+from chanmesh.model.tables.layouts import (
+    RowJoiner,
+    is_one_channel,
+    join_channel_columns,
+    join_range_ends,
+    merge_row_fields,
+)
 from chanmesh.model.tables.number_formats import UNREADABLE, GroupedNumber
 
-WORKBOOK_SUFFIXES = (".xlsx", ".xlsm")
-TABLE_SUFFIXES = (".csv", ".tsv", ".txt", *WORKBOOK_SUFFIXES)
 NO_MAPPING = ColumnMapping()
 
 _ERROR_VALUE = re.compile(r"#(N/A|NAME\?|(REF|VALUE|DIV/0|NUM|NULL|SPILL|CALC|UNCALCULATED)!)")
@@ -58,6 +63,13 @@ class Table:
     """Whether any row is above the header."""
     notices: list[str]
     """Sentences about readings that the table's author should check."""
+    errors: Sequence[str] = ()
+    """A message for each row that is not in `rows`, because it is invalid."""
+    invalid_names: Collection[str] = ()
+
+
+def iterate_row_errors(tables: Iterable[Table]) -> Iterator[InputError]:
+    return (InputError(message) for table in tables for message in table.errors)
 
 
 def _map_fields(columns: Sequence[str], values: Sequence[str], delimiter: str) -> dict[str, str]:
@@ -103,6 +115,8 @@ def _build_row(header: Header, values: Sequence[str], delimiter: str, source: st
     for column in required:
         if not fields[column]:
             raise InputError(f"{column} is empty in {format_value(list(filter(None, values)))}")
+    if fields.get(RANGE_END):
+        fields["channels"] = join_range_ends(fields, header)
     return Row(source, str(name), {column: str(text) for column, text in fields.items()}, header, note)
 
 
@@ -124,49 +138,60 @@ def _build_table(
     channel_rows: dict[str, Row] = {}
     labels: set[str] = set()
     grouped_numbers: dict[int, str] = {}
-    joiner = RowJoiner(header)
+    joiner, errors, invalid_names = RowJoiner(header), ErrorCollector(), set[str]()
+    name_index = header.columns.index(COLUMNS[header.section][0][0])
     for number, values in chain([first] if first else [], body):
-        if not delimiter:
-            with prefix_errors(f"row {number}"):
-                misreadings.check_styles(header, values)
-        if values in header_rows:
+        if not any(
+            value and column not in (NOTES, IGNORED) for column, value in zip_longest(header.columns, values)
+        ):
             continue
-        for column, value in zip_longest(header.columns, values):
-            if isinstance(value, GroupedNumber) and column not in (NOTES, IGNORED):
-                grouped_numbers[number] = str(value)
-        with prefix_errors(f"row {number}"):
-            row = _build_row(header, values, delimiter, f"{source}: row {number}", labels)
-            first_row = row
+        try:
+            if not delimiter:
+                misreadings.check_styles(header, values)
+            if values in header_rows:
+                continue
+            for column, value in zip_longest(header.columns, values):
+                if isinstance(value, GroupedNumber) and column not in (NOTES, IGNORED):
+                    grouped_numbers[number] = str(value)
+            first_row = row = _build_row(header, values, delimiter, f"{source}: row {number}", labels)
             if is_one_channel(row.fields.get("channels", "")):
                 first_row = channel_rows.setdefault(row.name, row)
                 joiner.add_row(row.name, number, values)
                 first_row.channel_texts.append(row.fields["channels"])
                 merge_row_fields(first_row.fields, row.fields)
-            if first_row is row:
-                rows.append(row)
+        except InputError as error:
+            errors.add_error(error, f"row {number}")
+            invalid_names.update(values[name_index : name_index + 1])
+            continue
+        if first_row is row:
+            rows.append(row)
+            with prefix_errors(f"row {number}"):
                 check_entry_count(header.section, len(rows))
     for row in channel_rows.values():
         row.fields["channels"] = "\n".join(row.channel_texts)
-    row_fields = [row.fields for row in rows]
-    misreadings.check_title_units(header, titles, row_fields)
+    with errors.catch_errors():
+        misreadings.check_title_units(header, titles, [row.fields for row in rows])
     notices = [f"{source}: {joiner.notice}"] if joiner.notice else []
-    return Table(header, rows, source, grouped_numbers, bool(titles), notices)
+    messages = [f"{source}: {error}" for error in errors.errors]
+    return Table(header, rows, source, grouped_numbers, bool(titles), notices, messages, invalid_names)
 
 
 def parse_table(text: str, source: str, mapping: ColumnMapping = NO_MAPPING) -> Table:
-    """Return the table in the CSV `text`."""
+    """Return the table in the CSV `text`. `merge_tables` reports its invalid rows."""
     with prefix_errors(source):
         candidates = {delimiter: read_records(text, delimiter, False) for delimiter in DELIMITERS}
         delimiter, header = find_header(candidates, mapping)
         return _build_table(header, read_records(text, delimiter, True), delimiter, source, mapping)
 
 
-def _parse_sheet(records: Sequence[Record], source: str, mapping: ColumnMapping) -> Table:
+def _parse_columns(records: Sequence[Record], source: str, mapping: ColumnMapping) -> Table:
     with prefix_errors(source):
         try:
             _, header = find_header({"": records}, mapping)
         except InputError as error:
-            raise InputError(f"{error}. --sheet selects the sheets to read") from None
+            last = list_errors(error)[-1]
+            last.args = (f"{last}. --sheet selects the sheets to read",)
+            raise
         return _build_table(header, records, "", source, mapping)
 
 
@@ -185,48 +210,36 @@ def _parse_single_column(records: Sequence[Record], source: str, mapping: Column
     return table
 
 
-def _read_bytes(path: Path) -> bytes:
-    try:
-        with path.open("rb") as file:
-            content = file.read(limits.MAX_DOCUMENT_BYTES + 1)
-    except OSError as error:
-        raise InputError(f"cannot read the file: {error.strerror}") from None
-    if len(content) > limits.MAX_DOCUMENT_BYTES:
-        raise InputError(f"the file exceeds the limit of {limits.MAX_DOCUMENT_BYTES} bytes")
-    return content
+def parse_sheet(records: Sequence[Record], source: str, mapping: ColumnMapping) -> Table | None:
+    """Return the table of a workbook's sheet, or None for a sheet of prose, with one value in each row."""
+    if any(sum(map(bool, values)) > 1 for _, values in records):
+        return _parse_columns(records, source, mapping)
+    return _parse_single_column(records, source, mapping)
 
 
-def load_tables(
-    path: Path,
-    mapping: ColumnMapping = NO_MAPPING,
-    encoding: str = "UTF-8",
-    sheet_names: Collection[str] = (),
-    report_skipped: Callable[[str], object] = lambda source: None,
-) -> list[Table]:
-    """Return the table of a CSV file in `encoding`, or one for each of `sheet_names` of a workbook.
-
-    Without `sheet_names`, every sheet is read. A sheet of prose, with one value in each row, is skipped and
-    passed to `report_skipped`.
-    """
-    if path.suffix.lower() not in WORKBOOK_SUFFIXES:
-        with prefix_errors(str(path)):
-            text = decode_csv(_read_bytes(path), encoding)
-        return [parse_table(text, str(path), mapping)]
-    from chanmesh.model.tables.workbooks import read_workbook
-
-    with prefix_errors(str(path)):
-        sheets = read_workbook(_read_bytes(path), sheet_names)
-        if not sheets:
-            raise InputError("every sheet is empty")
-    tables = []
-    for title, records in sheets.items():
-        source = f"{path}: sheet {title!r}"
-        if any(sum(map(bool, values)) > 1 for _, values in records):
-            tables.append(_parse_sheet(records, source, mapping))
-        elif table := _parse_single_column(records, source, mapping):
-            tables.append(table)
-        else:
-            report_skipped(source)
-    if not tables:
-        raise InputError(f"{path}: {describe_missing_header()}, got at most one value in each row")
-    return tables
+def parse_channel_list(
+    lines: Iterable[tuple[int, str]], source: str, cell: str, unit: FrequencyUnit | None
+) -> Table:
+    """Return a table of one `cell`, with the channels in the numbered `lines`. Its title may name a unit."""
+    lines = [(number, text) for number, text in lines if text]
+    titles = [text for _, text in takewhile(lambda line: line[1][0].isalpha() or line[1][0] == "#", lines)]
+    with prefix_errors(source):
+        for number, text in lines[len(titles) :]:
+            misreadings.check_style(f"row {number}", text)
+        channels = "\n".join(text for _, text in lines[len(titles) :])
+        units = {each for each in (unit, *map(find_unit, titles)) if each}
+        if len(units) > 1:
+            raise InputError(
+                f"the title and --unit name the units {' and '.join(sorted(units))}; expected one"
+            )
+        if not channels:
+            raise InputError("no row starts with a channel or a frequency")
+        if not (units or has_unit(channels)) and re.search(r"\d\.\d", channels):
+            raise InputError("the frequencies have no unit; pass it, as in --unit MHz")
+    texts = ["cell", titles[-1] if titles else "channels"]
+    header = Header(
+        len(titles), "cells", texts, ["cell", "channels"], {"channels": units.pop()} if units else {}, False
+    )
+    row = Row(source, cell, {"cell": cell, "channels": channels}, header, "")
+    notices = [f"{source}: skipped the title {format_value(titles)}"] if titles else []
+    return Table(header, [row], source, {}, bool(titles), notices)

@@ -6,8 +6,8 @@ from dataclasses import replace
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Cell
+from chanmesh.model.input_errors import ErrorCollector
 from chanmesh.model.notation import NumberFormat, has_unit, is_bare_distance
-from chanmesh.model.parsing import prefix_errors
 from chanmesh.model.tables.header_units import check_multiplier, list_bands, states_step
 from chanmesh.model.tables.headers import FREQUENCY_COLUMNS, Header
 from chanmesh.model.tables.reading import Table
@@ -37,7 +37,7 @@ def _check_bare_distances(table: Table, cause: str) -> None:
             )
 
 
-def check_units(tables: Sequence[Table], numbers: NumberFormat) -> None:
+def check_units(tables: Sequence[Table], numbers: NumberFormat, errors: ErrorCollector) -> None:
     """Refuse a header whose multiplier would be lost, and a distance that may be a frequency.
 
     A title can state a unit in any language, so under a band plan it makes a bare distance ambiguous.
@@ -47,12 +47,13 @@ def check_units(tables: Sequence[Table], numbers: NumberFormat) -> None:
         header = table.header
         for text, column in zip(header.texts, header.columns, strict=True):
             if column in FREQUENCY_COLUMNS:
-                with prefix_errors(f"{table.source}: row {header.number}"):
+                with errors.catch_errors(f"{table.source}: row {header.number}"):
                     check_multiplier(text, column, replace(numbers, unit=header.units.get(column)))
-        if has_frequencies:
-            _check_bare_distances(table, "beside frequencies")
-        elif table.has_title and numbers.plan is not None:
-            _check_bare_distances(table, "below a title that may state one")
+        with errors.catch_errors():
+            if has_frequencies:
+                _check_bare_distances(table, "beside frequencies")
+            elif table.has_title and numbers.plan is not None:
+                _check_bare_distances(table, "below a title that may state one")
 
 
 def check_bands(header: Header, cell: Cell, numbers: NumberFormat) -> None:
@@ -62,7 +63,7 @@ def check_bands(header: Header, cell: Cell, numbers: NumberFormat) -> None:
     lower, upper = BAND_RATIOS
     for text, column in zip(header.texts, header.columns, strict=True):
         if column in FREQUENCY_COLUMNS and column not in header.units and (bands := list_bands(text)):
-            value = getattr(cell, column)
+            value = getattr(cell, column, None)
             for channel in (value,) if isinstance(value, int) else value or ():
                 if not any(lower * band <= plan.get_frequency(channel) <= upper * band for band in bands):
                     raise InputError(

@@ -74,7 +74,8 @@ export class ApiClient {
     const options = { method, headers, body, cache: "no-store", signal: AbortSignal.timeout(timeoutMs) };
     try {
       const response = await this.#sendAuthorized(this.#prefix + resource, options, () => (mayBeRepeat = true));
-      const reply = await response.json();
+      const isText = response.ok && response.headers.get("Content-Type")?.startsWith("text/");
+      const reply = await (isText ? response.text() : response.json());
       if (!response.ok) throw new ApiError(response.status, reply, mayBeRepeat);
       return { body: reply, revision: Number(response.headers.get("ETag")?.match(/\d+/)) };
     } catch (error) {

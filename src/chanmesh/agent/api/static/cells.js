@@ -51,7 +51,7 @@ export function renderCells(state) {
       getKey: (name) => name,
       getNames: (name) => [name, ...(audiences.get(name) ?? [])],
       buildRow,
-      emptyText: "No cells yet. Load them with chanmesh apply.",
+      emptyText: "No cells yet. Load them from a spreadsheet below.",
       maxRowCount: MAX_CELL_ROW_COUNT,
     }),
   ]);

@@ -1,6 +1,6 @@
 // Text for the entries of a document. With a band plan, channels and distances are frequencies.
 
-import { formatChannel, formatCount, formatFrequency } from "./common/format.js";
+import { formatChannel, formatCount, formatFrequency, formatNames } from "./common/format.js";
 
 const MAX_LISTED_TUPLE_COUNT = 20;
 
@@ -26,6 +26,19 @@ export const describeCell = (cell, plan) =>
   "locked" in cell
     ? `locked to ${formatChannel(cell.locked, plan)}`
     : `can use ${formatChannels(cell.channels, plan)}`;
+
+export function describeCellFields(cell, plan) {
+  const parts = [
+    `can use ${formatChannels(cell.channels, plan)}`,
+    "current" in cell && `current ${formatChannel(cell.current, plan)}`,
+    "locked" in cell && describeCell(cell, plan),
+    cell.preferred && `prefers ${formatChannels(cell.preferred, plan)}`,
+    cell.retune_cost && `retune cost ${cell.retune_cost}`,
+    cell.window && `retunes ${cell.window}`,
+    cell.shared_with && `shared with ${formatNames(cell.shared_with)}`,
+  ];
+  return parts.filter(Boolean).join("; ");
+}
 
 function formatTuples(tuples, plan) {
   // An item is a channel, or the two ends of a range.

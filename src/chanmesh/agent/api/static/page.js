@@ -9,6 +9,7 @@ import { renderNeighbourConstraints, renderRequests, renderUnbound } from "./con
 import { renderExplanation } from "./explanation.js";
 import { renderDisclosure, renderNeighbours } from "./neighbours.js";
 import { renderRadios } from "./radios.js";
+import { renderSpreadsheets } from "./spreadsheets.js";
 import { loadState } from "./state.js";
 import { renderSummary } from "./summary.js";
 import { renderWhatIf } from "./what-if.js";
@@ -23,6 +24,7 @@ const RENDERERS = [
   renderAvailability,
   renderRequests,
   renderUnbound,
+  renderSpreadsheets,
   renderWhatIf,
   renderRetunings,
   renderNeighbourConstraints,

@@ -1,6 +1,6 @@
 // The verdict, and a sentence for everything that qualifies it.
 
-import { saveChange } from "./changes.js";
+import { buildPatchChange, saveChange } from "./changes.js";
 import { createButton, createFigures, createNote, renderContent } from "./common/dom.js";
 import { formatCount, formatNames, formatWaitingFor } from "./common/format.js";
 import { AGENT_STATES, SECTION_NOUNS, UNBOUND_CAUSES, UNVERIFIED_ADVICE } from "./common/glossary.js";
@@ -26,7 +26,10 @@ function describeResult(result, status) {
   return [
     result.outside_band_plan &&
       `Still on a channel that the band plan has withdrawn: ${formatNames(result.outside_band_plan)}.`,
-    result.saved_revision && `Revision ${result.saved_revision} is saved and waits for an epoch.`,
+    result.saved_revision &&
+      `Revision ${result.saved_revision} is saved${
+        status.state === "cancelled" ? ", but the cooperative cancelled its search" : " and waits for an epoch"
+      }.`,
     result.status === "unsatisfiable" && `Revision ${result.revision} is unsatisfiable.`,
     result.assignment && held.length && refutedCount && "There is no room for what you accepted.",
     held.length && `Held, so not in force as saved: ${formatNames(held.map(describeEntry))}.`,
@@ -105,5 +108,11 @@ export function renderSummary({ status, result, radios, isStale }, session) {
     ]),
     ...notes.filter(Boolean).map((note) => createNote(note, "warning")),
     canRevert && createRevertButton(session, status),
+    // Any save starts a new attempt, also one without a change.
+    status.state === "cancelled" &&
+      !isStale &&
+      createButton("Retry the change", () =>
+        saveChange(session, buildPatchChange("Retrying", "{}", status.saved_revision)),
+      ),
   );
 }

@@ -1,7 +1,8 @@
 // Tries a change before it is saved: first locally and, on request, with the neighbours.
 
 import { createChannel } from "./cells.js";
-import { buildPatchChange, saveChange } from "./changes.js";
+import { addConstraintFields, readForm } from "./change-form.js";
+import { saveChange } from "./changes.js";
 import {
   createButton,
   createElement,
@@ -12,7 +13,7 @@ import {
 } from "./common/dom.js";
 import { compareNames, formatCount, formatNames } from "./common/format.js";
 import { createTable, requestRender } from "./common/table.js";
-import { describeRelation, getEntry } from "./entries.js";
+import { getEntry } from "./entries.js";
 import { createExplanation } from "./explanation.js";
 import { LARGE_REQUEST } from "./state.js";
 
@@ -29,7 +30,12 @@ function setWhatIf(session, whatIf) {
   requestRender();
 }
 
-// `change` is a change as in changes.js, or a promise of one.
+export const discardWhatIf = (session) => setWhatIf(session, null);
+
+const getElementId = (whatIf) => whatIf.change?.elementId ?? "what-if-answer";
+
+// `change` is a change as in changes.js, or a promise of one. Its optional `elementId` names the element of the
+// answer, and `createPreview(state)` returns the elements above that answer.
 export async function tryChange(session, change, isLocal = true, isDisclosing = false) {
   const whatIf = { isLocal, basis: bases.get(session) };
   setWhatIf(session, whatIf);
@@ -47,51 +53,7 @@ export async function tryChange(session, change, isLocal = true, isDisclosing = 
     whatIf.error = error.message;
   }
   requestRender();
-  updateLayout(() => findElement("#what-if-answer").scrollIntoView({ block: "nearest" }));
-}
-
-// The form may change the terms of a saved constraint, but not reuse its name for other cells.
-function describeConstraint(name, cells, { saved, plan }) {
-  const existing = getEntry(saved.body.constraints, name);
-  if (!existing) return `the constraint ${name}`;
-  if (existing.cells.some((cell, index) => cell !== cells[index])) {
-    const between = existing.cells.join(" and ");
-    throw new Error(`the constraint ${name} already exists, between ${between}; choose another name`);
-  }
-  return `the constraint ${name} (replacing ${describeRelation(existing, plan)})`;
-}
-
-// The agent converts the texts of channels and distances.
-async function readForm(form, state) {
-  const fields = [...new FormData(form)].map(([name, value]) => [name, value.trim()]);
-  const { cell, channels, window, neighbour, requirement, distance, constraint, patch } =
-    Object.fromEntries(fields);
-  const cellFields = {
-    ...(channels && { channels }),
-    ...(window && { window: window.toLowerCase() === "none" ? null : window }),
-  };
-  const hasCellFields = channels || window;
-  const hasConstraint = neighbour || distance || constraint;
-  if (patch ? cell || hasCellFields || hasConstraint : !cell || !(hasCellFields || hasConstraint))
-    throw new Error("expected either a cell with its channels or a constraint, or a patch");
-  if (hasConstraint && !(neighbour && distance && constraint))
-    throw new Error("a constraint needs the neighbour's cell, a distance and a name");
-  // The patch is sent as typed, so that the agent refuses a duplicate key.
-  if (patch) return buildPatchChange("The patch", patch);
-  const terms = { type: requirement ? "offset" : "separation", direction: requirement || null, tuples: null };
-  const sections = {
-    cells: hasCellFields ? { [cell]: cellFields } : {},
-    constraints: hasConstraint ? { [constraint]: { ...terms, cells: [cell, neighbour], distance } } : {},
-  };
-  const parts = [
-    channels && `the channels ${channels}`,
-    window && `the window ${window}`,
-    hasConstraint && describeConstraint(constraint, [cell, neighbour], state),
-  ];
-  return buildPatchChange(
-    `Cell ${cell} with ${parts.filter(Boolean).join(" and ")}`,
-    JSON.stringify(sections),
-  );
+  updateLayout(() => findElement(`#${getElementId(whatIf)}`).scrollIntoView({ block: "nearest" }));
 }
 
 function createVerdict({ change, answer }) {
@@ -122,6 +84,14 @@ function createVerdict({ change, answer }) {
   }[answer.status];
   const held = answer.held ? ` Left out, because it stays held: ${formatNames(answer.held)}.` : "";
   return createNote(`${change.description} ${text}${held}`, className);
+}
+
+// An answer that is unsatisfiable may owe that to an earlier save, which it includes.
+function createEarlierSaveNote(answer, { result }) {
+  if (answer.status !== "unsatisfiable" || !(result?.status === "unsatisfiable" || result?.held)) return null;
+  const held = result.held ? ` (${formatNames(Object.keys(result.held))})` : "";
+  const text = `This includes your earlier save${held}, which is unsatisfiable by itself. Correct or withdraw that first.`;
+  return createNote(text, "warning");
 }
 
 function createMoves({ assignment = {}, retuned }, { saved, plan }) {
@@ -160,7 +130,7 @@ function createAnswer(whatIf, state, session) {
   const discardAnswer = () => setWhatIf(session, null);
   const saveTriedChange = () => {
     if (answer.assignment || confirm(`This change is ${answer.status}. Save it?`)) {
-      saveChange(session, { ...change, revision: whatIf.basis.revision }, discardAnswer);
+      saveChange(session, { ...change, revision: change.revision ?? whatIf.basis.revision }, discardAnswer);
     }
   };
   const askNeighbours = () => {
@@ -170,7 +140,9 @@ function createAnswer(whatIf, state, session) {
     }
   };
   return [
+    ...(change.createPreview?.(state) ?? []),
     createVerdict(whatIf),
+    createEarlierSaveNote(answer, state),
     ...(answer.explanation
       ? createExplanation(answer.explanation, state.plan)
       : [createMoves(answer, state)]),
@@ -211,7 +183,10 @@ export function renderWhatIf(state, session) {
     event.preventDefault();
     tryChange(session, readForm(form, state));
   };
+  findElement("#add-constraint").onclick = addConstraintFields;
   form.oninput = () => whatIfs.get(session) && setWhatIf(session, null);
   const whatIf = !state.isStale && whatIfs.get(session);
-  renderContent("what-if-answer", ...(whatIf ? createAnswer(whatIf, state, session) : []));
+  for (const id of ["what-if-answer", "upload-answer"]) {
+    renderContent(id, ...(whatIf && getElementId(whatIf) === id ? createAnswer(whatIf, state, session) : []));
+  }
 }

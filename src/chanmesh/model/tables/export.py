@@ -1,0 +1,40 @@
+"""The targets and the cells' states as CSV."""
+
+from collections.abc import Sequence
+from decimal import Decimal
+from typing import Any
+
+from chanmesh.errors import InputError
+from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.cell_texts import describe_wait
+from chanmesh.model.frequencies import FrequencyUnit, format_decimal
+from chanmesh.model.instructions import RadioStatus
+from chanmesh.model.result import Result
+from chanmesh.model.tables.csv_files import format_csv
+
+
+def format_export(
+    result: Result, radios: RadioStatus | None, plan: BandPlan | None, unit: FrequencyUnit | None
+) -> str:
+    names = sorted(channels := result.channels or {})
+    columns: dict[str, Sequence[Any]] = {
+        "cell": names,
+        "channel": [channels[name] for name in names],
+        "epoch": [result.epoch] * len(names),
+        "status": [result.status] * len(names),
+    }
+    if plan is not None:
+        unit = unit or plan.display_unit
+        frequencies = (plan.get_frequency(channels[name]) for name in names)
+        columns[f"frequency ({unit})"] = [Decimal(format_decimal(each, unit)) for each in frequencies]
+    elif unit is not None:
+        raise InputError(f"--unit is {unit}, but no band plan is known for epoch {result.epoch}")
+    if radios is not None:
+        cells = [radios.cells[name] for name in names]
+        columns |= {
+            "on_air": ["" if cell.on_air is None else cell.on_air for cell in cells],
+            "state": [cell.state for cell in cells],
+            "may_transmit": ["yes" if cell.may_transmit else "no" for cell in cells],
+            "waiting_for": ["switch it off now" if cell.must_stop else describe_wait(cell) for cell in cells],
+        }
+    return format_csv(list(columns), zip(*columns.values(), strict=True))

@@ -1,0 +1,101 @@
+"""`install-service` writes units whose commands run the agent, `watch` and a backup. None is enabled."""
+
+# ruff: noqa: F811
+import configparser
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from tests.support.live import poll_until
+from tests.support.operator_processes import processes  # noqa: F401
+
+HOOK = 'echo "100% $CHANMESH_EPOCH" \\\\ >> hook.log;\ncat >> hook.log'
+
+
+def read_unit(path):
+    parser = configparser.ConfigParser(interpolation=None)
+    parser.read(path)
+    return parser["Service"]
+
+
+def split_command(line):
+    """Decode `ExecStart` as systemd.service(5) defines it. No specifier or variable may remain."""
+    assert re.fullmatch(r'("[^"]*" ?)+', line) and not re.search("[%$]", re.sub(r"%%|\$\$", "", line))
+    words = re.findall('"([^"]*)"', line.replace("%%", "%").replace("$$", "$"))
+    return [re.sub(r"\\x(..)", lambda match: chr(int(match[1], 16)), word) for word in words]
+
+
+def start_unit(processes, path):
+    unit = read_unit(path)
+    directory = unit.get("WorkingDirectory", "/")
+    process = subprocess.Popen(
+        split_command(unit["ExecStart"]), cwd=directory, env={}, stdout=subprocess.DEVNULL
+    )
+    processes.enter_context(process)
+    processes.callback(process.kill)
+    return process
+
+
+@pytest.mark.slow
+def test_commands_of_the_units_run_an_operator(processes, tmp_path):
+    alder, units = processes.add_operator("alder", is_started=False), tmp_path / "units"
+    (tmp_path / "second disk").mkdir()
+    (tmp_path / "agent.toml").write_text('listen = "127.0.0.1:0"\nmirror-dir = "second disk"\n')
+    line = (
+        "install-service --system --unit-dir units --config agent.toml --api-listen 127.0.0.1:0 "
+        f"--exec '{HOOK}' --confirm --backup 'second disk/alder.backup'"
+    )
+    output = alder.run_command(line)
+    assert "systemctl enable chanmesh-agent.service chanmesh-watch.service chanmesh-backup.timer" in output
+    agent_unit = read_unit(units / "chanmesh-agent.service")
+    assert split_command(agent_unit["ReadWritePaths"]) == [f"-{tmp_path}/alder", f"-{tmp_path}/second disk"]
+    assert agent_unit["User"] == tmp_path.owner()
+    if shutil.which("systemd-analyze"):
+        check = subprocess.run(
+            ["systemd-analyze", "verify", *units.iterdir()], capture_output=True, text=True
+        )
+        assert (check.returncode, "chanmesh-" in check.stderr) == (0, False), check.stderr
+
+    agent = start_unit(processes, units / "chanmesh-agent.service")
+    assert alder.read_json("status")["has_mirror"]
+    watch = start_unit(processes, units / "chanmesh-watch.service")
+    poll_until(lambda: "is connected" in alder.run_command("mode"))
+    alder.run_command("add cell north --channels 7 --wait")
+    poll_until(lambda: alder.read_json("get")["cells"]["north"]["on_air"] == 7)
+    assert re.search(r"100% \d+ \\\n", (tmp_path / "hook.log").read_text())
+    assert start_unit(processes, units / "chanmesh-backup.service").wait(60) == 0
+    assert (tmp_path / "second disk" / "alder.backup").exists()
+    for process in (watch, agent):
+        process.terminate()
+    assert agent.wait(60) == 0
+    alder.run_command(line)
+
+
+def test_user_units_are_replaced_only_by_force_and_bad_options_write_nothing(live, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "config"))
+    alder, units = live.add_operator("alder"), tmp_path / "config" / "systemd" / "user"
+    for options, expected in {
+        "--exec true": "--exec needs --confirm",
+        "--name ../x": "--name is '../x'",
+        "--mirror-dir missing": "is no directory",
+        "--api-listen 192.0.2.1:7400": "not loopback",
+        "--data-dir missing": "no such data directory",
+    }.items():
+        assert expected in alder.run_command(f"install-service --user {options}", exit_code=2)
+    assert not units.exists()
+    assert "loginctl enable-linger" in alder.run_command("install-service --user")
+    texts = {path.name: path.read_text() for path in units.iterdir()}
+    assert texts.keys() == {"chanmesh-agent.service", "chanmesh-watch.service"}
+    assert not re.search("^(User|Protect)", texts["chanmesh-agent.service"], re.MULTILINE)
+
+    line = "install-service --user --log-level debug --exec true --no-confirm"
+    assert "pass --force" in alder.run_command(line, exit_code=1)
+    assert texts == {path.name: path.read_text() for path in units.iterdir()}
+    alder.run_command(f"{line} --force")
+    assert split_command(read_unit(units / "chanmesh-watch.service")["ExecStart"])[-3:] == [
+        "--exec=true",
+        "--no-confirm",
+        f"--state={alder.directory}/notification-state.json",
+    ]

@@ -1,0 +1,126 @@
+"""An operator loads a spreadsheet through the page, the API or the command, and exports the channels."""
+
+# ruff: noqa: F811
+import openpyxl
+import pytest
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
+
+from chanmesh.model.upload import TableFile, Upload
+from tests.support.browser import (  # noqa: F401
+    browser,
+    find_clipped_texts,
+    press_button,
+    read_text,
+    set_width,
+    shared_browser,
+    wait_for_text,
+)
+from tests.support.live import poll_until
+from tests.support.operator_processes import processes  # noqa: F401
+
+RULES = """rule,type,cells,distance,tuples,receivers
+span,max_separation,=pier; hill,100 kHz,,
+apart,separation,=pier; hill,100 kHz,,
+tv,forbidden,hill,,470-500 MHz,
+site,intermodulation,=pier; hill,50 kHz,,rx
+"""
+
+
+def write_sites(path, pier_channels):
+    workbook = openpyxl.Workbook()
+    rows = [
+        ("Slot", "Name", "Frequency"),
+        (1, "'=pier", pier_channels),
+        (2,),
+        (3, "hill", "470-608"),
+        (4, "rx", "500; 500.5125"),
+    ]
+    for row in rows:
+        workbook.active.append(row)
+    workbook.save(path)
+
+
+def preview_files(browser, *paths):
+    field = browser.find_element(By.CSS_SELECTOR, "[name=files]")
+    field.clear()
+    field.send_keys("\n".join(map(str, paths)))
+    press_button(browser, "spreadsheets", "Preview")
+
+
+@pytest.mark.slow
+def test_workbook_is_mapped_previewed_saved_and_exported(processes, browser, tmp_path):
+    bands = [
+        {"first": f"{first} MHz", "last": f"{first + 138} MHz", "step": "25 kHz"} for first in (470, 470.0125)
+    ]
+    processes.publish_plan(unit_hz=12_500, bands=bands)
+    alder, sites, rules = processes.add_operator("alder"), tmp_path / "sites.xlsx", tmp_path / "rules.csv"
+    write_sites(sites, "five hundred")
+    rules.write_text(RULES.replace("forbidden", "forbiden"))
+    alder.open_page(browser)
+    press_button(browser, "spreadsheets", "Export the channels")
+    wait_for_text(browser, "#notices", "no channels are in force")
+
+    preview_files(browser, sites, rules)
+    wait_for_text(browser, "#upload-messages", "unknown column 'Frequency'")
+    for header, column in {"Slot": "(skip)", "Frequency": "channels (MHz)"}.items():
+        path = f"//*[@id='upload-columns']/label[contains(., '{header}')]/select"
+        Select(browser.find_element(By.XPATH, path)).select_by_visible_text(column)
+    press_button(browser, "spreadsheets", "Preview")
+    wait_for_text(browser, "#upload-messages", "unknown type 'forbiden'")
+    assert "2 errors" in (text := read_text(browser, "#upload-messages")) and "'five hundred'" in text
+
+    write_sites(sites, "500.1")
+    rules.write_text(RULES)
+    browser.refresh()  # The choices of columns outlast the page.
+    wait_for_text(browser, "#operator", "alder")
+    preview_files(browser, sites, rules)
+    wait_for_text(browser, "#upload-answer", "fits as things are")
+    assert "Add 3 cells. Add 4 rules." in (text := read_text(browser, "#upload-answer"))
+    assert "forbidden, (470 MHz\N{EN DASH}500 MHz), on hill" in text and "receivers rx" in text
+    for width in (320, 1200):
+        set_width(browser, width)
+        assert not find_clipped_texts(browser)
+    assert alder.read_json("status")["saved_revision"] == 0
+    press_button(browser, "upload-answer", "Save")
+    wait_for_text(browser, "#notices", "saved as revision 1")
+    # 2 * 500.1 - 500.2 MHz is 500 MHz, so the receiver takes its other channel.
+    assert alder.read_json("get --wait")["assignment"] == {"=pier": 40_008, "hill": 40_016, "rx": 40_041}
+
+    browser.execute_cdp_cmd(
+        "Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)}
+    )
+    press_button(browser, "spreadsheets", "Export the channels")
+    poll_until((tmp_path / "alder-channels.csv").exists)
+    alder.run_command("export --output expected.csv")
+    assert (content := (tmp_path / "alder-channels.csv").read_bytes()) == (
+        tmp_path / "expected.csv"
+    ).read_bytes()
+    assert b'"\'=pier",40008,' in content
+
+    options = "--ignore-column Slot --column 'Frequency=channels (MHz)' --save-layout layout.json"
+    alder.run_command(f"apply sites.xlsx {options} --dry-run")
+    alder.run_command("apply sites.xlsx rules.csv --layout layout.json --wait")
+    assert alder.read_json("status")["saved_revision"] == 1
+
+    browser.find_element(By.CSS_SELECTOR, "[name=replaces]").send_keys(" ")
+    preview_files(browser, sites)
+    wait_for_text(browser, "#upload-answer", "Remove 4 rules.")
+    (tmp_path / "list.txt").write_text("518.125\n519.350\n")
+    alder.run_command("apply list.txt --cell mic --unit mhz --wait")
+    wait_for_text(browser, "#upload-answer", "out of date")
+    assert alder.read_json("get cells")["mic"]["channels"] == [41_450, 41_548]
+
+
+def test_replacement_keeps_the_consent_decisions_and_names_its_revision(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}, "old": {"channels": [5]}})
+    terms = {"type": "separation", "cells": ["x", "birch/y"], "distance": 1}
+    alder.send_patch({"accepted": {"birch/k": terms}})
+    upload = Upload((TableFile("cells.csv", b"cell,channels\nx,1-2\n"),), replace=True)
+    conversion = alder.call_client(lambda client: client.convert_tables(upload))
+    assert (conversion.revision, conversion.patch) == (2, {"cells": {"old": None, "x": {"channels": [1, 2]}}})
+    upload = Upload(
+        (TableFile("cells.ods", b""), TableFile("cells.xlsx", b"no archive"), TableFile("a.pdf", b""))
+    )
+    conversion = alder.call_client(lambda client: client.convert_tables(upload))
+    assert (conversion.patch, len(conversion.errors)) == (None, 3)
