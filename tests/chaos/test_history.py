@@ -424,6 +424,16 @@ def test_refutation_is_judged_by_a_commit_that_the_registry_lost_before_its_agen
     assert any(each.promise == "P3" for each in check_history(events).violations) == is_false
 
 
+def test_decision_that_a_lagging_clock_dates_before_its_write_confirms_a_refutation(history):
+    events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1")] + [
+        build_write("a", 2, "first", ONLY_ONE, 2),
+        build_write("b", 3, "second", ONLY_ONE, 2),
+        Decision(1.99, 3, {"a": InForce(2, "a2"), "b": InForce(1, "b1")}, is_first=True),
+        build_read("b", 5, 3, 2, in_force={"revision": 1, "assignment": {"x": 2}}, refuted_count=1),
+    ]
+    assert check_history(events).counts["confirmed_refutation_count"] == 1
+
+
 def test_decision_must_agree_with_the_reads(history):
     history["decision"] = Decision(7, 3, {"a": InForce(2, "a2"), "b": InForce(1, "b1")}, is_first=True)
     assert check_history(history.values()).violations == []

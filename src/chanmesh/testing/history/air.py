@@ -16,9 +16,7 @@ def _find_document(history: HistoryIndex, operator: str, epoch: int) -> JsonObje
     """Return the document in force, with its entries towards the deferred members."""
     if (decided := history.decisions.find_in_force(operator, epoch)) is None:
         return None
-    version = history.logs[operator].find_version(
-        decided.revision, history.decisions.revision_times[decided.identifier]
-    )
+    version = history.find_decided_version(operator, decided)
     if decided.variant:
         version = history.find_variant(operator, decided)
     return version and version.document

@@ -31,8 +31,7 @@ def list_possible_documents(
         versions = [shown] if shown else [each for each in versions if each.revision <= decided.revision]
         return [remove_neighbours(each.document, decided.deferred) for each in versions]
     if decided:
-        in_force_at = history.decisions.revision_times[decided.identifier]
-        version = history.logs[operator].find_version(decided.revision, in_force_at)
+        version = history.find_decided_version(operator, decided)
         return [remove_neighbours(each.document, decided.deferred) for each in versions if each is version]
     documents = [version.document for version in versions]
     return documents + [remove_neighbours(document, deferred) for document in documents if deferred]

@@ -158,6 +158,12 @@ class HistoryIndex:
                 report = reports[epoch] = self.by_epoch[epoch][operator] = report._replace(deferred=deferred)
             earlier = report
 
+    def find_decided_version(self, operator: str, decided: InForce) -> Version | None:
+        """The time selects among reused numbers. The leader's clock may lag behind that of the write."""
+        log = self.logs[operator]
+        version = log.find_version(decided.revision, self.decisions.revision_times[decided.identifier])
+        return version or next((each for each in log.versions if each.revision == decided.revision), None)
+
     def find_variant(self, operator: str, decided: InForce) -> Version | None:
         """Return the version of the variant `decided`, if a read of any epoch has shown it."""
         return self._shown_variants.get((operator, decided.identifier, decided.variant))
