@@ -91,7 +91,13 @@ class Refusal(Struct, frozen=True, array_like=True, tag=6):
     build: Build
 
 
-Event = Hello | Attach | Detach | Relay | Call | ConnectionRequest | Refusal | Copies
+class RegistryLatency(Struct, frozen=True, array_like=True, tag=8):
+    """A standby sends it once a second: the highest latency of its last requests to the registry."""
+
+    latency_s: float
+
+
+Event = Hello | Attach | Detach | Relay | Call | ConnectionRequest | Refusal | Copies | RegistryLatency
 
 
 class Reply(Struct, array_like=True):

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from math import inf
 
 from chanmesh.control_protocol.policy import Policy
 from chanmesh.coordinator import uplink
@@ -28,6 +29,8 @@ class ReplicaLink:
     build: Build = field(default_factory=Build)
     has_directory: bool = False
     is_closed: bool = False
+    registry_latency_s: float = inf
+    """Only a standby reports it."""
 
 
 LinkEvent = tuple[ReplicaLink, uplink.Event | None]

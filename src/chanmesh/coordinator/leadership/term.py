@@ -223,6 +223,9 @@ class Leadership:
         """Return the count at each connected replica, by its address."""
         return {link.address: len(link.attachments) for link in self._links}
 
+    def get_standby_latency(self) -> float:
+        return min((link.registry_latency_s for link in self._links if not link.is_local), default=inf)
+
     def get_core_counters(self) -> Mapping[str, int]:
         return self._core.counters
 
@@ -356,6 +359,8 @@ class Leadership:
                     announcement = msgspec.msgpack.decode(rotation, type=Rotation)
                     self._administration.rotation.merge_announcement(announcement, time.monotonic())
                     self._merge_copies(copies)
+                case uplink.RegistryLatency(latency_s):
+                    link.registry_latency_s = latency_s
                 case uplink.Copies():
                     self._merge_copies(event)
                 case uplink.ConnectionRequest(_, receiver):

@@ -20,7 +20,7 @@ ELECTION_DELAY_S = 3.0
 
 
 class IsolatedLeaderError(ChanmeshError):
-    """Replicas that cannot reach this leader would serve more of the cooperative."""
+    """Another replica would serve the cooperative better, because of this leader's network."""
 
 
 async def report_unreachable_leader(registry: Registry, address: str, router: Router) -> None:

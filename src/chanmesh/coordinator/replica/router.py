@@ -209,6 +209,10 @@ class Router:
             raise (ConflictError if reply.is_conflict else InputError)(reply.error)
         return msgspec.msgpack.decode(reply.content, type=result_type)
 
+    def report_registry_latency(self, latency_s: float) -> None:
+        if self.is_standby:
+            self._relay_event(uplink.RegistryLatency(latency_s))
+
     # The hosts' side
 
     def add_claim(self, host: Host, identity: Identity, address: str) -> None:

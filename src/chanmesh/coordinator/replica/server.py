@@ -19,6 +19,7 @@ from chanmesh.coordinator.registry.interface import DetachedRegistryError, Lease
 from chanmesh.coordinator.replica import isolation
 from chanmesh.coordinator.replica.continuity import Continuity
 from chanmesh.coordinator.replica.endpoints import Endpoints
+from chanmesh.coordinator.replica.latency import LatencyMeter, detect_slow_leader
 from chanmesh.coordinator.replica.replica_links import LeaderAddress, follow_leader
 from chanmesh.coordinator.replica.router import Router
 from chanmesh.coordinator.replica_state import LATEST, ReplicaState
@@ -73,6 +74,7 @@ class Replica:
         self.address = ""
         self._registry = registry
         self._continuity = Continuity()
+        self.latency_meter = LatencyMeter()
         self._options = options
         self.endpoints = Endpoints(self.authority, self.router, self.counters, lambda: self.leadership)
         self.listener = self.endpoints.listener
@@ -100,11 +102,11 @@ class Replica:
         )
         self.address, self._lease_value = own.address, own.encode()
         coroutines = (
-            self._registry.watch_reachability(self._continuity.on_registry_reached),
+            self._registry.watch_reachability(self._on_registry_reached),
             self._run_elections(),
             self._preload_registry(),
             self.endpoints.hosts.verify_registrations(),
-            self._maintain_certificates(),
+            self._run_maintenance(),
             self.state.save_regularly(),
             isolation.report_unreachable_leader(self._registry, self.address, self.router),
         )
@@ -131,6 +133,10 @@ class Replica:
         self.endpoints.close()
         await self.state.save_changes()
 
+    def _on_registry_reached(self) -> None:
+        self._continuity.on_registry_reached()
+        self.latency_meter.on_registry_reached()
+
     def _issue_certificates(self) -> None:
         authority, directory, issued_at = self.authority, self.directory, time.time()
         # With the newest issuer, a replica that missed the end of a rotation can still learn of it.
@@ -155,9 +161,10 @@ class Replica:
             self._failure = IncompatibleReplicaError(f"cannot adopt the certificate authority: {error}")
             raise self._failure from error
 
-    async def _maintain_certificates(self) -> None:
+    async def _run_maintenance(self) -> None:
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            self.router.report_registry_latency(self.latency_meter.bounds_s[1])
             self.router.disconnect_expired_hosts(time.time())
             if time.time() >= self._reissue_at:
                 issuers = self.authority.issuers
@@ -255,6 +262,7 @@ class Replica:
                 link = ReplicaLink(self.router, is_local=True)
                 self.router.open_uplink(self.address, lambda event: leadership.submit(link, event))
                 tasks.create_task(isolation.detect_isolation(self._registry, leadership.count_operators))
+                tasks.create_task(detect_slow_leader(self.latency_meter, leadership.get_standby_latency))
                 tasks.create_task(leadership.pipeline.run())
                 await leadership.run()
         except ExceptionGroup as group:
