@@ -54,7 +54,7 @@ class Content(Enum):
 CONTENTS = {
     name: content
     for content, names in {
-        Content.CONSTRAINT: "Allowed Forbidden Offset Separation",
+        Content.CONSTRAINT: "Allowed Forbidden MaxSeparation Offset Separation",
         Content.OWN_VALUES: "CellAnswer Frame LaneValues SealedEnd SpaceUpdate SpaceValues",
         Content.RECEIVER_VALUES: "Codebook",
         Content.LINK_ENDS: "CopyReply CopyRequest",
