@@ -13,6 +13,7 @@ from chanmesh.model.instructions import (
     RadioStatus,
     WatcherRelease,
 )
+from chanmesh.model.observation import ConflictList
 
 T = TypeVar("T")
 
@@ -42,6 +43,10 @@ class RadioClient:
     async def get_status(self) -> RadioStatus:
         """Return each cell's state. It needs no coordinator, so its epoch may not be the latest."""
         return (await self._send_request("GET", "cells", RadioStatus))[0]
+
+    async def list_conflicts(self) -> ConflictList:
+        """Return what the observed channels violate in the agent's applied epoch."""
+        return (await self._send_request("GET", "conflicts", ConflictList))[0]
 
     async def request_instructions(
         self, request: InstructionRequest | None = None, timeout_s: float | None = None

@@ -25,7 +25,7 @@ TAG = bytes(range(32, 48))
 
 
 def test_link_digest_is_frozen():
-    assert compute_link_digest("a", "b", *ENDS, TAG).hex() == "0be6e2b301f82ac241dac8fa2cda4821"
+    assert compute_link_digest("a", "b", *ENDS, TAG).hex() == "15023266c153202d9a839d566c7b25ce"
 
 
 def test_derived_keys_are_frozen():

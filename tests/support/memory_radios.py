@@ -2,6 +2,7 @@
 
 from chanmesh.model.clearance import CellStatus, RetuningCounts
 from chanmesh.model.instructions import Instructions, RadioStatus
+from chanmesh.model.observation import ConflictList
 
 
 class MemoryRadios:
@@ -21,6 +22,9 @@ class MemoryRadios:
             for name, channel in (result.channels or {}).items()
         }
         return RadioStatus("manual", result.epoch, 0, cells | self.cells, "UTC")
+
+    async def list_conflicts(self):
+        return ConflictList(self._backend.results[-1].epoch, ())
 
     async def request_instructions(self, request, timeout_s):
         return Instructions(await self._record_request(request), "1", result=self._backend.results[-1])

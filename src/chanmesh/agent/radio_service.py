@@ -19,6 +19,7 @@ from chanmesh.model.clearance import ClearanceStatus, RetuningCounts, Run
 from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
 from chanmesh.model.instructions import Confirmation, InstructionRequest, Instructions, RadioStatus
+from chanmesh.model.observation import ConflictList
 from chanmesh.model.result import Result
 from chanmesh.model.window import describe_local_zone
 from chanmesh.net.removal_marker import has_removal_marker
@@ -69,6 +70,13 @@ class RadioService:
         except TimeoutError:
             raise UndecidedError(f"the store did not finish a write within {COMMIT_TIMEOUT_S:g} s") from None
         return self._extend_status(status)
+
+    async def list_conflicts(self) -> ConflictList:
+        """Return those of the applied epoch, which may not be the latest."""
+        self._require_membership()
+        self._require_state(UndecidedError)
+        core = self._runner.get_core()
+        return ConflictList(core.applied_epoch, tuple(core.observation.iterate_conflicts()))
 
     async def request_instructions(self, request: InstructionRequest, timeout_s: float) -> Instructions:
         """Return once a run is issued, the version is not `request.version`, or `timeout_s` has passed."""

@@ -5,7 +5,9 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent, Link
-from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.agent.link.guard import iterate_conflicts
+from chanmesh.core.agent.link.state import build_end
+from chanmesh.core.consent.binding import bind_constraints, is_enforced
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
 from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT
@@ -30,20 +32,35 @@ def _apply_links(
     for peer, own in index.declarations.items():
         if (link := links.get(peer)) is None:
             continue
-        for own_cell, peer_cell, terms, name, is_own in bind_constraints(own, link.peer.declaration):
+        for bound in bind_constraints(own, link.peer.declaration):
+            own_cell, peer_cell, terms, name, is_own = bound
+            if is_own and terms == declared[name]:
+                unbound.remove(name)
+            if not is_enforced(bound, own, link.peer.declaration):
+                continue
             value = link.peer.values[link.peer.declaration.cells.index(peer_cell)]
             excluded = terms.get_conflicts(0 if is_own else 1, (value, value))
             conflicts.setdefault(own_cell, set()).add(excluded)
             if not is_own and own_cell in start and has_channel(excluded, start[own_cell]):
                 declarers.setdefault(own_cell, set()).add(peer)
-            if is_own and terms == declared[name]:
-                unbound.remove(name)
     domains = {}
     for cell, sets in conflicts.items():
         excluded = unite_sets(list(sets))
         domain = index.document.cells[cell].domain
         domains[cell] = [channel for channel in domain if not has_channel(excluded, channel)]
     return domains, unbound, declarers
+
+
+def _list_conflicts(
+    index: DeclarationIndex, links: Mapping[str, Link], values: Mapping[str, int]
+) -> tuple[str, ...]:
+    names = (
+        each.name if each.is_own else f"{peer}/{each.name}"
+        for peer, own in index.declarations.items()
+        if own.observed and peer in links
+        for each in iterate_conflicts(build_end(own, values), links[peer].peer)
+    )
+    return tuple(sorted(names))
 
 
 def _list_requests(index: DeclarationIndex, links: Mapping[str, Link]) -> dict[str, NeighbourRequest]:
@@ -144,7 +161,8 @@ def answer_locally(
             result = replace(result, status="fits_alone")
         else:
             result = replace(result, status="fits")
-        return add_retunings(replace(result, assignment=outcome), document, values)
+        result = replace(result, assignment=outcome, conflicts=_list_conflicts(index, links, outcome))
+        return add_retunings(result, document, values)
     if domains:
         outcome = solve_document(document, start)
     if not isinstance(outcome, Contradiction):

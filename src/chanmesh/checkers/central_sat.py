@@ -18,7 +18,7 @@ from pysat.card import CardEnc, EncType
 from pysat.solvers import Solver
 
 from chanmesh.checkers.intermodulation import encode_products
-from chanmesh.checkers.problem import JsonObject, Problem, list_shifts
+from chanmesh.checkers.problem import CONFLICT, JsonObject, Problem, list_shifts
 from chanmesh.errors import ChanmeshError
 
 Clause = list[int]
@@ -60,6 +60,8 @@ class Encoder:
         yield [list(literals.values()) for literals in self.literals]
         exact_cells: set[int] = set()
         for _, _, cells, definition in self._problem.relations:
+            if CONFLICT in definition:
+                continue
             encode: Callable[[list[Literals], JsonObject], list[Clause]]
             encode = getattr(self, f"_encode_{definition['type']}")
             yield encode([self.literals[cell] for cell in cells], definition)

@@ -17,6 +17,8 @@ SUPERSEDED = "superseded"
 
 A document without it has an unknown history, in which any accepted terms may have been declared.
 """
+CONFLICT = "is_conflict"
+"""A key that only checkers add to a definition: observed cells violate it, so a solution need not hold it."""
 
 
 class Relation(NamedTuple):
@@ -98,7 +100,7 @@ def patch_revision(document: JsonObject, patch: JsonObject) -> JsonObject:
 
 
 def get_domain(cell: JsonObject) -> list[int]:
-    locked = cell.get("locked")
+    locked = cell.get("locked") if cell.get("observed") is None else cell["observed"]
     return list(dict.fromkeys(cell["channels"])) if locked is None else [locked]
 
 
@@ -127,7 +129,48 @@ def build_problem(documents: Iterable[JsonObject]) -> Problem:
             if binding is not None:
                 cells = (indices[f"{operator}/{binding['cells'][0]}"], indices[binding["cells"][1]])
                 problem.relations.append(Relation(operator, f"constraints.{name}", cells, binding))
+    channels = (cell.get("observed") for each in by_operator.values() for cell in each["cells"].values())
+    if observed := {index: channel for index, channel in enumerate(channels) if channel is not None}:
+        problem.relations[:] = [_mark_conflict(each, observed) for each in problem.relations]
     return problem
+
+
+def _mark_conflict(relation: Relation, observed: dict[int, int]) -> Relation:
+    """The rules about any number of cells are violated if their observed cells alone violate them."""
+    definition = relation.definition
+    channels = {
+        name: observed[cell]
+        for name, cell in zip(definition["cells"], relation.cells, strict=True)
+        if cell in observed
+    }
+    is_decided = len(channels) == len(relation.cells) or definition["type"] in (
+        "separation",
+        "max_distinct",
+        "intermodulation",
+    )
+    if not is_decided or is_satisfied(definition | {"cells": list(channels)}, list(channels.values())):
+        return relation
+    return relation._replace(definition=definition | {CONFLICT: True})
+
+
+def list_conflicts(problem: Problem, document: JsonObject) -> list[str]:
+    """Return the conflicts of the operator of `document`, as its result names them."""
+    operator = document["operator"]
+    names = [
+        f"cells.{name}"
+        for name, cell in document["cells"].items()
+        if cell.get("observed") not in (None, *get_domain(cell | {"observed": None}))
+    ]
+    for owner, entry, _, definition in problem.relations:
+        if CONFLICT in definition and owner == operator:
+            names.append(entry.removeprefix("constraints."))
+        elif (
+            CONFLICT in definition
+            and entry.startswith("constraints.")
+            and get_neighbour(definition) == operator
+        ):
+            names.append(f"{owner}/{entry.removeprefix('constraints.')}")
+    return sorted(names)
 
 
 class _Consents:
@@ -205,6 +248,8 @@ def find_range_row(definition: JsonObject, channels: Sequence[int]) -> Sequence[
 
 
 def is_satisfied(definition: JsonObject, channels: list[int]) -> bool:
+    if CONFLICT in definition:
+        return True
     match definition["type"]:
         case "separation":
             ordered = sorted(channels)

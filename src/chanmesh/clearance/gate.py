@@ -88,12 +88,20 @@ class Gate:
             self._view.is_outside_band_plan(target) or self._withdrawals.is_expired(target)
         )
 
+    def _awaits_cut_over(self, cell: str) -> bool:
+        """A cell that was switched off may start again."""
+        if not self._view.is_observing and self._cells.state.document.cells[cell].observed is None:
+            return False
+        return cell in self.stale or (self._view.is_observing and self._cells.rows[cell].is_new)
+
     def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:
         if self._has_withdrawn_target(cell):
             return {self._view.operator: {Blocker(self._view.operator, cell, "", "band_plan")}}
         row = self._cells.rows[cell]
         if row.is_forced or cell not in self._cells.state.targets:
             return {}
+        if self._awaits_cut_over(cell):
+            return {self._view.operator: {Blocker(self._view.operator, cell, "", "observation")}}
         blockers = self._blockers.by_cell.get(cell, {})
         if row.is_new and cell not in self._view.saved_document.cells:
             # The save has removed the entries that name the cell too, and those may never have bound.
@@ -133,7 +141,10 @@ class Gate:
             for cell in self.stale
             if self._cells.rows[cell].is_new
             and not self._is_occupied(cell)
-            and any(each.cause not in ("channel", "no_report") for each in self._iterate_blockers(cell))
+            and any(
+                each.cause not in ("channel", "no_report", "observation")
+                for each in self._iterate_blockers(cell)
+            )
         ]
 
     def find_edges(self, group: frozenset[str]) -> frozenset[Edge]:

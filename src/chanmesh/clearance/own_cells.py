@@ -43,6 +43,14 @@ def _find_renamed_cells(changed: Collection[str], old: StateView, new: StateView
     return renamed
 
 
+def _has_corrected_current(cell: str, old: StateView, new: StateView) -> bool:
+    """Return whether `cell` has a new target because its operator has stated that it is observed there."""
+    before, after = old.document.cells.get(cell), new.document.cells.get(cell)
+    if before is None or after is None:
+        return False
+    return after.observed is not None and before.current != after.current == after.observed
+
+
 class OwnCells:
     def __init__(
         self, transaction: Transaction, state: StateView | None, epoch: int, wall_clock: Callable[[], float]
@@ -145,6 +153,8 @@ class OwnCells:
                 previous |= set() if target is None else {target}
             self.retargeted_cells[cell] = None
             self._put_row(cell, row, previous)
+            if _has_corrected_current(cell, old, state):
+                self.confirm_channel(cell, target)
 
     def _retarget_cell(self, cell: str, old: StateView, is_renamed: bool) -> CellRow:
         row, old_target = self.rows.get(cell), old.targets.get(cell)
@@ -171,6 +181,7 @@ class OwnCells:
             return CellRow(None, self._wall_clock(), is_new=True, manual_targets=_add_channels((), current))
         # A hook tunes each cell that it is given, so it gets even `current` only in a cleared run.
         needs_run = self.header.mode != "manual" and current == self.get_target(cell)
+        needs_run = needs_run and self.state.document.cells[cell].observed is None
         instructions = (Instruction(current, 0, 0, Stage.LOST),) if needs_run else ()
         return CellRow(current, self._wall_clock(), is_new=current is None, instructions=instructions)
 

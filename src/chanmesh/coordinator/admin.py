@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from chanmesh.coordinator.leadership.rotation import Phase
 from chanmesh.core.leader.status import ChangeStatus, EpochSummary, LeaderStatus
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.observation import CooperativeMode
 from chanmesh.model.plan_schedule import NO_SCHEDULE, PlanSchedule
 
 BACKUP_TIMEOUT_S = 600.0
@@ -89,6 +90,10 @@ class PublishBandPlan(Request, frozen=True):
     """The cells that are still outside the plan then are told to go off."""
 
 
+class SetMode(Request, frozen=True):
+    mode: CooperativeMode
+
+
 class CancelWithdrawal(Request, frozen=True):
     pass
 
@@ -128,6 +133,7 @@ AnyRequest = (
     | ChangeSettings
     | PublishBandPlan
     | CancelWithdrawal
+    | SetMode
     | ConfirmRegistry
     | RotateAuthority
     | ReadRows
@@ -166,6 +172,13 @@ class OverdueRetunings(Struct, frozen=True):
     """When the first of them became overdue, by the member's clock."""
 
 
+class ModeStatus(Struct, frozen=True):
+    mode: CooperativeMode
+    conflict_count: int
+    conflicts: dict[str, int]
+    """Both are as in `LeaderStatus`."""
+
+
 class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     leader: str
     """The advertised address of the replica that leads."""
@@ -193,6 +206,13 @@ class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     authority: AuthorityStatus
     band_plan: BandPlan | None
     band_plan_schedule: PlanSchedule = NO_SCHEDULE
+
+    @property
+    def mode(self) -> CooperativeMode:
+        return "observe" if self.band_plan_schedule.is_observing else "enforce"
+
+    def build_mode_status(self) -> ModeStatus:
+        return ModeStatus(self.mode, self.conflict_count, self.conflicts)
 
     def find_last_run(self) -> EpochSummary | None:
         return next((item for item in reversed(self.history) if item.kind in ("nightly", "cold")), None)

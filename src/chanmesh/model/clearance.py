@@ -16,7 +16,16 @@ CellState = Literal[
     "on_air", "retune_due", "failed", "waiting", "scheduled", "needs_consent", "off", "unknown"
 ]
 BlockerCause = Literal[
-    "channel", "no_report", "no_link", "consent", "no_room", "saved_entry", "removal", "own_cell", "band_plan"
+    "channel",
+    "no_report",
+    "no_link",
+    "consent",
+    "no_room",
+    "saved_entry",
+    "removal",
+    "own_cell",
+    "band_plan",
+    "observation",
 ]
 RunOutcome = Literal["done", "failed", "delivered"]
 """`delivered` means that a person was told, and confirms later. The agent repeats only a `failed` run."""
@@ -40,6 +49,7 @@ class Blocker(Struct, frozen=True, order=True):
     removal: `cell` is the waiting cell itself, which has never been on the air. The saved document lacks it.
     own_cell: both cells must retune in one run, and `cell` is not ready.
     band_plan: `cell` is the waiting cell itself, and the band plan lacks its target.
+    observation: `cell` is the waiting cell itself, which would be started or retuned in the observation mode.
     """
 
 

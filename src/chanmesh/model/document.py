@@ -19,6 +19,8 @@ class Cell(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """The channels to try first when the cell has to move."""
     window: str | None = None
     """The daily range of time in which the cell may be retuned, in the notation of `model.window`."""
+    observed: int | None = None
+    """The channel that the cell stays on in the observation mode. Only the agent sets it."""
 
     @property
     def domain(self) -> tuple[int, ...]:

@@ -77,6 +77,11 @@ CLEARANCE_MODES = {
     "per_cell": "each cell is cleared by itself",
 }
 
+COOPERATIVE_MODES = {
+    "observe": "constraints bind and their conflicts are listed, but no cell is retuned or started",
+    "enforce": "cells are retuned so that every binding constraint holds",
+}
+
 WITHDRAWAL_OBSTACLES = {
     "locked": "it is locked, so it does not move",
     "no_channel": "its list has no channel that remains",
@@ -105,6 +110,7 @@ GLOSSARY = {
     "RETUNING_CAUSES": RETUNING_CAUSES,
     "CELL_STATES": CELL_STATES,
     "CLEARANCE_MODES": CLEARANCE_MODES,
+    "COOPERATIVE_MODES": COOPERATIVE_MODES,
     "WITHDRAWAL_OBSTACLES": WITHDRAWAL_OBSTACLES,
     "MEMBER_CONDITIONS": MEMBER_CONDITIONS,
 }

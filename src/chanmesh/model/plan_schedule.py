@@ -41,6 +41,8 @@ class PlanSchedule(Struct, frozen=True, omit_defaults=True):
     """It has not passed, and precedes the start of `announcement`."""
     transmit_plans: tuple[BandPlan, ...] = ()
     """The plans in force since the last deadline that has passed. Empty if none has passed."""
+    is_observing: bool = False
+    """The cooperative is in the observation mode. It is published with the plan, for which votes wait."""
 
     def is_expired(self, channel: int) -> bool:
         """Return whether a deadline has ended all transmission on `channel`."""

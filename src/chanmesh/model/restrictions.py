@@ -20,6 +20,7 @@ from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.feasibility import Contradiction, find_start_values, solve_document
+from chanmesh.model.observation import apply_observation
 from chanmesh.model.plan_schedule import NO_SCHEDULE
 from chanmesh.model.rules import Forbidden, Rule
 
@@ -31,10 +32,13 @@ _NO_VALUES: Mapping[str, int] = {}
 
 
 def find_held_locks(document: Document, values: Mapping[str, int]) -> dict[str, int]:
-    """Return the locks of `document` that name their cell's channel in `values`."""
+    """Return the locks of `document` that name their cell's channel in `values`. `observed` is one too."""
     cells = document.cells
     return {
-        name: channel for name, channel in values.items() if name in cells and cells[name].locked == channel
+        name: channel
+        for name, channel in values.items()
+        if (cell := cells.get(name)) is not None
+        and channel == (cell.locked if cell.observed is None else cell.observed)
     }
 
 
@@ -170,12 +174,14 @@ def move_private_cells(document: Document, plan: BandPlan, values: Mapping[str, 
 class Restrictions:
     """Restricts an operator's revisions. A result is the same object for as long as it stays equal."""
 
-    __slots__ = ("_announced", "_immovable", "_results", "plan", "plan_version", "schedule")
+    __slots__ = ("_announced", "_immovable", "_observed", "_results", "plan", "plan_version", "schedule")
 
     def __init__(self) -> None:
         self.plan: BandPlan | None = None
         self.plan_version = 0
         self.schedule = NO_SCHEDULE
+        self._observed: dict[Hashable, tuple[Document, Document]] = {}
+        """By revision: the document, and the result of `apply_observation`."""
         self._announced: dict[Hashable, tuple[Document, object, Document]] = {}
         """Like `_results`, for `apply_announcement`."""
         self._results: dict[Hashable, tuple[Document, object, Document]] = {}
@@ -191,6 +197,12 @@ class Restrictions:
             if plan is None
             else {name: each for name, each in values.items() if not plan.has_channel(each)}
         )
+
+    def apply_observation(self, revision: Hashable, document: Document) -> Document:
+        """Return the cached result of `model.observation.apply_observation`."""
+        if (known := self._observed.get(revision)) is None or known[0] is not document:
+            known = self._observed[revision] = (document, apply_observation(document))
+        return known[1]
 
     def apply_announcement(
         self, revision: Hashable, document: Document, values: Mapping[str, int], cells: Set[str] | None = None
@@ -279,6 +291,7 @@ class Restrictions:
 
     def retain_revisions(self, revisions: Container[Hashable]) -> None:
         self._results = {revision: row for revision, row in self._results.items() if revision in revisions}
+        self._observed = {revision: row for revision, row in self._observed.items() if revision in revisions}
         self._announced = {
             revision: row for revision, row in self._announced.items() if revision in revisions
         }

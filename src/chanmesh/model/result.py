@@ -80,6 +80,9 @@ class Result(Struct, frozen=True, omit_defaults=True):
 
     The document in force is that of the revision with the channels, with those versions of these entries.
     """
+    conflicts: tuple[str, ...] = ()
+    """The entries that the observed channels violate: constraints as in `excluded`, "rules.NAME" and, for a
+    cell outside its own list or off its lock, "cells.NAME"."""
 
     @property
     def channels(self) -> dict[str, int] | None:
@@ -199,6 +202,8 @@ class AgentStatus(Struct, frozen=True):
     """The coordinator has confirmed that no revision is in force, not even a lost one."""
     held: dict[str, int] = {}
     """As in the `Result` of `epoch`."""
+    is_observing: bool = False
+    """The cooperative is in the observation mode, as far as this agent knows."""
     second_copy: SecondCopy | None = None
     has_mirror: bool = False
     mirror_error: str = ""

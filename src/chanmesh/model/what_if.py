@@ -64,6 +64,8 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     """The neighbours in a refuted or blocked change that a save can release, and that may retune cells."""
     held: tuple[str, ...] = ()
     """The entries of earlier saves that would stay held. The answer has them as they are in force."""
+    conflicts: tuple[str, ...] = ()
+    """In a local answer in the observation mode: the constraints that would be in `Result.conflicts`."""
 
 
 def mark_unchecked(result: WhatIfResult) -> WhatIfResult:

@@ -27,6 +27,8 @@ class Declaration(Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     """The terms that this end refuses, which only inform the other end."""
     superseded: tuple[str, ...] = ()
     """The entries for the earlier terms of `constraints` (`core/consent/superseded.py`)."""
+    observed: tuple[str, ...] = ()
+    """The subset of `cells` that stay on their channels in the observation mode, sorted."""
 
     @property
     def is_suspended(self) -> bool:

@@ -4,12 +4,15 @@ from typing import Protocol
 
 from chanmesh.model.clearance import RetuningCounts
 from chanmesh.model.instructions import Confirmation, InstructionRequest, Instructions, RadioStatus
+from chanmesh.model.observation import ConflictList
 
 
 class RadioBackend(Protocol):
     def count_retunings(self) -> RetuningCounts: ...
 
     async def read_status(self) -> RadioStatus: ...
+
+    async def list_conflicts(self) -> ConflictList: ...
 
     async def request_instructions(self, request: InstructionRequest, timeout_s: float) -> Instructions: ...
 

@@ -42,6 +42,11 @@ async def get_cells(request: web.Request, operator: str, service: Backend) -> we
     return create_json_response(await service.radios.read_status())
 
 
+async def get_conflicts(request: web.Request, operator: str, service: Backend) -> web.Response:
+    check_query(request)
+    return create_json_response(await service.radios.list_conflicts())
+
+
 async def request_instructions(request: web.Request, operator: str, service: Backend) -> web.Response:
     body = await _read_body(request, InstructionRequest, ("timeout",))
     if body.watcher is None and body != InstructionRequest():
@@ -79,6 +84,7 @@ async def set_mode(request: web.Request, operator: str, service: Backend) -> web
 
 ROUTES = (
     ("GET", "cells", get_cells),
+    ("GET", "conflicts", get_conflicts),
     ("POST", "instructions", request_instructions),
     ("POST", "release", release_watcher),
     ("POST", "confirm", confirm_radios),

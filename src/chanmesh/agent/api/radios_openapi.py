@@ -11,6 +11,7 @@ from chanmesh.model.instructions import (
     RadioStatus,
     WatcherRelease,
 )
+from chanmesh.model.observation import ConflictList
 
 
 class Operation(NamedTuple):
@@ -28,6 +29,9 @@ _BODY_ERRORS = (400, 408, 409, 413)
 
 OPERATIONS = {
     "cells": Operation("get", "getCells", "Read each cell's target and state", None, RadioStatus, (400,)),
+    "conflicts": Operation(
+        "get", "getConflicts", "List what the observed channels violate", None, ConflictList, (400,)
+    ),
     "instructions": Operation(
         "post",
         "requestInstructions",

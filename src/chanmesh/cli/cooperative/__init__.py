@@ -2,7 +2,7 @@
 
 import click
 
-from chanmesh.cli.cooperative import attempts, band_plans, epochs, members, policy, setup
+from chanmesh.cli.cooperative import attempts, band_plans, epochs, members, mode, policy, setup
 
 cooperative_command = click.Group(
     "cooperative",
@@ -13,6 +13,7 @@ cooperative_command = click.Group(
         "addresses": policy.addresses_command,
         "relays": policy.relays_command,
         "band-plan": band_plans.band_plan_command,
+        "mode": mode.mode_command,
         "rotate-ca": policy.rotate_authority_command,
         "backup": setup.backup_command,
         "restore": setup.restore_command,

@@ -11,6 +11,7 @@ import msgspec
 from chanmesh.cli.cooperative.attempts import print_attempts, print_changes
 from chanmesh.cli.cooperative.band_plans import describe_schedule
 from chanmesh.cli.cooperative.connection import confirm_action, pass_client
+from chanmesh.cli.cooperative.mode import describe_conflicts
 from chanmesh.cli.cooperative.policy import describe_authority
 from chanmesh.cli.operator.output import (
     format_count,
@@ -53,9 +54,11 @@ def _describe_schedule(status: CooperativeStatus) -> str:
 
 def _describe_verdict(status: CooperativeStatus) -> str:
     if status.verdict == "partial":
-        return (
-            f"{status.epoch}, partial: it leaves out {format_count(len(status.refuted), 'refuted revision')}"
+        causes = [f"it leaves out {format_count(len(status.refuted), 'refuted revision')}"] * bool(
+            status.refuted
         )
+        causes += [f"it has {format_count(status.conflict_count, 'conflict')}"] * bool(status.conflict_count)
+        return f"{status.epoch}, partial: {' and '.join(causes)}"
     return f"{status.epoch}, {status.verdict}" if status.verdict else "none decided yet"
 
 
@@ -137,6 +140,8 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
     lines = {
         "Epoch": _describe_verdict(status),
         "Refuted": format_names(status.refuted),
+        "Mode": "observe; no cell is retuned or started before `mode enforce`" * (status.mode == "observe"),
+        "Conflicts": describe_conflicts(status),
         "Unbound": _describe_unbound(status),
         "Overdue": _describe_overdue(status),
         "Audit": status.audit.state if status.audit else "",
@@ -222,7 +227,7 @@ async def solve_command(
 ) -> None:
     """Start a nightly run now: recheck everything and keep what is valid.
 
-    Exit code with --wait: 0 solved, 3 partial or unsatisfiable, 4 timeout.
+    Exit code with --wait: 0 solved, 3 partial or unsatisfiable, 4 timeout, 5 partial only by conflicts.
     """
     kind: Literal["cold", "nightly"] = "cold" if is_cold else "nightly"
     if is_cold and not is_confirmed and (status := await client.get_status()).epoch:
@@ -248,6 +253,10 @@ async def solve_command(
         print_line(f"No answer from: {format_names(summary.unanswered)}. They keep their channels.")
     if not is_json and (unbound := _describe_unbound(await client.get_status())):
         print_line(f"Unbound: {unbound}.")
+    if summary.conflict_count and not is_json:
+        print_line(f"Conflicts: {describe_conflicts(await client.get_status())}.")
+    if summary.conflict_count and not summary.refuted_count:
+        raise click.exceptions.Exit(ExitCode.INCOMPLETE)
     if summary.verdict != "solved":
         if not is_json and (refuted := (await client.get_status()).refuted):
             print_line(f"Refuted revisions that are left out: {format_names(refuted)}.")

@@ -10,6 +10,7 @@ import msgspec
 
 from chanmesh.cli.operator import output, radio_output
 from chanmesh.cli.operator.changes import print_pending_protections
+from chanmesh.cli.operator.conflicts import print_conflicts, read_conflicts
 from chanmesh.cli.operator.connection import (
     STATUS_EXIT_CODES,
     add_epoch_option,
@@ -91,6 +92,7 @@ _LISTINGS: dict[
     "retunings": (AgentClient.list_retunings, output.print_retunings),
     "disclosure": (AgentClient.get_disclosure, lambda disclosure, _: output.print_disclosure(disclosure)),
     "draft": (AgentClient.get_draft, lambda draft, _: _print_indented(msgspec.to_builtins(draft))),
+    "conflicts": (read_conflicts, print_conflicts),
     "withdrawals": (read_withdrawals, print_withdrawals),
     "band-plan": (AgentClient.get_band_plan, lambda plan, _: output.print_band_plan(plan)),
 }

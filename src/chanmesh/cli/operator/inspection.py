@@ -94,6 +94,10 @@ def _describe_status(
         yield "Unverified", output.describe_unverified(status.unverified)
     if result is not None and (excluded := sorted(set(result.excluded).difference(status.unbound))):
         yield "Excluded", f"{output.format_names(excluded)} (part of an unsatisfiable change)"
+    if status.is_observing:
+        yield "Observation", "no cell is retuned or started before the cooperative's cut-over"
+    if result is not None and result.conflicts:
+        yield "Conflicts", f"{output.format_names(result.conflicts)} (run `chanmesh get conflicts`)"
     if result is not None and result.refuted_count:
         yield (
             "Left out",

@@ -144,6 +144,9 @@ def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
         )
     if result.unverified:
         sentences.append(f"Unverified neighbours: {describe_unverified(result.unverified)}.")
+    if result.conflicts:
+        names = format_names(result.conflicts)
+        sentences.append(f"Violated on the air, as `chanmesh get conflicts` shows: {names}.")
     if result.outside_band_plan:
         cells = format_names(result.outside_band_plan)
         sentences.append(f"Still on a channel that the band plan has withdrawn: {cells}.")

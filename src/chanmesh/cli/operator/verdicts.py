@@ -127,6 +127,8 @@ def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPl
         output.print_channel_changes(
             {cell: (None, assignment.get(cell)) for cell in added_cells} | answer.retuned, plan
         )
+    if answer.conflicts:
+        output.print_line(f"Violated on the air until the cut-over: {output.format_names(answer.conflicts)}.")
     if answer.held:
         output.print_line(f"Left out, because it stays held: {output.describe_held(answer.held)}.")
     if answer.explanation is not None:

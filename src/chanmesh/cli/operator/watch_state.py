@@ -63,7 +63,12 @@ def compute_frequencies(assignment: dict[str, int], plan: BandPlan | None) -> di
 
 
 def list_unenforced(result: Result) -> tuple[str, ...]:
-    names = (*result.unbound, *result.excluded, *(f"{peer}/*" for peer in result.unverified))
+    names = (
+        *result.unbound,
+        *result.excluded,
+        *result.conflicts,
+        *(f"{peer}/*" for peer in result.unverified),
+    )
     return tuple(dict.fromkeys(names))
 
 

@@ -60,6 +60,8 @@ class CooperativeApi:
             ("DELETE", "/v1/band-plan", self._publish_band_plan),
             ("GET", "/v1/band-plan/withdrawal", self._get_schedule),
             ("DELETE", "/v1/band-plan/withdrawal", self._cancel_withdrawal),
+            ("GET", "/v1/mode", self._get_mode),
+            ("PUT", "/v1/mode", self._set_mode),
             ("POST", "/v1/registry/confirmation", self._confirm_registry),
             ("POST", "/v1/authority/rotation", self._rotate_authority),
             ("GET", "/v1/backup", self._create_backup),
@@ -169,6 +171,16 @@ class CooperativeApi:
         await self._call_leader(admin.CancelWithdrawal(), NoneType)
         logger.info("withdrawal cancelled")
         return await self._get_schedule(request)
+
+    async def _get_mode(self, request: web.Request) -> web.Response:
+        status = await self._call_leader(admin.GetStatus(), admin.CooperativeStatus)
+        return create_json_response(status.build_mode_status())
+
+    async def _set_mode(self, request: web.Request) -> web.Response:
+        change = await _parse_body(request, admin.SetMode)
+        await self._call_leader(change, NoneType)
+        logger.info("mode set", extra={"mode": change.mode})
+        return await self._get_mode(request)
 
     async def _confirm_registry(self, request: web.Request) -> web.Response:
         await self._call_leader(admin.ConfirmRegistry(), NoneType)

@@ -13,6 +13,7 @@ from chanmesh.coordinator import admin
 from chanmesh.core.leader.status import AuditStatus, EpochSummary
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.observation import CooperativeMode
 from chanmesh.model.parsing import validate_operator_name
 from chanmesh.net.http_client import create_session, send_signed_request
 
@@ -137,6 +138,9 @@ class CooperativeClient:
 
     async def remove_band_plan(self) -> None:
         await self._send_request("DELETE", "band-plan", None)
+
+    async def set_mode(self, mode: CooperativeMode) -> None:
+        await self._send_request("PUT", "mode", {"mode": mode})
 
     async def confirm_registry(self) -> None:
         """State that the registry was not rolled back. Raise ConflictError if it is known to have been."""

@@ -73,7 +73,8 @@ def _collect_leader_metrics(leadership: Leadership, status: CooperativeStatus) -
     last_run = status.find_last_run()
     gauges = (
         ("epoch", "The latest epoch.", status.epoch),
-        ("is_unsatisfiable", "1 if the latest epoch is partial or unsatisfiable.", bool(status.refuted)),
+        ("is_unsatisfiable", "1 if the latest epoch leaves out a refuted revision.", bool(status.refuted)),
+        ("conflicts", "Constraints that the observed channels violate.", status.conflict_count),
         (
             "epoch_duration_seconds",
             "Of the latest epoch.",

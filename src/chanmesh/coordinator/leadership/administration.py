@@ -100,6 +100,8 @@ class Administration:
             case admin.PublishBandPlan():
                 member_count = len(membership.members) + len(membership.list_unrecorded_members())
                 self._band_plans.publish_plan(request, member_count, now)
+            case admin.SetMode():
+                self._band_plans.set_mode(request.mode, now)
             case admin.CancelWithdrawal():
                 self._band_plans.cancel_withdrawal(now)
             case admin.RotateAuthority():

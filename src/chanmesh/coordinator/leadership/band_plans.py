@@ -1,13 +1,16 @@
-"""The registry's band plan, and the steps of its schedule."""
+"""The registry's band plan, the steps of its schedule, and the mode, which is published with it."""
 
 import logging
 from collections.abc import Mapping
+
+from msgspec.structs import replace
 
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
 from chanmesh.coordinator import admin
 from chanmesh.coordinator.leadership.membership import MICROSECONDS_PER_S
 from chanmesh.coordinator.leadership.tables import Table
 from chanmesh.errors import ConflictError
+from chanmesh.model.observation import CooperativeMode
 from chanmesh.model.plan_schedule import ScheduledPlan
 
 logger = logging.getLogger(__name__)
@@ -63,6 +66,12 @@ class BandPlanRecord:
 
     def cancel_withdrawal(self, wall_time: float) -> None:
         self._store_request(self._state.cancel_withdrawal(), wall_time)
+
+    def set_mode(self, mode: CooperativeMode, wall_time: float) -> None:
+        if (
+            schedule := replace(self.latest.schedule, is_observing=mode == "observe")
+        ) != self.latest.schedule:
+            self._store_request(ScheduledPlan(self.latest.plan, schedule), wall_time)
 
     def _store_request(self, state: ScheduledPlan, wall_time: float) -> None:
         version = max(int(wall_time * MICROSECONDS_PER_S), self.latest.version + MAX_STEP_COUNT + 1)

@@ -400,7 +400,7 @@ class ChangeScheduler:
             return inf
         start_at = max(change.retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
         # Without a session, a vote could rest on peers that only seem offline, or commit after it is undone.
-        may_start = self._has_session and not self.awaits_batch
+        may_start = self._has_session and not (self.awaits_batch or self._context.observation.awaits_cut_over)
         if now < start_at or not may_start:
             change.state = _QUEUED
             return start_at if may_start else inf

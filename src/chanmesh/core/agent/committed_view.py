@@ -123,6 +123,10 @@ class CommittedView:
         return ScheduledPlan(self._committed.restrictions.plan, self._committed.restrictions.schedule)
 
     @property
+    def is_observing(self) -> bool:
+        return self._context.observation.is_observing
+
+    @property
     def has_leader(self) -> bool:
         """Whether a leader has answered on the present connection."""
         return self._session.is_answered

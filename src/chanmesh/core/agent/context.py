@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from chanmesh.core.agent.attempt.pacing import LoadMeter
 from chanmesh.core.agent.attempt.search_pool import SearchPool
 from chanmesh.core.agent.held.units import PendingSaves
+from chanmesh.core.agent.observation import ObservationFollower
 from chanmesh.core.agent.peers import PeerDirectory
 from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.committed import CommittedState
@@ -46,6 +47,7 @@ class AgentContext:
         self.committed = CommittedState(
             transaction, self.revisions, self.disclosure, self.stamps, random_bytes
         )
+        self.observation = ObservationFollower(transaction, self.revisions, self.committed)
         self.pending_saves = PendingSaves(transaction, self.revisions, self.committed)
         self.history = History(operator, transaction, options.history_length)
         self.rows = AttemptRows(transaction)

@@ -21,6 +21,7 @@ from chanmesh.model.band_plan import check_document
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, keep_consent
 from chanmesh.model.document import Document
 from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
+from chanmesh.model.observation import apply_observation
 from chanmesh.model.replies import WriteReply
 
 if TYPE_CHECKING:
@@ -123,6 +124,7 @@ class DocumentEditor:
             raise InputError(f"operator is {document.operator!r}; expected {agent.operator!r}")
         if not (edit.is_replacement and agent.is_frozen):  # A lost document may list withdrawn channels.
             check_document(self._restrictions.plan, document, saved, agent.document_in_force)
+        document = agent.observation.mark_cells(document)
         if draft is None:
             diff = self._diff_edit(document)
             changes = self._find_changes(edit, document, diff, has_current_links)
@@ -168,8 +170,11 @@ class DocumentEditor:
 
     def _check_announcement(self, document: Document) -> None:
         """Raise if `document` needs an announced channel. A refutation would tell the coordinator that."""
+        saved = apply_observation(self._agent.document)
         find, values = self._restrictions.find_announced_contradiction, self._committed.last_known_values
-        if (contradiction := find(document, values)) is not None and not find(self._agent.document, values):
+        if (contradiction := find(apply_observation(document), values)) is not None and not find(
+            saved, values
+        ):
             raise ConflictError(
                 f"one of the cells {', '.join(map(repr, contradiction.cells[:10]))} would have to move onto "
                 "a channel that the announced band plan withdraws; nothing was saved. "

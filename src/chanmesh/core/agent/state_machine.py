@@ -100,7 +100,7 @@ class Agent:
         self._context = context
         self.history, self.counters, self.load = context.history, context.counters, context.load
         self.links: Mapping[str, Link] = context.committed.links
-        self.revisions = context.revisions
+        self.revisions, self.observation = context.revisions, context.observation
         self._committed = context.committed
         self._tracker = context.committed.tracker
         self._copier = LinkCopier(context, lambda: self.session.request_sync())
@@ -284,6 +284,7 @@ class Agent:
         old_locks = find_held_locks(self.document, committed.header.values)
         committed.superseded.add_revision(number, document, not self.needs_replacement, committed.header)
         self.revisions.save(document, Revision(number, self._context.stamps.issue()), idempotency)
+        self.observation.record_save(self.revisions.saved)
         if frozen is not None:
             self.attempts.leave_all_attempts()  # Only the latest replacement regains the earlier terms.
             self._tracker.record_replacement(number, defers_offline or frozen.defers_offline)
@@ -341,6 +342,7 @@ class Agent:
             excluded=result.excluded if result else (),
             outside_band_plan=result.outside_band_plan if result else (),
             held=result.held if result else {},
+            conflicts=result.conflicts if result else (),
             in_force=self.in_force,
             unverified=self._committed.list_unverified(),
             refuted_count=self.history.get_refuted_count(self.applied_epoch),
@@ -475,6 +477,9 @@ class Agent:
         updates, self._updates = self._updates, []
         for update in updates:
             self._apply_update(update, now)
+        if self._is_writable and (document := self.observation.find_due_document()) is not None:
+            self.save_document(document)
+            attempts.leave_superseded_attempts()
         self._apply_reachability(now)
         copy_at = self._exchange_copies(now) if attempts.incarnation else inf
         self._event_at = min(probe_at, copy_at)
@@ -543,6 +548,8 @@ class Agent:
             self._read_deadline = now + MAX_READ_DELAY_S
             self._change.delay_repair(now)
         attempts.announced = update.attempts
+        if update.starts_cut_over:
+            self.observation.release_cut_over()
         self._change.relaxed_revisions = update.relaxed_revisions
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now)

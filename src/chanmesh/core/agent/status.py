@@ -57,6 +57,7 @@ def build_status(
         counters=dict(context.counters),
         excluded=entry.excluded if entry.holds_only_acceptances else committed.list_excluded(),
         held=entry.held,
+        is_observing=context.observation.is_observing,
         unverified=committed.list_unverified(),
         what_ifs=tuple(attempts.what_ifs),
         replay_bounds=context.history.bounds.get_bounds(committed.restrictions.plan, header.applied_epoch),

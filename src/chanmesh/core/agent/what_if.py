@@ -18,6 +18,7 @@ from chanmesh.errors import ConflictError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
+from chanmesh.model.observation import apply_observation
 from chanmesh.model.restrictions import apply_band_plan, find_immovable_cells
 from chanmesh.model.what_if import WhatIfResult, describe_swap
 from chanmesh.wire.control import Closure, Outcome, count_yields
@@ -84,7 +85,9 @@ class WhatIfTable:
         """Return `document` as `plan` would restrict it after a save."""
         committed = self._context.committed
         values = committed.header.values if committed.is_in_force else {}
-        document = committed.restrictions.apply_announcement(None, document, committed.last_known_values)
+        document = committed.restrictions.apply_announcement(
+            None, apply_observation(document), committed.last_known_values
+        )
         return apply_band_plan(document, plan, find_immovable_cells(document, plan, values) if plan else {})
 
     def derive_index(self, document: Document) -> DeclarationIndex:

@@ -40,6 +40,8 @@ def validate_declaration(declaration: Declaration, receiver: str) -> None:
         raise PeerProtocolError("declaration repeats a cell")
     if not (cells.issuperset(declaration.restricted) or declaration.is_suspended):
         raise PeerProtocolError("declaration restricts a cell that it does not share")
+    if not cells.issuperset(declaration.observed):
+        raise PeerProtocolError("declaration observes a cell that it does not share")
     _validate_constraints(declaration.constraints, cells, receiver)
     _validate_constraints(declaration.accepted, cells, receiver)
     _validate_constraints(declaration.declined, None, receiver)
@@ -83,6 +85,19 @@ def bind_constraints(own: Declaration, peer: Declaration) -> list[BoundConstrain
                 own_cell, peer_cell = cells if is_own else cells[::-1]
                 bound.append(BoundConstraint(own_cell, peer_cell, terms, name, is_own))
     return bound
+
+
+def is_enforced(bound: BoundConstraint, own: Declaration, peer: Declaration) -> bool:
+    """Two observed cells cannot move, so a constraint between them either holds or is a conflict."""
+    return bound.own_cell not in own.observed or bound.peer_cell not in peer.observed
+
+
+def list_enforced(own: Declaration, peer: Declaration) -> list[BoundConstraint]:
+    """Return the bound constraints that searches and votes have to satisfy."""
+    bound = bind_constraints(own, peer)
+    return (
+        [each for each in bound if is_enforced(each, own, peer)] if own.observed and peer.observed else bound
+    )
 
 
 def find_earlier_terms(declarer: Declaration, other: Declaration) -> dict[str, Constraint]:

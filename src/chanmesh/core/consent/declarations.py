@@ -49,6 +49,16 @@ def _group_toggled_cells(old: Document, new: Document) -> dict[str, list[str]]:
     return toggled
 
 
+def _list_reobserved_cells(old: Document, new: Document) -> list[str]:
+    """Return the cells of both documents that are observed in exactly one."""
+    names = (
+        name for name in find_changed_names(old.cells, new.cells) if name in old.cells and name in new.cells
+    )
+    return [
+        name for name in names if (old.cells[name].observed is None) != (new.cells[name].observed is None)
+    ]
+
+
 class DeclarationIndex:
     """The declarations of one revision of a document."""
 
@@ -80,6 +90,8 @@ class DeclarationIndex:
         accepted = _group_changes(previous.accepted, document.accepted, is_qualified=True)
         declined = _group_changes(previous.declined, document.declined, is_qualified=True)
         toggled = _group_toggled_cells(previous, document)
+        for name in _list_reobserved_cells(previous, document):
+            edited = {**edited, **dict.fromkeys(self.peers_by_cell.get(name, ()))}
         linked: dict[str, Declaration | None] = {}
         refusals: dict[str, Declaration | None] = {}
         is_shared: dict[str, dict[str, bool]] = {}
@@ -89,14 +101,16 @@ class DeclarationIndex:
             constraints = _apply_changes(old.constraints, declared.get(peer))
             consents = _apply_changes(old.accepted, accepted.get(peer))
             restricted = {entry.cells[0] for _, entry in constraints + consents} - cells
+            shared = tuple(sorted(cells | restricted))
             new = Declaration(
                 old.nonce,
-                tuple(sorted(cells | restricted)),
+                shared,
                 constraints,
                 tuple(sorted(restricted)),
                 consents,
                 _apply_changes(old.declined, declined.get(peer)),
                 superseded.get(peer, ()) if constraints else (),
+                tuple([cell for cell in shared if document.cells[cell].observed is not None]),
             )
             linked[peer] = new if new.cells else None
             if new.declined or old.declined:

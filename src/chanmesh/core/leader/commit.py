@@ -150,6 +150,7 @@ class CommitRule:
             entry = registry.open_entry(operator)
             joint = tuple(filterfalse(set(alone).__contains__, vote.links) if alone else vote.links)
             entry.votes[vote.vote_id] = joint
+            registry.conflicts.apply_vote(operator, vote, joint)
             if not has_shared_stamps:
                 entry.stamps.update(zip(joint, map(stamps.__getitem__, joint), strict=True))
             if vote.summary is not None:

@@ -12,6 +12,7 @@ from sys import intern
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from chanmesh.core.leader.conflicts import ConflictTable
 from chanmesh.core.leader.member_logs import MemberLogs
 from chanmesh.core.leader.neighbours import NEIGHBOURS_PREFIX, NeighbourTable
 from chanmesh.core.leader.rows import (
@@ -27,7 +28,15 @@ from chanmesh.core.leader.transaction import RegistryTransaction
 from chanmesh.core.options import LeaderOptions
 from chanmesh.core.timeline import UNKNOWN, VerdictHistory
 from chanmesh.core.transaction import IndexedRows, Table
-from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, RecoveryState, Revision, StateSummary
+from chanmesh.wire.control import (
+    ALL_MEMBERS,
+    NO_REVISION,
+    LogEntry,
+    RecoveryState,
+    Revision,
+    StateSummary,
+    Sync,
+)
 
 NO_RECORD = MemberRecord()
 MAX_SKIPPED_RANGE_COUNT = 10_000
@@ -64,6 +73,7 @@ class RegistryState:
         self.removal_epochs: dict[str, int] = {}
         """A member's states from before this epoch are out of force. The driver stores these two."""
         self.exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
+        self.conflicts = ConflictTable(transaction)
         self.summaries = Table(transaction, "epoch/", int, EpochSummary)
         self._summary_epochs = {False: deque[int](), True: deque[int]()}
         """The keys of `summaries`, by whether the epoch is a solve."""
@@ -188,7 +198,7 @@ class RegistryState:
         is_unknown = loss_epoch and all(record.report_epoch < loss_epoch for record in self.records.values())
         if is_unknown or not self.header.epoch:
             return None
-        return "partial" if self.refuted else "solved"
+        return "partial" if self.refuted or self.conflicts.total_count else "solved"
 
     # Deciding an epoch
 
@@ -240,6 +250,7 @@ class RegistryState:
         """Make it certain that `operator` has no state in force."""
         self._set_state(operator, 0, NO_REVISION, b"", 0)
         self.shared_records.remove_record(operator)
+        self.conflicts.replace_counts(operator, {})
         self.neighbours.set_neighbours(operator, None)
         self._outdated_deferrals.add(operator)
 
@@ -268,6 +279,14 @@ class RegistryState:
         """Return the members whose `MemberRecord.deferrers` may have changed since the last call."""
         names, self._outdated_deferrals = self._outdated_deferrals, set()
         return sorted(names)
+
+    def restore_conflicts(self, operator: str, sync: Sync) -> None:
+        """Take the counts of a member whose links no later epoch can have changed, or of its report."""
+        if sync.conflicts is not None and (sync.conflicts or operator in self.conflicts.by_member):
+            is_current = sync.applied_epoch >= max(self.get_head_epoch(operator), self.last_reset_epoch)
+            if is_current and sync.cluster_id == self.header.cluster_id and self.is_in_force(operator):
+                counts = {peer: each for peer, each in sync.conflicts.items() if not self.is_absent(peer)}
+                self.conflicts.replace_counts(operator, counts)
 
     def resend_exclusions(self, operator: str) -> None:
         for owner, exclusions in self.exclusions.items():
@@ -328,7 +347,8 @@ class RegistryState:
                 self.truncate_log(operator, 0)
         if self.logs.total_bytes > self._options.max_total_log_bytes:
             self._truncate_largest_logs()
-        if self.refuted and summary.verdict == "solved":
+        summary.conflict_count = self.conflicts.total_count
+        if (self.refuted or summary.conflict_count) and summary.verdict == "solved":
             summary.verdict = "partial"
         summary.refuted_count = len(self.refuted)
         self.timeline.set_verdict(summary.epoch, summary.refuted_count)

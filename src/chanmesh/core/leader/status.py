@@ -10,7 +10,7 @@ AttemptKindName = Literal[
 ]
 ChangeStateName = Literal["queued", "searching", "blocked", "cancelled", "refuted", "offline"]
 Verdict = Literal["solved", "partial", "unsatisfiable"]
-"""A partial epoch leaves out refuted revisions. Only a migrated summary can be unsatisfiable."""
+"""A partial epoch leaves out refuted revisions, or has conflicts. Only a migrated one is unsatisfiable."""
 Certainty = Literal["confirmed", "unconfirmed", "behind"]
 """What is known about the last cold start: it followed no rollback, it may have, or epochs were lost."""
 
@@ -27,6 +27,8 @@ class EpochSummary(Struct):
     refuted_count: int = 0
     unanswered: tuple[str, ...] = ()
     """The members that did not answer a nightly run, or that a cold solve went on without."""
+    conflict_count: int = 0
+    """How many constraints the observed channels violate."""
 
 
 class AttemptStatus(Struct, frozen=True):
@@ -96,6 +98,10 @@ class LeaderStatus(Struct, frozen=True):
     """The names whose records are uncertain, so that their neighbours' results are `incomplete`."""
     has_contradiction: bool = False
     """An audited proof holds on the latest saved revisions. That is known before any owner is refuted."""
+    conflict_count: int = 0
+    """How many constraints the observed channels violate."""
+    conflicts: dict[str, int] = {}
+    """That number for each member that has any. A constraint counts at both of its ends."""
 
 
 def format_attempt_id(number: int) -> str:

@@ -1,6 +1,6 @@
 """Builds the updates that the leader owes, each from the state of the step that sends it."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER
 from chanmesh.core.leader.batch.table import BatchTable
@@ -11,7 +11,7 @@ from chanmesh.wire.control import Update
 
 
 def iterate_updates(
-    tables: LeaderTables, batches: BatchTable, nightly: NightlyRun | None
+    tables: LeaderTables, batches: BatchTable, nightly: NightlyRun | None, released: Container[str]
 ) -> Iterator[tuple[str, Update]]:
     """Yield one step's share of the updates. A recipient without a session gets none."""
     registry, sessions, attempts, proofs, changes, options, _ = tables
@@ -67,6 +67,7 @@ def iterate_updates(
             if session.sync.requests_naming_peers
             else None,
             budget_stamp=record.budget_stamp,
+            starts_cut_over=operator in released,
             expects_batch=batches.expects_batch,
             dropped=batches.collect_dropped_peers(operator),
         )

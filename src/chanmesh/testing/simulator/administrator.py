@@ -1,10 +1,12 @@
-"""The cooperative's administrator, who withdraws channels by a schedule.
+"""The cooperative's administrator, who withdraws channels by a schedule, and sets the mode.
 
 The agents get the product's schedule. The history gets the same steps from set arithmetic on the requests.
 """
 
 from collections.abc import Set
 from math import inf
+
+from msgspec.structs import replace
 
 from chanmesh.limits import MAX_CHANNEL
 from chanmesh.model.band_plan import Band, BandPlan
@@ -58,6 +60,13 @@ class Administrator:
             self._start_plan(withdrawn, deadline_at or inf)
         self._publish_state(state)
         self._scheduler.call_later(STEP_INTERVAL_S, self._advance_schedule)
+
+    def set_mode(self, is_observing: bool) -> None:
+        plan, schedule = self._state
+        if is_observing != schedule.is_observing:
+            self._recorder.log(f"MODE {'observe' if is_observing else 'enforce'}")
+            self._history.modes.append((self._scheduler.now, is_observing))
+            self._publish_state(ScheduledPlan(plan, replace(schedule, is_observing=is_observing)))
 
     def cancel_withdrawal(self) -> None:
         state = self._state.cancel_withdrawal()

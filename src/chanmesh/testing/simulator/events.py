@@ -193,7 +193,9 @@ class LossEventPlan(EventPlan):
         self._recorder.log(f"BAND PLAN without {channel}")
         self._recorder.history.band_plans.append((self._cluster.scheduler.now, frozenset([channel])))
         bands = (Band(0, channel - 1), Band(channel + 1, MAX_CHANNEL))
-        self._cluster.publish_band_plan(BandPlan(1, bands if channel else bands[1:]))
+        self._cluster.publish_band_plan(
+            BandPlan(1, bands if channel else bands[1:]), self._cluster.band_plan_schedule
+        )
 
     def _read_soon(self, operator: str) -> None:
         self._cluster.scheduler.call_later(0.0, self._clients.read_latest, operator)

@@ -260,6 +260,12 @@ class History:
     """From each time on: the channels that an announced plan lacks."""
     expirations: list[tuple[float, frozenset[int]]] = field(default_factory=lambda: [(0.0, frozenset())])
     """From each time on: the channels whose deadline has passed."""
+    modes: list[tuple[float, bool]] = field(default_factory=list)
+    """From each time on: whether the cooperative is in the observation mode."""
+    heard_modes: dict[str, list[tuple[float, bool]]] = field(default_factory=dict)
+    """The same for each agent's copy."""
+    verdicts: dict[int, tuple[str, int]] = field(default_factory=dict)
+    """The cooperative's verdict and number of conflicts in each epoch."""
     cancelled_announcements: list[tuple[Snapshot, Snapshot]] = field(default_factory=list)
     """The settled cooperative before an announcement, and after its cancellation."""
     disk_faults: dict[str, list[DiskFault]] = field(default_factory=dict)

@@ -40,13 +40,13 @@ def restrict_document(
         name
         for other in later
         for name, cell in other["cells"].items()
-        if cell.get("locked") == held.get(name, -1)
+        if cell.get("observed", cell.get("locked")) == held.get(name, -1)
     }
     cells = {}
     for name, cell in document["cells"].items():
         domain = [held[name]] if name in locked else get_domain(cell)
         channels = [channel for channel in domain if channel not in withdrawn or channel == held.get(name)]
-        cells[name] = cell | {"channels": channels, "locked": None}
+        cells[name] = cell | {"channels": channels, "locked": None} | ({} if channels else {"observed": None})
     return document | {"cells": cells}
 
 

@@ -13,8 +13,9 @@ from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import SUPERSEDED
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.agent.storage.variants import VARIANT_PREFIX, Variant
-from chanmesh.core.io import AgentOutput
+from chanmesh.core.io import AgentOutput, format_number
 from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader
+from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import EpochUnavailableError, UndecidedError
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.agent_driver import AgentDriver
@@ -223,6 +224,13 @@ class Recorder(Observer):
     def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
         agent, operator = driver.agent, driver.operator
         self._attempts.record_step(driver, output)
+        if self.history.modes:
+            heard, is_observing = (
+                self.history.heard_modes.setdefault(operator, []),
+                driver.band_plan[2].is_observing,
+            )
+            if not heard or heard[-1][1] != is_observing:
+                heard.append((self._scheduler.now, is_observing))
         self._record_secret(operator, output.writes.get(agent_rows.HEADER_KEY))
         for key, data in output.writes.items():
             is_vote = key.startswith(agent_rows.VOTE_PREFIX)
@@ -315,6 +323,8 @@ class Recorder(Observer):
             history.revocations[operator].append(now)
         self._revoked &= in_force.keys()
         self._restarted &= in_force.keys()
+        summary = msgpack.decode(rows[f"epoch/{format_number(number)}"], type=EpochSummary)
+        history.verdicts[number] = (summary.verdict, summary.conflict_count)
         history.epochs.append(
             Epoch(number, len(history.registry_faults), now, in_force, refuted, committed, vote_times)
         )

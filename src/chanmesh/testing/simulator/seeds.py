@@ -16,6 +16,7 @@ from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.counters import collect_counters
 from chanmesh.testing.simulator.history import History
 from chanmesh.testing.simulator.liveness import CHANGE_TIMEOUT_S, LivenessRun
+from chanmesh.testing.simulator.observation_runs import ObservationRadioRun, ObservationSeedRun
 from chanmesh.testing.simulator.radios.run import RadioRun
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scenario import summarize_latencies
@@ -90,6 +91,7 @@ def run_seed(
     has_radios: bool = False,
     has_held_saves: bool = False,
     has_withdrawals: bool = False,
+    has_observation: bool = False,
 ) -> Outcome:
     arguments = (seed, has_faults, agent_options, trace)
     is_radio_mix = has_radios and not (has_losses or has_held_saves)
@@ -100,6 +102,13 @@ def run_seed(
             else WithdrawalSeedRun(*arguments, has_losses, has_radios, has_held_saves)
         )
         return check_run(run.add_withdrawals(Random(f"{seed} withdrawals")))
+    if has_observation:
+        observed = (
+            ObservationRadioRun(*arguments)
+            if is_radio_mix
+            else ObservationSeedRun(*arguments, has_losses, has_radios, has_held_saves)
+        )
+        return check_run(observed.add_observation(Random(f"{seed} observation")))
     if is_radio_mix:
         return check_run(RadioRun(*arguments))
     if is_liveness:
@@ -145,6 +154,7 @@ def run_seeds(
     has_radios: bool = False,
     has_held_saves: bool = False,
     has_withdrawals: bool = False,
+    has_observation: bool = False,
 ) -> Summary:
     summary, started_at = Summary(), perf_counter()
     run = partial(
@@ -157,6 +167,7 @@ def run_seeds(
         has_radios=has_radios,
         has_held_saves=has_held_saves,
         has_withdrawals=has_withdrawals,
+        has_observation=has_observation,
     )
     for seed, outcome in zip(seeds, map_over_processes(run, seeds, process_count), strict=True):
         summary.add_outcome(seed, outcome)

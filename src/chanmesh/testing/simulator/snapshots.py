@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from math import inf
 
 from chanmesh.checkers.held import list_changed_entries
@@ -72,7 +72,18 @@ def _list_pending_saves(history: History, operator: str, saved: SavedRevision) -
         documents.append(save.revision.document)
         if save.revision.save_index in indexes:
             break
-    return [*(list_changed_entries(old, new) for new, old in pairwise(documents)), *first_keys]
+    return [*chain.from_iterable(_split_save(old, new) for new, old in pairwise(documents)), *first_keys]
+
+
+def _split_save(old: JsonObject, new: JsonObject) -> list[set[str]]:
+    """Each cell that only enters or leaves the observation mode counts as a save."""
+    keys, unobserved = list_changed_entries(old, new), {"observed": None}
+    marked = {
+        f"cells.{name}"
+        for name, cell in old["cells"].items()
+        if name in new["cells"] and cell | unobserved == new["cells"][name] | unobserved
+    }
+    return [keys - marked, *({key} for key in sorted(keys & marked))]
 
 
 def _has_no_valid_file(history: History, operator: str) -> bool:

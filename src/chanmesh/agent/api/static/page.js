@@ -5,6 +5,7 @@ import { renderCells, renderRetunings } from "./cells.js";
 import { ApiClient } from "./common/api.js";
 import { renderContent } from "./common/dom.js";
 import { startPage } from "./common/session.js";
+import { renderConflicts } from "./conflicts.js";
 import { renderNeighbourConstraints, renderRequests, renderUnbound } from "./consent.js";
 import { renderExplanation } from "./explanation.js";
 import { renderDisclosure, renderNeighbours } from "./neighbours.js";
@@ -18,6 +19,7 @@ import { renderWithdrawals } from "./withdrawals.js";
 const RENDERERS = [
   renderSummary,
   renderWithdrawals,
+  renderConflicts,
   renderRadios,
   renderCells,
   renderExplanation,

@@ -39,14 +39,16 @@ export async function loadState(client, previous) {
   const status = await client.readResource("status");
   const isDocumentCurrent = previous?.saved.revision === status.saved_revision;
   const hasRefutation = result?.refuted_count || result?.status === "unsatisfiable";
-  const [saved, listings, explanation] = await Promise.all([
+  const [saved, listings, explanation, conflictList] = await Promise.all([
     isDocumentCurrent ? previous.saved : client.sendRequest("GET", "document", LARGE_REQUEST),
     loadListings(client, status, previous?.listings),
     hasRefutation ? client.readOptional("explanation", LARGE_REQUEST) : null,
+    result?.conflicts ? client.readOptional("conflicts", LARGE_REQUEST) : null,
   ]);
-  const key = JSON.stringify([result, radios, { ...status, counters: null }, explanation]);
+  const conflicts = conflictList?.conflicts ?? [];
+  const key = JSON.stringify([result, radios, { ...status, counters: null }, explanation, conflicts]);
   const isUnchanged = previous?.key === key && previous.saved === saved && previous.listings === listings;
   return isUnchanged
     ? previous
-    : { key, result, radios, status, saved, listings, explanation, plan: status.band_plan };
+    : { key, result, radios, status, saved, listings, explanation, conflicts, plan: status.band_plan };
 }

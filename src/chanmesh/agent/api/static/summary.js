@@ -26,6 +26,7 @@ function describeResult(result, status) {
   return [
     result.outside_band_plan &&
       `Still on a channel that the band plan has withdrawn: ${formatNames(result.outside_band_plan)}.`,
+    result.conflicts && `Violated on the air: ${formatNames(result.conflicts)}.`,
     result.saved_revision &&
       `Revision ${result.saved_revision} is saved${
         status.state === "cancelled" ? ", but the cooperative cancelled its search" : " and waits for an epoch"

@@ -83,7 +83,8 @@ function createVerdict({ change, answer }) {
     undecided: [`is undecided: ${answer.reason}.`, "warning"],
   }[answer.status];
   const held = answer.held ? ` Left out, because it stays held: ${formatNames(answer.held)}.` : "";
-  return createNote(`${change.description} ${text}${held}`, className);
+  const conflicts = answer.conflicts ? ` Violated on the air until the cut-over: ${formatNames(answer.conflicts)}.` : "";
+  return createNote(`${change.description} ${text}${held}${conflicts}`, conflicts ? "warning" : className);
 }
 
 // An answer that is unsatisfiable may owe that to an earlier save, which it includes.

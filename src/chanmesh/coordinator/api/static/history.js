@@ -6,9 +6,10 @@ import { createTable } from "./common/table.js";
 
 const MAX_ROW_COUNT = 10;
 
-function describeOmissions({ refuted_count: refutedCount, unanswered }) {
+function describeOmissions({ refuted_count: refutedCount, conflict_count: conflictCount, unanswered }) {
   const omissions = [
     refutedCount && formatCount(refutedCount, "unsatisfiable change"),
+    conflictCount && formatCount(conflictCount, "conflict"),
     unanswered.length && `no answer from ${formatNames(unanswered)}`,
   ];
   return omissions.filter(Boolean).join("; ");

@@ -5,6 +5,7 @@ import { startPage } from "./common/session.js";
 import { getQuery } from "./common/table.js";
 import { renderHistory } from "./history.js";
 import { MAX_FOUND_COUNT, renderMembers, renderReplicas } from "./members.js";
+import { renderMode } from "./mode.js";
 import { renderAttempts, renderChanges } from "./progress.js";
 import { renderSummary } from "./summary.js";
 import { renderWithdrawal } from "./withdrawal.js";
@@ -27,6 +28,7 @@ startPage({
     renderSummary(status, isStale);
     renderChanges(status);
     renderAttempts(status, session);
+    renderMode(status, session);
     renderWithdrawal(status, session);
     renderMembers(status);
     renderReplicas(status);

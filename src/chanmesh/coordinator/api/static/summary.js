@@ -23,6 +23,7 @@ function listWarnings(status) {
     refuted.length &&
       `This epoch is no solution of everything that is saved. It leaves out the unsatisfiable changes of ` +
         `${formatCount(refuted.length, "operator")}: ${formatNames(refuted)}.`,
+    status.conflict_count && `The channels on the air violate ${formatCount(status.conflict_count, "constraint")}.`,
     audit &&
       `Audit of epoch ${audit.epoch}: ${audit.state}${audit.failed_at ? ` at ${audit.failed_at}` : ""}.`,
     awaited &&

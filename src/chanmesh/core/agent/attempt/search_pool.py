@@ -22,7 +22,7 @@ from msgspec import Struct
 
 from chanmesh.core.agent.attempt.pacing import LoadMeter
 from chanmesh.core.agent.link.state import Link, derive_literal_key, map_values
-from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.binding import list_enforced
 from chanmesh.core.options import FIRST_TURN_S, AgentOptions
 from chanmesh.model.rules import Allowed
 from chanmesh.search.engine import SearchEngine
@@ -65,7 +65,7 @@ class SearchAdapter:
         old = self._links.get(peer)
         self._links[peer] = (own, other, values)
         if old is None or old[0] != own or old[1] != other:
-            constraints = bind_constraints(own, other) if other else ()
+            constraints = list_enforced(own, other) if other else ()
             self.search.set_link(peer, constraints, derive_literal_key(own, other or own))
         elif old[2] == values:
             return
@@ -82,7 +82,7 @@ class SearchAdapter:
             return
         self._links[peer] = (own, link, None)
         pins = {cell: channel for cell, channel in map_values(link.own).items() if cell in own.cells}
-        constraints = _build_pins(peer, pins) + bind_constraints(own, link.peer.declaration)
+        constraints = _build_pins(peer, pins) + list_enforced(own, link.peer.declaration)
         self.search.set_link(peer, constraints, derive_literal_key(own, own))
         self.search.set_view(peer, {_PLACEHOLDER_CELL: 0} | map_values(link.peer))
 

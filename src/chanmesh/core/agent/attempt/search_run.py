@@ -12,7 +12,7 @@ from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.band_plan_moves import find_private_moves, is_plan_check_due
 from chanmesh.core.agent.link.state import map_values
-from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.binding import list_enforced
 from chanmesh.model.document import Document, split_reference
 from chanmesh.search.derivation import LOG_PREFIX
 from chanmesh.search.interface import AttemptContext, SearchOutput
@@ -84,7 +84,7 @@ class SearchRun:
         """A peer with a recorded end can confirm its constraints in an audit. An offline peer cannot."""
         index, links, peers = self._overlay.index, self._context.committed.links, self._context.peers
         constraints = {
-            peer: bind_constraints(index.get_declaration(peer), links[peer].peer.declaration)
+            peer: list_enforced(index.get_declaration(peer), links[peer].peer.declaration)
             for peer in self._omitted
             if peers.find_record_stamp(peer, links.get(peer)) and not links[peer].state
         }

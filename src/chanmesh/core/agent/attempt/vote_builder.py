@@ -4,13 +4,13 @@ A vote lists each link whose own end changes, with every way in which the link c
 end fits the other's committed end, and jointly, if it fits the other's tentative end.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
 from chanmesh.core.agent.band_plan_moves import build_plan_check, is_plan_check_due
-from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
+from chanmesh.core.agent.link.guard import iterate_conflicts, satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import seal_link_update
 from chanmesh.core.agent.link.state import (
     UNKNOWN_END,
@@ -52,6 +52,7 @@ def _removes_only_constraints(old: LinkEnd, new: LinkEnd) -> bool:
         and map_values(new).items() <= map_values(old).items()
         and (old_standing - new_standing).isdisjoint(terms.cells[0] for _, terms in after.accepted)
         and not after.is_suspended
+        and set(before.observed).intersection(after.cells).issubset(after.observed)
     )
 
 
@@ -211,4 +212,18 @@ class VoteBuilder:
         plan_check = build_plan_check(context.committed, values, is_own_attempt)
         candidate = Candidate(revision, dict(values) if is_locking else None, dict(self._changes), plan_check)
         context.committed.add_candidate(stamp, candidate)
-        return replace(vote, vote_id=stamp, summary=summary)
+        return replace(vote, vote_id=stamp, summary=summary, conflicts=self._count_conflicts(links))
+
+    def _count_conflicts(self, peers: Iterable[str]) -> dict[str, tuple[int, int]]:
+        """Return `Vote.conflicts`."""
+        counts = {}
+        for peer in peers:
+            if (change := self._changes[peer]).own.declaration.observed:
+                base = self._overlay.links[peer].base
+                ends = (None if base is None or change.needs_peer else base.peer, change.peer)
+                alone, joint = (
+                    0 if end is None else len(list(iterate_conflicts(change.own, end))) for end in ends
+                )
+                if alone or joint:
+                    counts[peer] = (alone, joint)
+        return counts

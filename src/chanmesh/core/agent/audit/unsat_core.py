@@ -6,7 +6,7 @@ from msgspec import Struct
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
-from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.binding import list_enforced
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Cell, split_reference
 from chanmesh.model.explanation import Explanation, NeighbourConstraint
@@ -19,12 +19,16 @@ def list_usable_constraints(own: Declaration, peer: Declaration) -> list[UsedCon
     declared = {True: dict(own.constraints), False: dict(peer.constraints)}
     return [
         UsedConstraint(bound.name, bound.is_own, declared[bound.is_own][bound.name], bound.constraint)
-        for bound in bind_constraints(own, peer)
+        for bound in list_enforced(own, peer)
     ]
 
 
 def are_usable(constraints: list[UsedConstraint], own: Declaration, peer: Declaration) -> bool:
     return set(list_usable_constraints(own, peer)).issuperset(constraints)
+
+
+def _get_own_cell(used: UsedConstraint) -> str:
+    return used.bound.cells[0] if used.is_own else split_reference(used.bound.cells[1])[1]
 
 
 class UnsatCore(Struct, array_like=True):
@@ -53,7 +57,7 @@ class UnsatCore(Struct, array_like=True):
         if used in known:
             return False
         known.append(used)
-        cell = used.bound.cells[0] if used.is_own else split_reference(used.bound.cells[1])[1]
+        cell = _get_own_cell(used)
         if cell in index.document.cells:  # A `RecordedIndex` has no lists, and no step used one.
             self.cells[cell] = index.document.cells[cell]
         return True
@@ -65,8 +69,13 @@ class UnsatCore(Struct, array_like=True):
             if name not in document.cells or not set(cell.domain).issuperset(document.cells[name].domain):
                 return False
         for peer, used in self.constraints.items():
-            if not are_usable(used, index.get_declaration(peer), self.declarations[peer]):
+            own = index.get_declaration(peer)
+            if not are_usable(used, own, self.declarations[peer]):
                 return False
+            # Either unobserved cell enforces a constraint. If each end relied on the other's, none might be.
+            for name in map(_get_own_cell, used) if own.observed else ():
+                if name in own.observed and name in self.cells and self.cells[name].observed is None:
+                    return False
         return self.rules.items() <= document.rules.items()
 
 

@@ -225,7 +225,7 @@ class BatchMembership:
         if now >= self._check_at:
             self._check_at = now + RECHECK_INTERVAL_S
             self._completions.step(goal, notice.number, search, now)
-        if goal.completed == in_force.completed:
+        if goal.completed == in_force.completed or self._context.observation.is_cutting_over:
             turns.tried = goal.completed
         yield_count = turns.find_yield_count(goal, self._completions.stuck_since, notice.member_count, now)
         # A later save does not wait for the links that the search has yet to solve.

@@ -3,6 +3,7 @@
 A unit is a save, because a patch is atomic: "replace k1 by k2" must not only remove k1. Saves that change the
 same entry form one unit. A new acceptance is a unit of its own, because each answers another constraint.
 So is each entry of a member that has had no state in force, because that has no version to replace.
+So is each cell's part in the cut-over, because one conflict without a solution must not keep the others.
 """
 
 from collections.abc import Collection, Iterable, Iterator
@@ -13,6 +14,7 @@ from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.entries import EntryKey, find_entry, iterate_changed_entries, split_entry_key
+from chanmesh.model.observation import differs_only_in_observation
 from chanmesh.wire.control import Revision
 
 MOVE_NUMBER = -4
@@ -69,6 +71,12 @@ def _split_acceptances(
     Otherwise that consent would end alone, or the cell would take a channel that the acceptance forbids.
     """
     reduced, remaining = set(_iterate_reduced_peers(keys, in_force, saved)), set(keys)
+    for section, name in map(split_entry_key, sorted(keys)):
+        if section == "cells" and differs_only_in_observation(
+            in_force.cells.get(name), saved.cells.get(name)
+        ):
+            remaining.remove(f"cells.{name}")
+            yield Unit(number, False, (f"cells.{name}",))
     for section, name in map(split_entry_key, sorted(keys)):
         if section != "accepted" or split_reference(name)[0] in reduced:
             continue

@@ -1,9 +1,9 @@
 """The check before every vote. It evaluates the definitions and shares no code with the solver."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from chanmesh.core.agent.link.state import LinkEnd, map_values
-from chanmesh.core.consent.binding import bind_constraints
+from chanmesh.core.consent.binding import bind_constraints, is_enforced, list_enforced
 from chanmesh.model.document import Document
 from chanmesh.search.interface import BoundConstraint
 
@@ -21,8 +21,23 @@ def satisfies_link(own: LinkEnd, peer: LinkEnd) -> bool:
 
 
 def iterate_violated(own: LinkEnd, peer: LinkEnd) -> Iterator[BoundConstraint]:
+    return _filter_violated(list_enforced(own.declaration, peer.declaration), own, peer)
+
+
+def iterate_conflicts(own: LinkEnd, peer: LinkEnd) -> Iterator[BoundConstraint]:
+    """Yield the bound constraints that two observed cells violate."""
+    ends = own.declaration, peer.declaration
+    if ends[0].observed and ends[1].observed:
+        yield from _filter_violated(
+            (each for each in bind_constraints(*ends) if not is_enforced(each, *ends)), own, peer
+        )
+
+
+def _filter_violated(
+    constraints: Iterable[BoundConstraint], own: LinkEnd, peer: LinkEnd
+) -> Iterator[BoundConstraint]:
     own_values, peer_values = map_values(own), map_values(peer)
-    for bound in bind_constraints(own.declaration, peer.declaration):
+    for bound in constraints:
         own_value = own_values[bound.own_cell]
         peer_value = peer_values[bound.peer_cell]
         if not bound.constraint.holds((own_value, peer_value) if bound.is_own else (peer_value, own_value)):

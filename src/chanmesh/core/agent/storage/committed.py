@@ -6,10 +6,11 @@ other, because naming an operator in force for the first time needs that operato
 
 from collections.abc import Callable, Mapping
 from copy import copy
+from itertools import chain
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
+from chanmesh.core.agent.link.guard import iterate_conflicts, satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
 from chanmesh.core.agent.link.state import (
     UNKNOWN_END,
@@ -46,6 +47,7 @@ from chanmesh.core.recovery.tracker import StoreTracker
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
+from chanmesh.model.observation import Conflict, find_own_conflicts
 from chanmesh.model.restrictions import Restrictions
 from chanmesh.model.terms import get_terms
 from chanmesh.wire.control import NO_REVISION, LinkReport, RecoveryState, Revision, StateSummary
@@ -100,6 +102,9 @@ class CommittedState:
         self._suspending: set[str] = set()
         """The peers that have suspended their link."""
         self._unbound: dict[str, list[str]] = {}
+        self.conflicts: dict[str, list[str]] = {}
+        """For each link with a conflict: their names, as in `Result.conflicts`."""
+        self._own_conflicts: tuple[Document | None, dict[str, Conflict]] = (None, {})
         self.membership_count = 0
         """Grows with each removal of this member and with each answer to a report."""
         self._changed_peers: dict[str, None] = {}
@@ -220,6 +225,8 @@ class CommittedState:
     def restrict_document(self, revision: Revision, document: Document, variant: Variant | None) -> Document:
         """Return `document`, which is that of `revision`, as the band plan and the saved locks limit it."""
         header = self.header
+        is_saved = document is self._revisions.saved_document
+        document = self.restrictions.apply_observation(revision, document)
         if self.restrictions.schedule.announcement is not None:
             known = self.collect_regained_cells() if self.tracker.lacks_state else None
             document = self.restrictions.apply_announcement(revision, document, self.last_known_values, known)
@@ -237,7 +244,7 @@ class CommittedState:
                 kept_values = kept_values | {
                     cell: in_force[cell] for cell in variant.kept_cells if cell in in_force
                 }
-        saved = self._revisions.saved_document
+        saved = document if is_saved else self._revisions.saved_document
         return self.restrictions.restrict_document(revision, document, saved, values, kept_values)
 
     def _find_values_in_force(self) -> dict[str, int]:
@@ -248,6 +255,7 @@ class CommittedState:
         document, recorded = self._revisions.find_document(header.in_force), self.tracker.recorded
         if document is None or recorded is None:
             return {}
+        document = self.restrictions.apply_observation(header.in_force, document)
         fixed = {name: cell.domain[0] for name, cell in document.cells.items() if len(cell.domain) == 1}
         return fixed | recorded.channels
 
@@ -319,6 +327,15 @@ class CommittedState:
             whole = self.get_index(self.header.in_force.completed)
             unbound += [name for peer in deferred for name, _ in whole.get_declaration(peer).constraints]
         return tuple(sorted(unbound))
+
+    def find_own_conflicts(self) -> dict[str, Conflict]:
+        """Return the conflicts of the document in force with its own lists and rules."""
+        if (document := self._revisions.find_document(self.held_revision)) is not self._own_conflicts[0]:
+            self._own_conflicts = (document, {} if document is None else find_own_conflicts(document))
+        return self._own_conflicts[1]
+
+    def list_conflicts(self) -> tuple[str, ...]:
+        return tuple(sorted(chain(self.find_own_conflicts(), *self.conflicts.values())))
 
     def list_unverified(self) -> tuple[str, ...]:
         listed = self.index.declarations.keys() & {*self.listing.unreported, *self.listing.deferrers}
@@ -440,11 +457,18 @@ class CommittedState:
         self._changed_peers[peer] = None
         self.unverified.pop(peer, None)
         self._unbound.pop(peer, None)
+        self.conflicts.pop(peer, None)
         self.link_digests.pop(peer, None)
         self._verified_digests.pop(peer, None)
         own, link = self.index.get_declaration(peer), self.links.get(peer)
         other = (link.peer if link else UNKNOWN_END).declaration
         (self._suspending.add if other.is_suspended else self._suspending.discard)(peer)
+        if (
+            link is not None
+            and other.observed
+            and (conflicts := list(iterate_conflicts(link.own, link.peer)))
+        ):
+            self.conflicts[peer] = [each.name if each.is_own else f"{peer}/{each.name}" for each in conflicts]
         is_unreported = link is not None and link.state is LinkState.UNREPORTED
         (self.unreported_links.add if is_unreported else self.unreported_links.discard)(peer)
         if link is None or not link.state:

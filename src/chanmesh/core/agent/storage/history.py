@@ -36,6 +36,7 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     held: dict[str, int] = {}
     holds_only_acceptances: bool = False
     """The refuted revision differs from the one in force only in acceptances, so it is `incomplete`."""
+    conflicts: tuple[str, ...] = ()
 
     @property
     def in_force(self) -> InForce | None:
@@ -43,8 +44,9 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
 
     def intern_names(self) -> "Entry":
         """A hub's entries repeat thousands of names while its neighbours return or consent one by one."""
-        unbound, unverified = (tuple(map(intern, names)) for names in (self.unbound, self.unverified))
-        return replace(self, unbound=unbound, unverified=unverified)
+        lists = (self.unbound, self.unverified, self.conflicts)
+        unbound, unverified, conflicts = (tuple(map(intern, names)) for names in lists)
+        return replace(self, unbound=unbound, unverified=unverified, conflicts=conflicts)
 
 
 class History:
@@ -131,13 +133,14 @@ class History:
             refuted_count=verdict,
             outside_band_plan=entry.outside_band_plan,
             held=entry.held,
+            conflicts=entry.conflicts,
         )
         if entry.refuted_revision and not entry.holds_only_acceptances:
             return replace(result, in_force=entry.in_force)
         if entry.values is None:
             return None
         is_incomplete = entry.unbound or entry.excluded or entry.unverified or entry.outside_band_plan
-        status = "incomplete" if is_incomplete or entry.held else "solved"
+        status = "incomplete" if is_incomplete or entry.held or entry.conflicts else "solved"
         return replace(result, status=status, assignment=entry.values)
 
     def find_next_result(self, after_epoch: int) -> Result | None:

@@ -250,7 +250,11 @@ class LogReplayer:
                 epoch, header.in_force.number, header.values, *lists, header.refuted.number, moves, time
             )
             entry = self._held.add_held_entries(
-                replace(entry, outside_band_plan=header.plan_check.outside_cells)
+                replace(
+                    entry,
+                    outside_band_plan=header.plan_check.outside_cells,
+                    conflicts=committed.list_conflicts(),
+                )
             )
         else:
             entry = Entry(epoch, refuted_revision=header.refuted.number)

@@ -111,6 +111,12 @@ class BatchTable:
             return
         self._admit_members(batch, names, now)
 
+    def start_shared_search(self, operators: list[str], now: float) -> None:
+        """Open a search for the pending changes of `operators`, without waiting for a contention."""
+        if len(names := [name for name in operators if name not in self._by_member]) > 1:
+            notice = BatchNotice(self._attempts.draw_number() or 1, BatchPhase.COMPLETING)
+            self._admit_members(self._create_batch(notice, now), names, now)
+
     def _admit_members(self, batch: Batch, operators: list[str], now: float) -> None:
         for name in operators:
             if self._contention.may_enter(name, batch.members):

@@ -11,6 +11,7 @@ from chanmesh.testing.simulator.checkers.durability import check_durability
 from chanmesh.testing.simulator.checkers.freezes import check_freezes
 from chanmesh.testing.simulator.checkers.linearizability import check_linearizability
 from chanmesh.testing.simulator.checkers.nogoods import check_nogoods
+from chanmesh.testing.simulator.checkers.observation import check_observation
 from chanmesh.testing.simulator.checkers.protection import check_protection
 from chanmesh.testing.simulator.checkers.refutation import check_refutations
 from chanmesh.testing.simulator.checkers.retuning import check_retuning
@@ -33,6 +34,7 @@ _CHECKERS: dict[str, Callable[[History], Iterable[str]]] = {
     "P12": check_protection,
     "P13": lambda history: check_air(history.air),
     "announcement": check_announcements,
+    "observation": check_observation,
     "freeze": check_freezes,
     "what-if": check_what_ifs,
 }

@@ -26,6 +26,15 @@ def _remove_consent(document: JsonObject) -> JsonObject:
     return {key: section for key, section in document.items() if key not in _CONSENT_SECTIONS}
 
 
+def _remove_observed(document: JsonObject) -> JsonObject:
+    """The agent sets this field. `checkers/observation.py` checks its effects."""
+    cells = {
+        name: {key: each for key, each in cell.items() if key != "observed"}
+        for name, cell in document["cells"].items()
+    }
+    return document | {"cells": cells}
+
+
 def _find_origin(saves: list[Save], index: int) -> int:
     """Return the index of the client's save that the save `index` is or repeats."""
     while index >= 0 and saves[index].request is None:
@@ -34,12 +43,17 @@ def _find_origin(saves: list[Save], index: int) -> int:
 
 
 def _check_saved_documents(history: History) -> Iterator[str]:
-    """An agent saves a client's file, or repeats its saved document to leave a withdrawn channel."""
+    """An agent saves a client's file, or repeats its saved document to leave a withdrawn channel or mode."""
     for operator, saves in history.saves.items():
         for save in saves:
             saved, request = _get_file(save), save.request
+            if history.modes:
+                saved = _remove_observed(saved)
+                request = request and request._replace(file=_remove_observed(request.file))
             if request is None:
-                is_submitted = save.parent_index >= 0 and saved == _get_file(saves[save.parent_index])
+                is_submitted = save.parent_index >= 0 and saved == _remove_observed(
+                    _get_file(saves[save.parent_index])
+                )
             elif request.omits_consent:
                 is_submitted = _remove_consent(saved) == _remove_consent(request.file)
             else:

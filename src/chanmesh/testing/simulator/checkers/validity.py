@@ -6,7 +6,7 @@ from math import inf
 from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import list_named_neighbours
-from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms
+from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms, list_conflicts
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.checkers.held import check_held_entries
@@ -211,8 +211,19 @@ def _check_status(history: History, epoch: Epoch, result: Result, view: _View) -
     reported = [each for each in reported if each in expected or each not in unknown]
     if reported != expected or not all(_may_leave_out(epoch, operator, peer) for peer in unnamed):
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
+    reported, expected = (
+        [
+            name
+            for name in names
+            if (name.split("/")[0] if "/" in name else name in declared and get_neighbour(declared[name]))
+            not in result.unverified
+        ]
+        for names in (result.conflicts, list_conflicts(view.in_force, revision.document))
+    )
+    if reported != expected:
+        yield f"{operator} reports the conflicts {result.conflicts}, expected {expected}"
     is_incomplete = result.unbound or result.excluded or result.unverified or result.outside_band_plan
-    if result.status != ("incomplete" if is_incomplete or result.held else "solved"):
+    if result.status != ("incomplete" if is_incomplete or result.held or result.conflicts else "solved"):
         yield f"the status of {result} contradicts its lists"
 
 

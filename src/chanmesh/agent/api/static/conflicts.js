@@ -1,0 +1,26 @@
+// The entries that the channels on the air violate in the observation mode.
+
+import { createNote, renderSection } from "./common/dom.js";
+import { formatChannel, formatNames } from "./common/format.js";
+import { createTable } from "./common/table.js";
+import { describeRelation } from "./entries.js";
+
+const OBSERVATION_NOTE =
+  "The cooperative is in the observation mode: constraints bind, but no cell is retuned or started before the cut-over.";
+
+export function renderConflicts({ status, conflicts, plan }) {
+  const options = {
+    header: ["Conflict", "Neighbour", "On the air", "Requirement"],
+    getKey: ({ name, neighbour }) => [name, neighbour],
+    getNames: ({ name, channels }) => [name, ...Object.keys(channels)],
+    buildRow: ({ name, neighbour, channels, terms }) => [
+      name,
+      neighbour ?? "–",
+      formatNames(Object.entries(channels).map(([cell, channel]) => `${cell} on ${formatChannel(channel, plan)}`)),
+      terms ? describeRelation(terms, plan) : "on its lock, or in its list",
+    ],
+    emptyText: "The channels on the air violate no binding constraint or rule.",
+  };
+  const content = [status.is_observing && createNote(OBSERVATION_NOTE), createTable(conflicts, options)];
+  renderSection("conflicts", "Conflicts on the air", (status.is_observing || conflicts.length > 0) && content);
+}

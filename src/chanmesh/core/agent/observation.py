@@ -1,0 +1,162 @@
+"""Follows the cooperative's mode: marks the cells in each save, and saves again when the mode changes.
+
+The cut-over of a member without a conflict commits alone, since it enforces only satisfied entries. A member
+that needs a shared cell to move waits for the leader, so that it searches once the others' cells can move.
+"""
+
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from chanmesh.core.agent.link.guard import iterate_conflicts
+from chanmesh.core.agent.link.state import map_values
+from chanmesh.core.agent.storage.committed import CommittedState
+from chanmesh.core.agent.storage.revisions import RevisionLog
+from chanmesh.core.transaction import Transaction
+from chanmesh.model.document import Cell, Document
+from chanmesh.model.feasibility import solve_document
+from chanmesh.model.observation import Conflict, collect_observed, set_observed
+from chanmesh.wire.control import Revision
+
+_ROW_KEY = "observation"
+
+
+class _Row(Struct, frozen=True, array_like=True):
+    plan_version: int = 0
+    """The version of the band plan whose mode the saved revision follows."""
+    first_number: int = 0
+    """The first revision that was saved in the present observation, or 0 outside one."""
+
+
+class ObservationFollower:
+    def __init__(self, transaction: Transaction, revisions: RevisionLog, committed: CommittedState) -> None:
+        self._transaction = transaction
+        self._revisions = revisions
+        self._committed = committed
+        self._row = transaction.load(_ROW_KEY, _Row) or _Row()
+        self._is_released = False
+        """The leader has let the cut-over start."""
+        self._needs_search: tuple[object, bool] = (None, False)
+
+    @property
+    def is_observing(self) -> bool:
+        """The saved revision keeps its mode while the agent's copy of the band plan is lost or old."""
+        restrictions = self._committed.restrictions
+        if restrictions.plan_version < self._row.plan_version:
+            return self._row.first_number > 0
+        return restrictions.schedule.is_observing
+
+    def mark_cells(self, document: Document) -> Document:
+        """Return `document` as it is saved in the present mode, whatever its own `observed` fields are."""
+        if not self.is_observing:
+            return set_observed(document, {})
+        committed = self._committed
+        base = self._revisions.find_document(committed.header.in_force)
+        if base is None or not (committed.is_in_force or committed.is_newcomer):
+            return set_observed(document, self._select_lost_channels(document))
+        cells = document.cells.items()
+        return set_observed(document, {name: self._select_channel(name, cell, base) for name, cell in cells})
+
+    def _select_channel(self, name: str, cell: Cell, base: Document) -> int | None:
+        """An edit of `current` corrects the channel. A cell that is added without one is not on the air."""
+        if (old := base.cells.get(name)) is None:
+            return cell.current
+        channel = self._committed.header.values[name]
+        if cell.current not in (None, old.current):
+            return (
+                channel if cell.locked == channel else cell.current
+            )  # A lock on the channel in force holds.
+        saved = self._revisions.saved_document.cells.get(name)
+        is_marked = old.observed is not None or (saved is not None and saved.observed is not None)
+        return channel if is_marked or self._is_entering else None
+
+    def _select_lost_channels(self, document: Document) -> dict[str, int | None]:
+        """The neighbours rely on the regained channels. For the others, `current` is the best evidence."""
+        values, regained = self._committed.last_known_values, self._committed.collect_regained_cells()
+        return {
+            name: values.get(name, cell.current) if name in regained or cell.current is None else cell.current
+            for name, cell in document.cells.items()
+        }
+
+    @property
+    def _is_entering(self) -> bool:
+        """Whether the revision in force was saved outside the present observation."""
+        return not 0 < self._row.first_number <= self._committed.header.in_force.number
+
+    def find_due_document(self) -> Document | None:
+        """Return the document that the agent has to save by itself, if any.
+
+        Every member saves at a change of the mode, so that the save says nothing about its cells.
+        """
+        if not (self._row.first_number or self.is_observing):
+            return None
+        revisions, committed = self._revisions, self._committed
+        if not revisions.saved.number or committed.header.gap is not None:
+            return None
+        if committed.tracker.is_suspect or committed.tracker.needs_replacement:
+            return None
+        if self.is_observing != bool(self._row.first_number):
+            return self.mark_cells(revisions.saved_document)
+        if not (self._is_entering and committed.is_in_force):
+            return None
+        document = self.mark_cells(revisions.saved_document)  # An earlier vote may have moved a cell.
+        return None if document is revisions.saved_document else document
+
+    def record_save(self, revision: Revision) -> None:
+        if self.is_observing != bool(self._row.first_number):
+            first_number = revision.number if self.is_observing else 0
+            self._row, self._is_released = (
+                _Row(self._committed.restrictions.plan_version, first_number),
+                False,
+            )
+            self._transaction.put(_ROW_KEY, self._row)
+
+    # The cut-over
+
+    @property
+    def is_cutting_over(self) -> bool:
+        """Whether the saved revision ends an observation, and needs a shared cell to move for that."""
+        committed, saved = self._committed, self._revisions.saved
+        if self._row.first_number or not self._row.plan_version or not committed.is_in_force:
+            return False
+        if committed.header.covered_number >= saved.number:
+            return False
+        if self._needs_search[0] != (key := (saved, committed.header.state_epoch)):
+            self._needs_search = (key, self._needs_shared_move(saved))
+        return bool(committed.conflicts) or self._needs_search[1]
+
+    def _needs_shared_move(self, saved: Revision) -> bool:
+        if not self._committed.find_own_conflicts():
+            return False
+        index, values = self._committed.get_index(saved), self._committed.header.values
+        cells, shared = (
+            index.document.cells,
+            index.peers_by_cell.keys() & collect_observed(self._committed.index.document),
+        )
+        domains = {name: [values[name]] if values[name] in cells[name].domain else [] for name in shared}
+        return not isinstance(solve_document(index.document, values, domains), dict)
+
+    @property
+    def awaits_cut_over(self) -> bool:
+        return not self._is_released and self.is_cutting_over
+
+    def release_cut_over(self) -> None:
+        self._is_released = True
+
+    # The listing
+
+    def iterate_conflicts(self) -> Iterator[Conflict]:
+        """Yield the conflicts of the state in force, the own ones first."""
+        committed = self._committed
+        yield from committed.find_own_conflicts().values()
+        for peer in sorted(committed.conflicts):
+            link = committed.links[peer]
+            own, other = map_values(link.own), map_values(link.peer)
+            for each in iterate_conflicts(link.own, link.peer):
+                channels = {
+                    each.own_cell: own[each.own_cell],
+                    f"{peer}/{each.peer_cell}": other[each.peer_cell],
+                }
+                yield Conflict(
+                    each.name if each.is_own else f"{peer}/{each.name}", channels, each.constraint, peer
+                )

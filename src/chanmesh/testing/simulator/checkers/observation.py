@@ -1,0 +1,98 @@
+"""The observation mode retunes nothing, the cooperative counts its conflicts, and the cut-over ends it.
+
+`validity` checks the conflicts that each operator lists.
+"""
+
+from collections.abc import Iterator
+from itertools import pairwise
+from math import inf
+
+from chanmesh.checkers.problem import CONFLICT, build_problem
+from chanmesh.testing.air.log import Order, Tuning
+from chanmesh.testing.simulator.fault_model import has_undetectable_fault
+from chanmesh.testing.simulator.history import MAX_TRANSACTION_S, Epoch, History
+
+
+def check_observation(history: History) -> Iterator[str]:
+    if not history.modes:
+        return
+    for (start, is_observing), (end, _) in pairwise([*history.modes, (inf, False)]):
+        for previous, epoch in pairwise(history.epochs) if is_observing else ():
+            if start + MAX_TRANSACTION_S < epoch.time < end:
+                yield from _check_moves(history, previous, epoch)
+    for epoch in history.epochs:
+        yield from _check_count(history, epoch)
+    yield from _check_starts(history)
+    for snapshot in history.settled[-1:] if not history.modes[-1][1] else ():
+        for operator in snapshot.saved.keys() - snapshot.frozen:
+            if any("observed" in cell for cell in snapshot.saved[operator].document["cells"].values()):
+                yield f"{operator} has not saved its cut-over"
+
+
+def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[str]:
+    """A cell may follow its `current`. One that was added without it is not on the air, and may move."""
+    for operator, channels in epoch.committed.items():
+        states = history.list_current_states(operator, previous)
+        since = states[-1].epoch.time if states else 0.0
+        if has_undetectable_fault(history, operator, since, epoch.time) or history.was_revoked(
+            operator, since, epoch.time
+        ):
+            continue
+        for name, cell in epoch.in_force[operator].document["cells"].items():
+            earlier = {each.channels.get(name) for each in states} or {None}
+            entries = [each.revision.document["cells"].get(name) for each in states]
+            is_stated = None in earlier or any(
+                each and each.get("current") != cell.get("current") for each in entries
+            )
+            if channels[name] in earlier or (is_stated and channels[name] == cell.get("current")):
+                continue
+            if history.was_disk_lost(operator, since, epoch.time) and (
+                cell.get("current") is None
+                or channels[name] == cell["current"]
+                or history.has_cold_start(0.0, epoch.time)
+            ):
+                continue  # Only the operator's file knows the channel.
+            if cell.get("current") is not None or not _was_added_in_observation(
+                history, operator, name, epoch
+            ):
+                yield f"epoch {epoch.number} retunes {operator}/{name} in the observation mode"
+
+
+def _was_added_in_observation(history: History, operator: str, cell: str, epoch: Epoch) -> bool:
+    """Return whether an epoch has lacked `cell` since the present observation began."""
+    started_at = max(time for time, _ in history.modes if time <= epoch.time)
+    earlier = [each for each in history.epochs if each.time < epoch.time]
+    first_index = max(sum(each.time <= started_at for each in earlier) - 1, 0)
+    return (
+        not earlier
+        or earlier[0].time > started_at
+        or any(
+            operator not in each.in_force or cell not in each.in_force[operator].document["cells"]
+            for each in earlier[first_index:]
+        )
+    )
+
+
+def _check_count(history: History, epoch: Epoch) -> Iterator[str]:
+    """After a loss, the revisions in force and the links that the members hold may differ for a while."""
+    if epoch.history_id or any(history.was_disk_lost(name, 0.0, epoch.time) for name in epoch.in_force):
+        return
+    relations = build_problem(each.document for each in epoch.in_force.values()).relations
+    count = sum(CONFLICT in each.definition and each.entry.startswith("constraints.") for each in relations)
+    expected = ("partial" if count or epoch.refuted else "solved", count)
+    if history.verdicts[epoch.number] != expected:
+        yield f"epoch {epoch.number} reads {history.verdicts[epoch.number]}; expected {expected}"
+
+
+def _check_starts(history: History) -> Iterator[str]:
+    """Once an agent has heard of the mode, it retunes no radio, and starts only those that it has stopped."""
+    air: dict[tuple[str, str], int | None] = {}
+    for event in history.air.events if history.air else ():
+        if isinstance(event, Tuning):
+            air[event.cell] = event.channel
+        elif isinstance(event, Order):
+            heard = [each for time, each in history.heard_modes.get(event.operator, ()) if time < event.time]
+            published = [each for time, each in history.modes if time <= event.time]
+            for name, channel in event.channels.items() if heard and heard[-1] and published[-1] else ():
+                if channel is not None and air.get((event.operator, name), -1) not in (None, channel):
+                    yield f"{event.operator}/{name} is told {channel} at {event.time} in the observation mode"

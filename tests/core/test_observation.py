@@ -1,0 +1,187 @@
+"""The observation mode lists conflicts and retunes nothing, and its cut-over ends them."""
+
+import pytest
+
+from chanmesh.model.plan_schedule import NO_SCHEDULE
+from tests.support.cooperative import LEADER, create_separation
+from tests.support.observation import create_observed_pair, read_conflicts, set_mode, start_observation
+from tests.support.radios import RadioCooperative, create_cell_document
+
+
+def read_verdict(cooperative):
+    status = cooperative.get_leader_status()
+    return status.verdict, status.conflict_count
+
+
+def read_channels(cooperative, cell="x"):
+    return {name: cooperative.read_latest(name).channels[cell] for name in cooperative.agents}
+
+
+def count_retunings(cooperative):
+    return {name: len(driver.agent.history.list_retunings()) for name, driver in cooperative.agents.items()}
+
+
+def test_both_ends_list_a_conflict_until_the_cut_over_moves_one_cell():
+    cooperative = create_observed_pair()
+    assert read_conflicts(cooperative) == {"a": ("b",), "b": ("a/b",)}
+    assert (cooperative.read_statuses(), read_verdict(cooperative)) == ({"incomplete"}, ("partial", 1))
+    (conflict,) = cooperative.agents["b"].agent.observation.iterate_conflicts()
+    assert (conflict.channels, conflict.neighbour) == ({"x": 1, "a/x": 1}, "a")
+    cooperative.cluster.leader.request_solve(True)
+    cooperative.run_for(400)
+    assert (cooperative.get_air(), cooperative.count_stops()) == ({"a": 1, "b": 1}, 0)
+    set_mode(cooperative, "enforce")
+    assert (cooperative.read_statuses(), read_verdict(cooperative)) == ({"solved"}, ("solved", 0))
+    assert (sum(count_retunings(cooperative).values()), len(set(cooperative.get_air().values()))) == (1, 2)
+    assert cooperative.list_air_violations() == []
+    cooperative.check_promises()
+
+
+def test_verdict_is_partial_from_the_epoch_that_binds_a_conflict_to_an_offline_member():
+    cooperative = start_observation(
+        create_cell_document("a", [1, 2], "b"), create_cell_document("b", [1, 2], "a")
+    )
+    cooperative.stop_agent("b")
+    cooperative.patch_document("a", {"constraints": {"k": create_separation("x", "b/x")}})
+    cooperative.run_for(1)
+    summary = cooperative.get_leader_status().history[-1]
+    assert (summary.verdict, summary.conflict_count, summary.kind) == ("partial", 1, "change")
+    cooperative.start_agent("b")
+    assert cooperative.agents["b"].agent.get_result(summary.epoch).conflicts == ("a/k",)
+
+
+@pytest.mark.parametrize(
+    "fault", ["failover", "lost registry", "restart", "lost plan", "lost disk", "old disk"]
+)
+def test_conflict_and_channels_outlast_a_fault(fault):
+    cooperative = create_observed_pair()
+    if fault == "failover":
+        cooperative.replace_leader()
+    elif fault == "lost registry":
+        cooperative.lose_registry()
+    elif fault in ("restart", "lost plan"):
+        cooperative.stop_agent("a")
+        if fault == "lost plan":
+            cooperative.agents["a"].band_plan = (None, 0, NO_SCHEDULE)
+            cooperative.agents["a"].fetch_band_plan = lambda: None
+        cooperative.start_agent("a")
+    else:
+        backup = cooperative.take_backup("a")
+        cooperative.patch_document("a", {"cells": {"p": {"channels": [7], "current": 7}}})
+        cooperative.run_for(5)
+        cooperative.lose_disk("a") if fault == "lost disk" else cooperative.restore_backup("a", backup)
+        cooperative.start_agent("a")
+        assert read_verdict(cooperative) == ("partial", 1)
+        cooperative.confirm_document("a")
+    cooperative.run_for(30)
+    assert read_conflicts(cooperative) == {"a": ("b",), "b": ("a/b",)}
+    assert (read_channels(cooperative), read_verdict(cooperative)) == ({"a": 1, "b": 1}, ("partial", 1))
+    cooperative.check_promises()
+
+
+def test_removal_of_a_member_ends_its_conflicts():
+    cooperative = create_observed_pair()
+    cooperative.cluster.remove_agent("a")
+    cooperative.run_for(5)
+    assert (cooperative.read_statuses(), read_verdict(cooperative)) == ({"solved"}, ("solved", 0))
+
+
+def test_corrected_current_ends_a_conflict_and_instructs_no_radio():
+    cooperative = create_observed_pair()
+    cooperative.patch_document("b", {"cells": {"x": {"current": 2}}})
+    cooperative.run_for(5)
+    cell = cooperative.get_cell("b")
+    assert (cell.state, cell.on_air, cooperative.get_air()["b"]) == ("on_air", 2, 1)
+    assert (cooperative.read_statuses(), read_verdict(cooperative)) == ({"solved"}, ("solved", 0))
+
+
+@pytest.mark.parametrize("client", ["per_cell", "person"])
+def test_new_cell_gets_a_free_target_and_starts_only_after_the_cut_over(client):
+    cooperative = create_observed_pair(a=client)
+    patch = {"cells": {"new": {"channels": [1, 5]}}, "constraints": {"k": create_separation("new", "b/x")}}
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(30)
+    cell = cooperative.get_cell("a", "new")
+    assert (cell.target, cell.may_transmit, cell.waiting_for[0].cause) == (5, False, "observation")
+    assert cooperative.get_air("new")["a"] is None
+    set_mode(cooperative, "enforce")
+    assert cooperative.get_air("new")["a"] == 5
+
+
+def test_own_conflicts_are_listed_and_the_coordinator_receives_the_same():
+    def record_messages(currents):
+        document = create_cell_document("a", [1, 2], "b")
+        document["cells"] |= {
+            name: {"channels": [3, 4, 5], "current": each} for name, each in currents.items()
+        }
+        document["rules"] = {"r": create_separation("p", "q")}
+        cooperative = start_observation(document, create_cell_document("b", [2], (), "a"))
+        messages = [payload for _, receiver, payload in cooperative.network.sent if receiver == LEADER]
+        listing = read_conflicts(cooperative)["a"]
+        cooperative.network.sent.clear()
+        set_mode(cooperative, "enforce")
+        messages += [payload for _, receiver, payload in cooperative.network.sent if receiver == LEADER]
+        assert cooperative.read_statuses() == {"solved"}
+        cooperative.check_promises()
+        return listing, messages
+
+    listing, expected = record_messages({"p": 3, "q": 4})
+    assert listing == ()
+    assert record_messages({"p": 3, "q": 3}) == (("rules.r",), expected)
+    assert record_messages({"p": 3, "q": 9}) == (("cells.q",), expected)
+
+
+def test_running_cooperative_keeps_its_channels_from_the_moment_that_an_agent_hears_of_the_mode():
+    cooperative = RadioCooperative(
+        create_cell_document("a", [1, 2], "b"), create_cell_document("b", [2, 3], (), "a")
+    )
+    cooperative.move_cell("a", 2)
+    set_mode(cooperative, "observe")
+    cooperative.patch_document("b", {"constraints": {"far": create_separation("x", "a/x", 2)}})
+    cooperative.move_cell("a", 1)
+    assert read_channels(cooperative) == cooperative.get_air() == {"a": 2, "b": 3}
+    assert read_conflicts(cooperative) == {"a": ("b/far", "cells.x"), "b": ("far",)}
+    cooperative.check_promises()
+
+
+def test_conflict_without_a_solution_holds_only_its_own_cells():
+    cooperative = create_observed_pair()
+    for name, peer in ("ab", "ba"):
+        cell = {"channels": [5], "current": 5, "shared_with": [peer]}
+        constraints = {"stuck": create_separation("s", "b/s")} if name == "a" else {}
+        cooperative.patch_document(name, {"cells": {"s": cell}, "constraints": constraints})
+    cooperative.run_for(5)
+    set_mode(cooperative, "enforce", 120)
+    assert read_conflicts(cooperative) == {"a": ("stuck",), "b": ("a/stuck",)}
+    assert [list(cooperative.read_latest(name).held) for name in "ab"] == [["cells.s"]] * 2
+    assert (cooperative.read_statuses(), read_verdict(cooperative)) == ({"unsatisfiable"}, ("partial", 1))
+    cooperative.set_channels("a", [1, 2, 3])
+    cooperative.patch_document("a", {"cells": {"s": {"channels": [5, 6]}}})
+    cooperative.run_for(60)
+    assert (cooperative.read_statuses(), sum(count_retunings(cooperative).values())) == ({"solved"}, 2)
+    cooperative.check_promises()
+
+
+def test_cut_over_goes_on_without_an_offline_member_whose_cell_then_stays():
+    cooperative = create_observed_pair()
+    cooperative.stop_agent("a")
+    set_mode(cooperative, "enforce")
+    assert (cooperative.read_latest("b").status, read_verdict(cooperative)) == ("solved", ("solved", 0))
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    assert (cooperative.read_statuses(), count_retunings(cooperative)) == ({"solved"}, {"a": 0, "b": 1})
+    cooperative.check_promises()
+
+
+def test_cut_over_can_move_a_neighbour_that_has_no_conflict():
+    documents = (
+        create_cell_document("a", [1], "b"),
+        create_cell_document("b", [1, 2], (), "ac"),
+        create_cell_document("c", [2, 3], "b"),
+    )
+    cooperative = start_observation(*documents)
+    set_mode(cooperative, "enforce")
+    assert cooperative.get_air() == {"a": 1, "b": 2, "c": 3}
+    assert count_retunings(cooperative) == {"a": 0, "b": 1, "c": 1}
+    assert not any(epoch.refuted for epoch in cooperative.history.epochs)
+    cooperative.check_promises()
