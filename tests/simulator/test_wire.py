@@ -69,6 +69,9 @@ def iterate_networks():
         cells = (cell for document in documents.values() for cell in document["cells"].values())
         if all(channel < CANARY_ROW_INDEX for cell in cells for channel in cell["channels"]):
             yield scale_documents(documents)
+    near, far = {"type": "max_separation", "distance": 2}, {"type": "separation", "distance": 4}
+    edges = [(0, 1, near), (1, 2, near), (2, 3, near), (3, 4, near), (0, 3, far), (0, 2, far)]
+    yield convert_instance(list("abccd"), [range(start, 14, 2) for start in (0, 0, 0, 1, 1)], edges)
 
 
 def ask_what_if(cooperative, operator, patch):
