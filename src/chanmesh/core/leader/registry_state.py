@@ -169,9 +169,6 @@ class RegistryState:
         """Return the last epoch that concerned `operator`."""
         return self.logs.find_last_epoch(operator) or self.get_record(operator).truncated_epoch
 
-    def list_entries_after(self, operator: str, epoch: int) -> tuple[LogEntry, ...]:
-        return self.logs.list_entries_after(operator, epoch)
-
     @property
     def last_reset_epoch(self) -> int:
         return next(reversed(self._resets), 0)

@@ -16,7 +16,7 @@ def iterate_updates(
     """Yield one step's share of the updates. A recipient without a session gets none."""
     registry, sessions, attempts, proofs, changes, options, _ = tables
     header, version = registry.header, (registry.header.term, sessions.take_number())
-    global_attempt = attempts.global_attempt
+    global_attempt, answer_delay_s = attempts.global_attempt, sessions.answer_delay_s
     for operator in sessions.take_recipients(options.max_step_update_count):
         if (session := sessions.sessions.get(operator)) is None:
             continue
@@ -37,7 +37,7 @@ def iterate_updates(
             header.epoch,
             previous,
             record.truncated_epoch,
-            registry.list_entries_after(operator, previous),
+            registry.logs.list_entries_after(operator, previous),
             record.state_epoch,
             record.in_force,
             record.refuted,
@@ -64,12 +64,13 @@ def iterate_updates(
             record=registry.shared_records.find_record(operator) if session.sync.requests_record else None,
             relaxed_revisions=attempts.relaxed_solutions.list_solved_revisions(operator),
             naming_peers=tuple(registry.list_members_naming(operator))
-            if session.sync.requests_naming_peers
+            if session.sync.requests_naming_peers and registry.neighbours.is_indexed
             else None,
             budget_stamp=record.budget_stamp,
             starts_cut_over=operator in released,
             expects_batch=batches.expects_batch,
             dropped=batches.collect_dropped_peers(operator),
+            answer_delay_s=answer_delay_s,
         )
         session.closures, session.stale_votes = [], []
         yield operator, update
