@@ -6,7 +6,7 @@ from chanmesh.core.leader import StartKind
 from chanmesh.core.leader.neighbours import NeighbourTable
 from chanmesh.core.leader.transaction import RegistryTransaction
 from chanmesh.core.transaction import MemoryRows
-from chanmesh.wire.control import LinkVote, Revision, SealedRecord, StateSummary, Sync, Vote
+from chanmesh.wire.control import ChangeState, LinkVote, Revision, SealedRecord, StateSummary, Sync, Vote
 from tests.support.scripted_leader import DIGEST, ScriptedLeader
 
 NAMES = [f"op{index}" for index in range(9)]
@@ -21,7 +21,7 @@ def start_batch():
     script = ScriptedLeader()
     for name in NAMES:
         script.saved[name] = Revision(1, b"save")
-        script.send_sync(name, accepts_batch=True)
+        script.send_sync(name, state=ChangeState.QUEUED, accepts_batch=True)
     for _ in range(3):
         script.run_for(1)
     return script
