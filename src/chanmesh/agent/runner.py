@@ -12,7 +12,7 @@ import random
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
@@ -27,6 +27,7 @@ from chanmesh.clearance import Clearance
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.history import History
+from chanmesh.core.agent.storage.rows import HEADER_KEY
 from chanmesh.core.io import DATAGRAM_PREFIX, AgentOutput, is_batched
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError, UndecidedError
@@ -45,6 +46,9 @@ MAX_STEP_BYTES = 24 << 10
 """Peer messages per step. They bound how long a hub's step holds up clients and co-hosted agents."""
 URGENT_MESSAGE_COUNT = 64
 """An inbox of this length is received before any co-hosted agent searches, which would add to the inboxes."""
+MAX_TOTAL_INBOX_BYTES = 4 * MAX_INBOX_BYTES
+"""Beyond this total for a process, each inbox takes only the messages of about one step."""
+_INBOX_ENTRY_BYTES = 200
 MAX_HELD_DATAGRAM_COUNT = 64
 MAX_HELD_DATAGRAM_BYTES = 32 << 10
 """Datagrams up to this size wait for the next tick, so that the core's objects are fetched once for all."""
@@ -82,6 +86,13 @@ class Transport(Protocol):
     def watch_peers(self, operator: str, peers: Iterable[str]) -> None: ...
 
 
+@dataclass(slots=True)
+class InboxTotal:
+    """The memory of all inboxes of a process."""
+
+    byte_count: int = 0
+
+
 @dataclass(frozen=True, slots=True)
 class Runtime:
     """What the agents of one process share. None of it holds problem state."""
@@ -91,6 +102,7 @@ class Runtime:
     commit_pool: CommitPool
     options: AgentOptions
     metrics: Counter[str]
+    inbox_total: InboxTotal = field(default_factory=InboxTotal)
 
 
 class AgentRunner:
@@ -176,12 +188,21 @@ class AgentRunner:
             if is_full or not self._has_tick:
                 self._deliver_datagrams()
             return
-        if len(self.inbox) >= MAX_INBOX_MESSAGE_COUNT or self._inbox_bytes >= MAX_INBOX_BYTES:
+        total = self._runtime.inbox_total
+        if (
+            len(self.inbox) >= MAX_INBOX_MESSAGE_COUNT
+            or self._inbox_bytes >= MAX_INBOX_BYTES
+            or (
+                total.byte_count >= MAX_TOTAL_INBOX_BYTES
+                and (len(self.inbox) >= URGENT_MESSAGE_COUNT or self._inbox_bytes >= MAX_STEP_BYTES)
+            )
+        ):
             self._runtime.metrics["inbox_dropped_message_count"] += 1
             return
         self._runtime.metrics["received_message_count"] += 1
         self.inbox.append((sender, payload, time.monotonic()))
         self._inbox_bytes += len(payload)
+        total.byte_count += len(payload) + _INBOX_ENTRY_BYTES
         if self._inbox_bytes >= MAX_STEP_BYTES or len(self.inbox) >= URGENT_MESSAGE_COUNT:
             self._runtime.scheduler.enqueue(self._receive_job, is_urgent=True)
         elif not (self._batched_attempts and is_batched(payload, self._batched_attempts)):
@@ -405,7 +426,8 @@ class AgentRunner:
             core.load.is_cpu_busy = runtime.scheduler.is_busy(now)
             has_backlog = not may_search or (bool(self.inbox) and now < self._drain_deadline)
             output = core.step(now, has_backlog)
-            self._send_messages(self._clearance.step(now, output), [])
+            if messages := self._clearance.step(now, output):
+                self._send_messages(messages, [])
             self._apply_output(output, now)
         except Exception as error:
             self._handle_failure(error)
@@ -447,13 +469,14 @@ class AgentRunner:
         )
 
     def _drain_inbox(self, core: Agent) -> None:
-        inbox = self.inbox
+        inbox, total = self.inbox, self._runtime.inbox_total
         remaining_bytes = self._inbox_bytes - MAX_STEP_BYTES
         for _ in range(min(len(inbox), MAX_STEP_MESSAGE_COUNT)):
             if self._inbox_bytes <= remaining_bytes:
                 break
             sender, payload, _ = inbox.popleft()
             self._inbox_bytes -= len(payload)
+            total.byte_count -= len(payload) + _INBOX_ENTRY_BYTES
             try:
                 message = _peer_decoder.decode(payload)
             except _DECODING_ERRORS:
@@ -488,7 +511,10 @@ class AgentRunner:
         if self._sync_waiters:
             _resolve_waiters(self._sync_waiters)
             self._sync_waiters = []
-        if not self._lazy_commit_deadline and (store.has_staged_writes or store.has_pending_deletions):
+        # Each update changes the applied epoch in the header. That alone can wait for a read or another write.
+        if not self._lazy_commit_deadline and (
+            store.has_staged_writes_besides(HEADER_KEY) or store.has_pending_deletions
+        ):
             self._lazy_commit_deadline = now + MAX_LAZY_COMMIT_DELAY_S
             self._schedule_lazy_commit(now)
 

@@ -239,6 +239,9 @@ class Store:
     def has_staged_writes(self) -> bool:
         return bool(self._staged or self._staged_prefixes)
 
+    def has_staged_writes_besides(self, key: str) -> bool:
+        return len(self._staged) > (key in self._staged) or bool(self._staged_prefixes)
+
     @property
     def has_pending_deletions(self) -> bool:
         return bool(self._tombstones)

@@ -398,7 +398,7 @@ class ChangeScheduler:
         if yield_count is None or any(map(self._is_latest, own)):
             change.state = _SEARCHING
             return inf
-        start_at = max(change.retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
+        start_at = max(change.retry_at, self._get_overtake_time(own[-1]) if own else -inf)
         # Without a session, a vote could rest on peers that only seem offline, or commit after it is undone.
         may_start = self._has_session and not (self.awaits_batch or self._context.observation.awaits_cut_over)
         if now < start_at or not may_start:
@@ -417,6 +417,12 @@ class ChangeScheduler:
         attempt = self._attempts.start_attempt(kind, revision, change.retry_count, now, None, yield_count)
         self._connected_numbers.add(attempt.id.number)
         return inf
+
+    def _get_overtake_time(self, attempt: AttemptState) -> float:
+        """A new attempt repeats the search of `attempt`, and continual saves would keep three running."""
+        options, save_count = self._context.options, self._change.revision.number - attempt.revision.number
+        delay_s = options.overtake_delay_s + options.overtake_delay_per_save_s * (save_count - 1)
+        return attempt.started_at + min(delay_s, options.max_overtake_delay_s)
 
     def _relax_beside_proofs(self, attempts: list[AttemptState], now: float) -> float:
         """While every proof waits for an offline member, look for one without it. Return when to retry."""

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.storage.revisions import IDEMPOTENCY_KEY_COUNT
 from chanmesh.core.consent import guards
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.consent.draft_document import add_draft_decisions
 from chanmesh.core.consent.grants import GrantDiff, GrantKey, diff_draft, diff_indexes
 from chanmesh.core.consent.pending_withdrawals import PendingWithdrawals
@@ -81,16 +82,23 @@ class DocumentEditor:
         self._tracker = context.committed.tracker
         self.withdrawals = WithdrawalLog(context.transaction)
         self._pending_withdrawals = PendingWithdrawals(context.committed.links)
-        context.committed.link_listeners.append(self._pending_withdrawals.invalidate_peer)
+        context.committed.link_listeners.append(self._on_link_written)
+        self._last_diff: tuple[DeclarationIndex, Document, GrantDiff] | None = None
+        """From `needs_current_links`, for the check of the same edit."""
         self._effects = Table(context.transaction, EFFECTS_PREFIX, int, tuple[ConsentChange, ...])
         """By revision: the effects of a write with an idempotency key, for the reply to its repeat."""
+
+    def _on_link_written(self, peer: str) -> None:
+        self._pending_withdrawals.invalidate_peer(peer)
+        self._last_diff = None
 
     def needs_current_links(self, edit: Edit) -> bool:
         agent = self._agent
         if self.find_repeat(edit.idempotency) is not None or agent.needs_replacement:
             return False
         self._check_preconditions(edit)
-        diff = self._diff_edit(edit.build_document(agent.document))
+        diff = self._diff_edit(document := edit.build_document(agent.document))
+        self._last_diff = (agent.declarations, document, diff)
         if "unbind" in edit.confirmed and not edit.is_replacement:
             # No guard can refuse it. Waiting would limit a client to one removed constraint per round trip.
             diff = diff._replace(dropped={each for each in diff.dropped if each.kind != "declared"})
@@ -221,7 +229,10 @@ class DocumentEditor:
 
     def _diff_edit(self, document: Document) -> GrantDiff:
         """Without any earlier grant no guard applies, so a hub's first save skips the costly diff."""
-        if self._agent.declarations.declarations or not self.withdrawals.is_empty:
+        saved, last, self._last_diff = self._agent.declarations, self._last_diff, None
+        if last is not None and last[0] is saved and last[1] is document:
+            return last[2]
+        if saved.declarations or not self.withdrawals.is_empty:
             return self._diff_document(document)
         return GrantDiff(set(), set(), set())
 

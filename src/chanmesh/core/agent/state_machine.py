@@ -459,7 +459,7 @@ class Agent:
         has_written = vote_count != context.vote_count or context.transaction.needs_sync
         if has_event or has_ended or has_written or context.peers.ping_at < inf:
             self._send_reports(now, may_search)
-        wake_at = min(wake_at, self._event_at, self._report_at)
+        wake_at = min(wake_at, self._event_at, self._report_at, context.searches.discard_surplus_engines(now))
         output.wake_at = wake_at if wake_at < inf else None
         output.watched, context.peers.new_watched = context.peers.new_watched, []
         context.transaction.move_to(output)

@@ -103,13 +103,15 @@ def open_record(sealed: SealedRecord, recovery_key: bytes) -> RecordedState | No
 class RecordSealer:
     """Seals the rows of successive states. Each row has the state's stamp, so equal rows look different."""
 
-    __slots__ = ("_indexed", "_key", "_page_peers")
+    __slots__ = ("_compressed", "_indexed", "_key", "_page_peers")
 
     def __init__(self, recovery_key: bytes) -> None:
         self._key = _derive_record_key(recovery_key)
         self._indexed: DeclarationIndex | None = None
         self._page_peers: list[set[str]] = []
         """For each page: a superset of its peers in `_indexed`."""
+        self._compressed: dict[int, bytes] = {}
+        """The changed pages of `_indexed` in the last vote. Its attempt may vote again."""
 
     def seal_record(
         self,
@@ -127,9 +129,11 @@ class RecordSealer:
         page_count = _count_pages(index)
         head = seal_content(self._key, _HEAD_CONTEXT, (stamp, revision, channels, page_count))
         changed = range(page_count) if base is None else _find_changed_pages(revision, index, *base)
-        if changed:
+        if changed and index is not self._indexed:
             self._index_peers(index, page_count)
         pages = {page: self._seal_page(stamp, page, index) for page in sorted(changed)}
+        if base is None or page_count == 1:
+            self._compressed = {}
         return SealedRecord(head, page_count, pages)
 
     def _index_peers(self, index: DeclarationIndex, page_count: int) -> None:
@@ -140,12 +144,14 @@ class RecordSealer:
             peers = index.find_changed_peers(self._indexed)
         for peer in peers:
             self._page_peers[find_page(peer, page_count)].add(peer)
-        self._indexed = index
+        self._indexed, self._compressed = index, {}
 
     def _seal_page(self, stamp: bytes, page: int, index: DeclarationIndex) -> bytes:
-        peers = self._page_peers[page] = set(filter(index.has_peer, self._page_peers[page]))
-        declarations = {peer: replace(index.get_declaration(peer), nonce=_NO_NONCE) for peer in sorted(peers)}
-        sealed = seal_content(self._key, page, (stamp, zlib.compress(encode(declarations), 1)))
+        if page not in self._compressed:
+            peers = self._page_peers[page] = set(filter(index.has_peer, self._page_peers[page]))
+            ends = {peer: replace(index.get_declaration(peer), nonce=_NO_NONCE) for peer in sorted(peers)}
+            self._compressed[page] = zlib.compress(encode(ends), 1)
+        sealed = seal_content(self._key, page, (stamp, self._compressed[page]))
         return sealed if len(sealed) <= MAX_RECORD_PAGE_BYTES else b""
 
 

@@ -17,6 +17,7 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from itertools import takewhile
+from math import inf
 
 from msgspec import Struct
 
@@ -32,6 +33,8 @@ from chanmesh.wire.peer import AttemptId
 
 MAX_IDLE_COUNT = 2
 """As many are kept for each busy engine, and one for each queued attempt: a hub takes 0.4 s to build one."""
+SURPLUS_LIFETIME_S = 5.0
+"""Further idle engines are discarded once there have been too many for this long."""
 EXEMPT_FRACTION = 1 / 6
 """This fraction of `max_search_count` is how many of the lowest numbers are exempt from that limit."""
 EXTRA_ENGINE_DELAY_S = 2.0
@@ -110,6 +113,7 @@ class SearchPool(Struct):
     """For each attempt that has an engine and can yield, oldest first: when its turn ends, and its rank."""
     _memory_waiters: dict[int, _Rank] = {}
     """The attempts that were queued while no further engine fitted into memory."""
+    _discard_at: float = inf
     preempted: list[int] = []
     """Those that have to yield, until the attempt table takes them."""
 
@@ -193,7 +197,15 @@ class SearchPool(Struct):
             del self._turns[next(iter(self._turns))]  # Its engine is now within the limit.
         adapter.outdated = dict.fromkeys(changed_peers)
         self.idle.append(adapter)
-        self.discard_idle_engines(MAX_IDLE_COUNT * (1 + len(self._busy)) + len(self._waiting))
+
+    def discard_surplus_engines(self, now: float) -> float:
+        """Return when to call again."""
+        kept_count = MAX_IDLE_COUNT * (1 + len(self._busy)) + len(self._waiting)
+        if now >= self._discard_at:
+            self.discard_idle_engines(kept_count)
+        has_surplus = len(self.idle) > kept_count
+        self._discard_at = min(self._discard_at, now + SURPLUS_LIFETIME_S) if has_surplus else inf
+        return self._discard_at
 
     def discard_idle_engines(self, kept_count: int = 0) -> None:
         while len(self.idle) > kept_count:

@@ -112,7 +112,8 @@ class PendingSaves:
         in_force, document = committed.held_revision.completed, revisions.find_document(previous)
         if previous == in_force or document is None:
             return
-        if (base := revisions.find_document(in_force)) is not None and in_force.number:
+        is_recorded = previous.number in self._saves and not in_force.variant
+        if not is_recorded and (base := revisions.find_document(in_force)) is not None and in_force.number:
             self._add_unrecorded(previous.number, iterate_changed_entries(base, document))
         if keys := tuple(iterate_changed_entries(document, revisions.saved_document)):
             self._saves.put(revisions.saved.number, keys)

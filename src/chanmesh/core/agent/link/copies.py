@@ -130,6 +130,8 @@ class LinkCopier:
     def send_requests(self, now: float) -> float:
         """Return when to call again."""
         context, requests = self._context, {}
+        if not (self._requests or context.peers.recovering) and self._committed.tracker.frozen is None:
+            return inf
         for peer in self._list_asked():
             count, first_at, due_at = self._requests.get(peer, (0, now, now))
             if now >= first_at + context.options.peer_timeout_s and peer not in context.peers.unreachable:
