@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.wire.control import Presence, Vote
 from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 
@@ -74,7 +75,8 @@ def test_consent_to_an_offline_member_is_not_reported_as_solved():
     assert cooperative.read_latest("h").assignment == {"x": 2}
 
 
-def test_deferral_does_not_unbind_what_an_older_revision_commits_meanwhile():
+def test_deferral_does_not_unbind_what_an_older_revision_commits_meanwhile(monkeypatch):
+    monkeypatch.setattr(LinkOverlay, "is_link_postponed", lambda *_: False)
     cooperative = Cooperative(create_document("h", [1]))
     cooperative.add_member(create_document("m", [2]))
     cooperative.run_for(1)

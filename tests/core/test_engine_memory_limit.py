@@ -60,6 +60,7 @@ def test_discarded_engines_free_their_rules_without_garbage_collection():
         peak_count = sys.getallocatedblocks() - base_count
         while adapters:
             pool.release_adapter(adapters.pop(0), ())
+        pool.discard_surplus_engines(pool.discard_surplus_engines(0))
         assert sys.getallocatedblocks() - base_count < peak_count / 2
     finally:
         if was_enabled:

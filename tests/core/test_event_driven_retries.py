@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.editing import Edit
 from chanmesh.model.parsing import apply_patch
 from chanmesh.wire.control import Presence, Sync, Vote
@@ -150,7 +151,8 @@ def test_saves_behind_a_running_attempt_and_their_waits_share_the_sync_of_the_ne
     cooperative.check_promises()
 
 
-def test_change_that_shares_a_cell_with_a_new_neighbour_takes_four_message_delays():
+def test_attempt_that_creates_a_link_takes_four_message_delays(monkeypatch):
+    monkeypatch.setattr(LinkOverlay, "is_link_postponed", lambda *_: False)
     cooperative = Cooperative(create_document("a", [1]), create_document("b", [2]))
     cooperative.network.delays_s = dict.fromkeys(("a", "b", LEADER), 0.1)
     cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["b"]}}})

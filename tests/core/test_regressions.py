@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from msgspec import msgpack, structs
 
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.wire.control import Presence, Progress, Sync, Vote
 from chanmesh.wire.peer import Frame, TraceReply
 from tests.support.cooperative import (
@@ -18,7 +19,8 @@ from tests.support.cooperative import (
 from tests.support.held_saves import keep_refuted_newcomers_out
 
 
-def test_rejected_votes_do_not_postpone_the_stall_timeout():
+def test_rejected_votes_do_not_postpone_the_stall_timeout(monkeypatch):
+    monkeypatch.setattr(LinkOverlay, "is_link_postponed", lambda *_: False)
     cooperative = create_pair(create_document("c", [1]))
     cooperative.misreport_presence("a", "c", Presence.ABSENT)
     cooperative.hold_messages(message_type=Frame)

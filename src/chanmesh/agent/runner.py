@@ -511,7 +511,7 @@ class AgentRunner:
         if self._sync_waiters:
             _resolve_waiters(self._sync_waiters)
             self._sync_waiters = []
-        # Each update changes the applied epoch in the header. That alone can wait for a read or another write.
+        # Each update changes the applied epoch in the header. That alone waits for a read or a write.
         if not self._lazy_commit_deadline and (
             store.has_staged_writes_besides(HEADER_KEY) or store.has_pending_deletions
         ):

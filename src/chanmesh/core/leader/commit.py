@@ -8,6 +8,7 @@ A set of votes therefore keeps the solution valid if:
 1. no epoch has written one of those since the voter's `applied_epoch` (`is_stale`);
 2. where both ends write a link, they verified the same state (`is_balanced`);
 3. where one end writes it, that end verified it against the other's committed end, or the other has no state.
+   Where there is no link, it is enough that the other shares no cell with that end.
    While the other's record is uncertain, its committed end is unknown, so only a removal commits alone.
    If the other holds no state, its committed end is the one in its shared record, which the vote names.
 """
@@ -16,7 +17,7 @@ from collections.abc import Collection, Container, Iterator, Mapping
 from itertools import filterfalse
 
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.wire.control import UNSEALED_UPDATE, LinkVote, Revision, Vote
+from chanmesh.wire.control import UNSEALED_UPDATE, LinkVote, Revision, SkipReason, Vote
 
 STATE_KEY = ""
 """Stands for an operator's own state, beside the neighbours' names that stand for its links."""
@@ -114,7 +115,7 @@ class CommitRule:
         for peer, link in vote.links.items():
             if not (link.sealed or link.skip_reason or link.record_stamp):
                 continue
-            if link.skip_reason and not registry.is_absent(peer):
+            if link.skip_reason and not self.may_skip_link(operator, peer, link.skip_reason):
                 return False
             if link.record_stamp and not self._is_frozen_at(peer, link.record_stamp):
                 return False
@@ -122,6 +123,16 @@ class CommitRule:
             if is_fitted and not registry.is_certain(peer) and not is_joint_link(operator, peer, votes):
                 return False
         return True
+
+    def may_skip_link(self, operator: str, peer: str, reason: SkipReason) -> bool:
+        registry = self._registry
+        if registry.is_absent(peer):
+            return True
+        if reason is not SkipReason.UNNAMED or not registry.is_certain(peer):
+            return False
+        record, neighbours = registry.get_record(peer), registry.find_neighbours(peer)
+        is_named = neighbours is None or operator in neighbours or operator in record.in_force.deferred
+        return not (is_named or record.is_lost)
 
     def _is_frozen_at(self, operator: str, stamp: bytes) -> bool:
         record = self._registry.get_record(operator)
@@ -147,6 +158,8 @@ class CommitRule:
                 if (sealed := vote.links[peer].sealed) and registry.is_in_force(peer):
                     registry.open_entry(peer).link_updates[operator] = sealed
                     registry.open_entry(peer).stamps[operator] = stamps[operator]
+                elif vote.links[peer].skip_reason is SkipReason.UNNAMED and registry.is_in_force(peer):
+                    registry.open_entry(peer).naming_peers.append(operator)
             entry = registry.open_entry(operator)
             joint = tuple(filterfalse(set(alone).__contains__, vote.links) if alone else vote.links)
             entry.votes[vote.vote_id] = joint

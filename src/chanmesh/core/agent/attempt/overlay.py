@@ -7,6 +7,7 @@ differences apply to the new one. Without a verified link the ends send everythi
 
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
+from itertools import filterfalse
 
 from msgspec import Struct
 from msgspec.msgpack import encode
@@ -20,7 +21,7 @@ from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.consent.superseded import list_end_entries
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.declaration import Declaration
-from chanmesh.wire.peer import AttemptId, EndOrigin, LinkHandshake
+from chanmesh.wire.peer import AttemptId, AttemptKind, EndOrigin, LinkHandshake
 
 NO_HANDSHAKE = LinkHandshake()
 MAX_RELAYED_BYTES = 1 << 20
@@ -63,13 +64,16 @@ class LinkOverlay:
         self.is_cold = attempt.is_global
         """As in `AttemptContext`."""
         self.is_initiator = self._verifies_links = attempt.has_initiator(context.operator)
+        self._postpones_links = False
         self.changed: dict[str, None] = {}
         """The peers at which either end of the link may have changed. The attempt empties it."""
         self.pins = find_pins(context, attempt, index)
 
-    def open_changed_links(self) -> None:
+    def open_changed_links(self, is_new_revision: bool = False) -> None:
         """Add the links that the initiator's document changes, and those that it has to verify."""
-        committed, index = self._committed, self.index
+        committed, index, attempt = self._committed, self.index, self.attempt
+        is_first_try = attempt.kind is AttemptKind.CHANGE and not (attempt.is_joint or attempt.retry_count)
+        self._postpones_links = is_new_revision and is_first_try and committed.is_in_force
         if self.attempt.is_global or not committed.is_in_force:
             self.update_links(index.declarations | committed.links)
             return
@@ -85,7 +89,21 @@ class LinkOverlay:
             relayed_bytes += len(encode(index.get_declaration(peer)))
             self.open_link(peer).is_oversized = relayed_bytes > MAX_RELAYED_BYTES
         oversized = [peer for peer, link in self.links.items() if link.is_oversized]
-        self.update_links([*oversized, *filter(self.is_reachable, committed.unverified)])
+        unverified = filterfalse(self.is_link_postponed, filter(self.is_reachable, committed.unverified))
+        self.update_links([*oversized, *unverified])
+
+    def is_link_postponed(self, peer: str) -> bool:
+        """Return whether the change only shows cells to a new neighbour, and leaves their link to a repair.
+
+        It then needs no answer from `peer`, whose address and connection take several round trips.
+        """
+        committed, link = self._committed, self.links.get(peer)
+        if not self._postpones_links or peer in committed.links or (link and link.has_received_frame):
+            return False
+        own = self.index.get_declaration(peer)
+        is_new = committed.tracker.is_certain and peer not in committed.header.in_force.deferred
+        has_terms = own.constraints or own.accepted or own.declined
+        return is_new and not has_terms and self.is_reachable(peer)
 
     def open_unverified_links(self) -> None:
         """Draw in the reachable ends of the unverified links, which would otherwise pin the own cells."""
@@ -127,7 +145,9 @@ class LinkOverlay:
             return self.attempt.is_global or link.is_oversized
         if link.handshake.declaration is not None or link.received_values:
             return True
-        return self.is_initiator and bool(link.own.cells) if link.base is None else self._verifies_links
+        if link.base is None:
+            return self.is_initiator and bool(link.own.cells) and not self.is_link_postponed(peer)
+        return self._verifies_links
 
     def _resolve_end(self, peer: str, link: TentativeLink) -> None:
         handshake, base, values = link.handshake, link.base, link.received_values

@@ -101,7 +101,7 @@ class VoteBuilder:
         return tuple(
             peer
             for peer, reason in self._skipped.items()
-            if reason is SkipReason.NONE or not peers.is_absent(peer)
+            if reason is SkipReason.NONE or (reason is SkipReason.ABSENT and not peers.is_absent(peer))
         )
 
     def check_candidate(self, values: Mapping[str, int]) -> bool:
@@ -157,7 +157,8 @@ class VoteBuilder:
             return LinkChange(own)  # As for a missing link, the write conflicts with the link's creation.
         if base is None:
             if own.values and not is_named:
-                self._skipped[peer] = SkipReason.ABSENT
+                is_postponed = self._overlay.is_link_postponed(peer)
+                self._skipped[peer] = SkipReason.UNNAMED if is_postponed else SkipReason.ABSENT
             return LinkChange(own) if is_named or own.values else None
         is_kept = has_same_effect(own.declaration, base.own.declaration) and own.values == base.own.values
         if not (_is_removal(base, own) or is_kept):

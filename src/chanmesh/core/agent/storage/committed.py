@@ -1,7 +1,7 @@
 """An agent's share of the last solution. Only the log and recovery change it, apart from adding candidates.
 
 Two operators in force without a link have no binding constraint: at most one of their documents names the
-other, because naming an operator in force for the first time needs that operator's vote.
+other, because naming an operator that names this one needs its vote.
 """
 
 from collections.abc import Callable, Mapping
