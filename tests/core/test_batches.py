@@ -1,11 +1,18 @@
 """Many first revisions join in one search, and whatever is wrong with one delays only those that need it."""
 
+from functools import partial
+
 import pytest
 
 from chanmesh.core.leader import Leader, state_machine
+from chanmesh.core.leader.batch import phases
+from chanmesh.core.leader.batch.attempt import BatchAttempt
+from chanmesh.core.leader.batch.stragglers import StragglerTable
+from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import BatchPhase, Update, Vote
 from chanmesh.wire.peer import Frame
 from tests.support.batches import (
+    RURAL_COUNT,
     collect_statuses,
     create_country,
     create_rural,
@@ -309,3 +316,101 @@ def test_member_leaves_if_the_search_goes_on_without_the_neighbour_that_must_mov
     cooperative.agents["hub"].resume()
     assert wait_until_solved(cooperative, cooperative.agents, 2)
     cooperative.check_promises()
+
+
+def start_on_air_night(monkeypatch, conflict_count):
+    """The first `conflict_count` of 20 further rural members are on the hub's channel."""
+    options = partial(LeaderOptions, min_unsearched_count=RURAL_COUNT)
+    monkeypatch.setattr("tests.support.cooperative.LeaderOptions", options)
+    names = [f"n{index}" for index in range(20)]
+    further = [create_rural(name, current=1 + (index >= conflict_count)) for index, name in enumerate(names)]
+    return start_first_night([*create_country(later_names=names), *further])
+
+
+def test_members_that_keep_their_current_channels_vote_once_and_search_nothing(monkeypatch):
+    cooperative = start_on_air_night(monkeypatch, 2)
+    assert wait_until_solved(cooperative, RURAL, 0.5)
+    assert wait_until_solved(cooperative, cooperative.agents, 1.5)
+    assert get_result(cooperative, "hub").assignment == {"r": 1}
+    counters = cooperative.agents["r0"].get_counters()
+    assert (counters["vote_count"], "move_count" in counters) == (1, False)
+    cooperative.check_promises()
+
+
+def test_plan_with_many_conflicts_is_searched_first_and_commits_in_one_epoch(monkeypatch):
+    cooperative = start_on_air_night(monkeypatch, 15)
+    votes = cooperative.hold_messages("hub", None, Vote)
+    cooperative.run_for(0.6)
+    votes.release()
+    assert wait_until_solved(cooperative, cooperative.agents, 3)
+    assert len(cooperative.get_leader_status().history) == 1
+    cooperative.check_promises()
+
+
+def test_frame_of_the_shared_search_may_overtake_the_checkpoint(monkeypatch):
+    cooperative = start_on_air_night(monkeypatch, 2)
+    wait_for_phase(cooperative, BatchPhase.CHECKPOINTING)
+    assert cooperative.run_until(lambda: cooperative.agents["hub"].agent.attempts.open, 1)
+    updates = cooperative.hold_messages(None, "hub", Update)
+    cooperative.run_for(0.5)
+    updates.release()
+    assert wait_until_solved(cooperative, cooperative.agents, 1.5)
+    cooperative.check_promises()
+
+
+def test_edit_in_an_unsolved_town_commits_at_once_and_starts_no_second_search(stalled):
+    cooperative = start_first_night(create_country("1"))
+    assert wait_until_solved(cooperative, RURAL, 6)
+    (deferrer,) = [name for name in ("a1", "b1") if cooperative.agents[name].agent.attempts.batches.notice]
+    cooperative.patch_document(deferrer, {"cells": {"y": {"channels": [1], "current": 1}}})
+    assert cooperative.wait_for_commit(deferrer, 0.1)
+    cooperative.run_for(20)
+    assert (get_result(cooperative, deferrer).status, list_attempt_kinds(cooperative)) == (
+        "incomplete",
+        ["batch"],
+    )
+    stalled.clear()
+    assert wait_until_solved(cooperative, cooperative.agents, 2)
+    cooperative.check_promises()
+
+
+def test_contradictions_do_not_restart_the_search_of_a_town(stalled):
+    documents = create_country("1")
+    for index in range(4):
+        documents.append(create_document(f"c{index}", [1], differs_from=[f"d{index}"]))
+        documents.append(create_document(f"d{index}", [1], [f"c{index}"]))
+    cooperative = start_first_night(documents)
+    wait_for_phase(cooperative, BatchPhase.SEARCHING)
+    (search,) = cooperative.get_leader_status().attempts
+    cooperative.run_for(8)
+    assert len(cooperative.history.epochs[-1].refuted) == 4
+    assert [each.id for each in cooperative.get_leader_status().attempts] == [search.id]
+    assert not any(
+        cooperative.agents[name].get_counters()["search_restart_count"] for name in ("a1", "b1", "hub")
+    )
+    stalled.clear()
+    assert wait_until_solved(cooperative, ["a1", "b1"], 2)
+    cooperative.check_promises()
+
+
+def test_member_that_was_detached_from_a_crowded_search_returns_to_it(stalled, monkeypatch):
+    monkeypatch.setattr(phases, "MIN_CROWDED_COUNT", -1)
+    monkeypatch.setattr(phases, "CROWDED_FRACTION", -1)
+    cooperative = start_first_night(create_country("1"))
+    wait_for_phase(cooperative, BatchPhase.SEARCHING)
+    cooperative.agents["r0"].pause()
+    assert cooperative.run_until(lambda: cooperative.sum_counters()["detached_count"], 40)
+    cooperative.agents["r0"].resume()
+    cooperative.run_for(3)
+    stalled.clear()
+    assert wait_until_solved(cooperative, cooperative.agents, 3)
+    assert len(cooperative.get_leader_status().history) == 1
+    cooperative.check_promises()
+
+
+def test_checkpoint_waits_for_a_majority_that_is_slow():
+    checkpoint = BatchAttempt(None, 0.0, 0.0, 0.0, dict.fromkeys(map(str, range(10_000))))
+    stragglers = StragglerTable(checkpoint)
+    assert stragglers.list_overdue(1.0, 0.0) == stragglers.list_overdue(1.0, 60.0) == []
+    checkpoint.missing = {"0": None}
+    assert stragglers.list_overdue(1.0, 60.0) == ["0"]

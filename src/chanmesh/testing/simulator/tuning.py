@@ -51,6 +51,7 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "max_step_update_count": [2],
         "reconnect_timeout_s": [0.1],
         "min_batch_count": [1],
+        "min_unsearched_count": [1],
         "checkpoint_delay_s": [0.0],
         "batch_stall_timeout_s": [0.0, 0.1],
     },

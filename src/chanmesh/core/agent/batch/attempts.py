@@ -11,7 +11,10 @@ from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.batch.state import BatchOverlay
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.wire.control import BatchNotice, BatchPhase, Revision
-from chanmesh.wire.peer import AttemptId, AttemptKind
+from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
+
+MAX_POSTPONED_COUNT = 10_000
+"""The senders of further frames retransmit them."""
 
 
 class BatchAttempts:
@@ -22,6 +25,7 @@ class BatchAttempts:
         """The batch that this agent is a member of."""
         self.goal: Revision | None = None
         """The revision at which this member takes part in a shared search."""
+        self.postponed_frames: list[tuple[str, Frame]] = []
         self._candidate: Mapping[str, int] = {}
         """The last candidate of a search that has ended before the checkpoint."""
 
@@ -34,6 +38,13 @@ class BatchAttempts:
         """Return whether this agent takes part in `attempt` with a pending revision, as a member."""
         is_own = self.notice is not None and attempt.is_batch and attempt.batch_number == self.notice.number
         return is_own and (attempt.kind is AttemptKind.BATCH or not self._context.committed.is_in_force)
+
+    def try_postpone_frame(self, sender: str, frame: Frame) -> bool:
+        """Keep a frame of the shared search that has overtaken the epoch of this member's checkpoint."""
+        is_early = self.is_joining and frame.attempt.retry_count > 0 and self.is_member(frame.attempt)
+        if is_early and len(self.postponed_frames) < MAX_POSTPONED_COUNT:
+            self.postponed_frames.append((sender, frame))
+        return is_early
 
     def iterate_searches(self) -> Iterator[BatchSearch]:
         return (each for each in self._attempts.values() if isinstance(each, BatchSearch))

@@ -76,6 +76,15 @@ class BatchMembership:
         return is_open or (change.may_have_remainder and not self._batches.is_joining)
 
     @property
+    def has_current(self) -> bool:
+        """Whether this agent is a joiner all of whose cells have a `current` channel."""
+        context = self._context
+        cells = (
+            () if context.committed.header.state_epoch else context.revisions.saved_document.cells.values()
+        )
+        return bool(cells) and all(cell.current is not None for cell in cells)
+
+    @property
     def reported_state(self) -> object:
         """A change of it needs a sync."""
         is_leaving = self._is_listed and not self.accepts_batch
@@ -214,7 +223,11 @@ class BatchMembership:
             return goal.is_newer_than(in_force)
         # The presence of the other members follows the checkpoint's commit.
         is_early = now < self._entered_at + context.options.peer_timeout_s
-        has_joiner = is_early and Presence.JOINING in map(context.peers.presence.get, in_force.deferred)
+        has_joiner = any(
+            context.peers.presence.get(peer) is Presence.JOINING
+            and (is_early or peer in context.committed.links)
+            for peer in in_force.deferred
+        )
         return goal.is_newer_than(in_force) and (has_joiner or bool(self._completions.list_added_peers(goal)))
 
     def _pursue_goal(self, goal: Revision, notice: BatchNotice, now: float) -> float:

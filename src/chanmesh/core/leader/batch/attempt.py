@@ -22,6 +22,8 @@ class BatchAttempt(OpenAttempt):
     """An agent has reported a region."""
     unassigned: set[str] = field(default_factory=set)
     """The agents that are still searching, and that have cells without a `current` channel."""
+    deferring: set[str] = field(default_factory=set)
+    """The members whose votes have deferred a link."""
     unmatched: dict[str, set[str]] = field(default_factory=dict)
     """For each voter, the peers of the links that the other end's vote does not balance."""
     dropped: dict[str, set[str]] = field(default_factory=dict)
@@ -51,6 +53,8 @@ class BatchAttempt(OpenAttempt):
         votes = self.votes
         self.awaited.pop(operator, None)
         self.unassigned.discard(operator)
+        if vote.revision.deferred:
+            self.deferring.add(operator)
         for peer, link in vote.links.items():
             other = votes[peer].links.get(operator) if peer in votes else None
             is_balanced = is_link_balanced(link, other)

@@ -26,6 +26,10 @@ CROWDED_FRACTION = 0.15
 MIN_CROWDED_COUNT = 8
 CROWDED_DELAY_S = 120.0
 """Replaces `checkpoint_delay_s` while more members than both of those search for first channels."""
+MIN_ON_AIR_FRACTION = 0.98
+"""If this fraction of the members has `current` channels, the checkpoint comes before the search."""
+MAX_DEFERRING_FRACTION = 0.15
+"""Where more members defer a link, searching first is cheaper than their completions."""
 STRAGGLER_INTERVAL_S = 0.5
 """A checkpoint without progress for this long looks for stragglers, and again at this interval."""
 STRAGGLER_INTERVAL_S_PER_MISSING = 0.000_1
@@ -57,6 +61,8 @@ class Batch:
         self._stragglers: StragglerTable | None = None
         self._stragglers_at = -inf
         self._voter_count = 0
+        self._is_unsearched = False
+        """The open checkpoint has had no search before it."""
         self._broadcast_at, self._needs_broadcast = -inf, False
 
     @property
@@ -204,8 +210,30 @@ class Batch:
         if may_start and now >= max(due_at, self._created_at + options.min_batch_delay_s):
             self._counters["batch_count"] += 1
             self._counters["batch_member_count"] += len(self.members)
-            self.advance_phase(BatchPhase.SEARCHING, now)
-            self.search = self._open_attempt(AttemptKind.BATCH, now)
+            if self._is_on_air():
+                self._is_unsearched = True
+                self.advance_phase(BatchPhase.CHECKPOINTING, now)
+                self._watch_checkpoint(now)
+            else:
+                self._start_search(now)
+
+    def _is_on_air(self) -> bool:
+        """Most such members keep their channels, so they need neither a search nor a second vote."""
+        sessions = list(filter(None, map(self._sessions.sessions.get, self.members)))
+        count = sum(session.sync.has_current for session in sessions)
+        return count >= max(self._options.min_unsearched_count, MIN_ON_AIR_FRACTION * len(sessions))
+
+    def _start_search(self, now: float) -> None:
+        checkpoint, self.checkpoint, self._stragglers, self._is_unsearched = (
+            self.checkpoint,
+            None,
+            None,
+            False,
+        )
+        if checkpoint is not None:
+            self._attempts.close_attempt(checkpoint, Outcome.ABORTED)
+        self.phase, self._progress_at, self._voter_count = BatchPhase.SEARCHING, now, 0
+        self.search = self._open_attempt(AttemptKind.BATCH, now)
 
     def _maintain_search(self, now: float) -> None:
         """Detach the agents that others wait for, and attach those that have returned."""
@@ -287,6 +315,10 @@ class Batch:
         if (checkpoint := self.checkpoint) is None:
             self._counters["checkpoint_count"] += 1
             self.checkpoint = self._open_attempt(AttemptKind.CHECKPOINT, now)
+            return
+        max_count = max(MIN_CROWDED_COUNT, MAX_DEFERRING_FRACTION * len(self.members))
+        if self._is_unsearched and len(checkpoint.deferring) > max_count:
+            self._start_search(now)
             return
         leaving, checkpoint.detach_requests = checkpoint.detach_requests, []
         idle_s, timeout_s = self._measure_idle_time(checkpoint, now), self._get_stall_timeout(checkpoint)
