@@ -11,6 +11,8 @@ from chanmesh.wire.peer import AttemptId, Frame
 
 MAX_ONLINE_FRACTION = 0.05
 """A few joiners commit before their batch forms. A hub beside one still searches as in a cold solve."""
+SHARED_TIMER_FACTOR = 2.0
+"""A search that is shared from its start reaches only the crowded areas, so it needs no long timers."""
 
 
 class BatchOverlay(LinkOverlay):
@@ -19,6 +21,7 @@ class BatchOverlay(LinkOverlay):
     ) -> None:
         super().__init__(context, attempt, index)
         self.is_initiator = self._verifies_links = is_member
+        self.timer_factor = SHARED_TIMER_FACTOR if attempt.retry_count else self.timer_factor
         self.refused: set[str] = set()
         """The joiners that are outside the batch."""
         # Beside a member in force, the search is that of a change, which moves the joiner's cells first.
