@@ -21,8 +21,17 @@ class TownSearch:
         self._views, self._step_count = {}, 0
 
     def set_document(self, document):
-        self._cells = list(document.cells)
+        self._read_cells(document)
         self._engine.set_document(document)
+
+    def rebase(self, document, preferred):
+        self._read_cells(document)
+        self._engine.rebase(document, preferred)
+
+    def _read_cells(self, document):
+        """A cell of the hub that loses channel 2 takes as long as its leaf's move."""
+        self._cells = list(document.cells)
+        self._forced_cells = [name for name, cell in document.cells.items() if 2 not in cell.channels]
 
     def set_view(self, peer, values):
         self._views[peer] = values
@@ -57,6 +66,7 @@ class TownSearch:
             moved = [
                 peer for peer, view in views if self._context.has_peer_moved(peer, "x", view.get("x", 1))
             ]
+            moved += [cell for cell in self._forced_cells if self._context.preferred.get(cell) == 2]
             self._moved_at = {peer: self._moved_at.get(peer, now) for peer in moved}
             busy = {peer[0] for peer, at in self._moved_at.items() if now < at + self._durations_s[peer]}
             self._busy_towns[self._context.tag] = busy

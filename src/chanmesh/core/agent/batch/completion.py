@@ -10,7 +10,7 @@ The initiators of one area would all move the same cells. A cell therefore waits
 completion with a lower number, whose commit leaves little for the others to do.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from math import inf
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
@@ -67,6 +67,8 @@ class Completion(AttemptState):
         """`attempts` are the agent's open ones."""
         super().__init__(overlay, incarnation, revision, now)
         self._attempts = attempts
+        self.forced_cells: Collection[str] = ()
+        """The initiator moves these, although its revision does not require that."""
         self._moved_cells: set[str] = set()
         self._unsettled_since = inf
         self._is_reported = overlay.is_initiator
@@ -94,13 +96,17 @@ class Completion(AttemptState):
             if values is not overlay.values:
                 overlay.set_values(values)
                 self._propagate_changes()
-            if self._builder.check_candidate(values):
+            candidate = {} if search is None else search.candidate
+            forced = {
+                cell for cell in self.forced_cells if candidate.get(cell) not in (None, values.get(cell))
+            }
+            if not forced and self._builder.check_candidate(values):
                 return self._try_vote(now)
             self._begin_moving()
-            cells = self._find_cells_to_move(values, search)
+            cells = forced or self._find_cells_to_move(values, search)
             if not cells or search is None:
                 return None if cells is None else inf
-            followed = follow_candidate(self.index.document, values, search.candidate, cells)
+            followed = follow_candidate(self.index.document, values, candidate, cells)
             cells = {cell for cell, channel in followed.items() if channel != values[cell]}
             if not cells.isdisjoint(search.list_unsettled_cells()):
                 self._unsettled_since = min(self._unsettled_since, now)

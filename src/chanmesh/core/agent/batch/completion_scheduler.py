@@ -6,6 +6,7 @@ from math import inf
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.batch.completion import select_start_values
+from chanmesh.core.agent.batch.early_moves import EarlyMoveScheduler
 from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_violated
@@ -28,11 +29,13 @@ class CompletionScheduler:
         """That of the last own completion."""
         self.stuck_since = inf
         """Since when the search has had no work on the needed cells, although the goal is still pending."""
+        self._early_moves = EarlyMoveScheduler(context, attempts)
         self._failure_count, self._retry_at = 0, -inf
         self._settled: dict[str, tuple[int, ...]] = {}
         """For each part of the goal whose cells were settled at the last check: their candidate."""
 
     def reset(self) -> None:
+        self._early_moves.reset()
         if self.number in self._attempts.open:
             self._attempts.leave_attempt(self.number)
         self.stuck_since, self._failure_count, self._retry_at, self._settled = inf, 0, -inf, {}
@@ -74,6 +77,8 @@ class CompletionScheduler:
             self._failure_count, self._retry_at = 0, -inf
         has_work = any(not unsettled.isdisjoint(cells) for cells in cells_by_part.values())
         self.stuck_since = inf if has_work else min(self.stuck_since, now)
+        if search is not None and _WHOLE_GOAL in cells_by_part and (has_work or self._failure_count):
+            self._early_moves.step(search, now)
         if self._has_failed_outside(search, cells_by_part, now):
             self.stuck_since = -inf
         elif now >= self._retry_at:
