@@ -14,6 +14,8 @@ from msgspec.structs import replace
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
+from chanmesh.core.agent.link.guard import satisfies_link
+from chanmesh.core.agent.link.state import build_end
 from chanmesh.search.interface import Refutation
 from chanmesh.wire.control import Progress, Revision
 from chanmesh.wire.declaration import Declaration
@@ -44,6 +46,7 @@ class BatchSearch(BatchState):
         self._region_at, self._is_in_region = inf, False
         self._progress_at = min(self._progress_at, now + LASTING_S)
         self._audit_numbers: set[int] = set()
+        self._item_senders: set[str] = set()
         self._restart_count, self._restarted_at = 0, -inf
         self._announced_restart_at = inf
 
@@ -156,7 +159,22 @@ class BatchSearch(BatchState):
         is_repeated = now < self._restarted_at + _RESTART_WINDOW_S
         self._restart_count, self._restarted_at = self._restart_count * is_repeated + 1, now
         self.is_blocked = self.awaits_checkpoint = False
+        for peer in list(filter(self._is_quiet, self._exchange.sessions)):
+            del self._exchange.sessions[peer]
         super().restart_search(incarnation, now)
+
+    def _is_quiet(self, peer: str) -> bool:
+        """Return whether `peer` may learn of a restart from the next frame on its link, whenever that comes.
+
+        Most neighbours of a hub have only exchanged ends that fit. A full link repeats all of its end then.
+        """
+        session, link, values = self._exchange.sessions[peer], self._overlay.links[peer], self._overlay.values
+        if session.has_items or session.queued or session.unacknowledged or peer in self._item_senders:
+            return False
+        is_known = link.is_full and peer not in self._exchange.outgoing
+        if values is None or link.end is None or not is_known:
+            return False
+        return satisfies_link(build_end(link.own, values), link.end)
 
     def step(self, now: float) -> None:
         super().step(now)
@@ -166,6 +184,8 @@ class BatchSearch(BatchState):
     # Peers that leave and return
 
     def receive_frame(self, peer: str, frame: Frame, now: float) -> None:
+        if frame.items:
+            self._item_senders.add(peer)
         if self._run is None or peer not in self._overlay.fixed:
             super().receive_frame(peer, frame, now)
         elif frame.base != frame.sequence and self._context.peers.is_reachable(peer, self.id):
