@@ -162,7 +162,7 @@ def test_operator_sees_which_constraint_retuned_it_and_what_was_shown(operators)
     alder, birch = operators
     first = birch.read_json("accept alder --wait")["assignment"]["east"]
     alder.run_command(f"add cell north --channels {first} --replace --wait")
-    assert "east moved because of constraint alder/ridge" in birch.run_command("diff")
+    assert "east moved because of a move of alder (constraint alder/ridge)" in birch.run_command("diff")
     assert [item["previous_channel"] for item in birch.read_json("get retunings")] == [5, first]
     assert birch.run_command("get retunings").count("alder/ridge") == 2
     assert birch.read_json("get neighbour-constraints")[0]["retuning_count"] == 2

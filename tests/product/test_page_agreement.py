@@ -83,18 +83,19 @@ def test_causes_of_an_edit_a_neighbour_a_rule_and_the_band_plan(browser, live, o
     alder, birch = operators
     birch.run_command("set x --locked 1 --wait")
     assert "x moved because of your edit of its channels or lock." in birch.run_command("diff")
-    assert "x moved because of constraint k.\ny moved because of your rule duplex." in alder.run_command(
-        "diff"
-    )
+    assert (
+        "x moved because of a move of birch (constraint k).\n"
+        "y moved because of a move of birch (your rule duplex)."
+    ) in alder.run_command("diff")
     open_page(browser, alder)
     first, second = read_text(browser, "#retunings tbody").splitlines()
-    assert first.endswith("constraint k") and second.endswith("your rule duplex")
+    assert first.endswith("birch (constraint k)") and second.endswith("birch (your rule duplex)")
 
     birch.run_command("unlock x --wait")
     alder.run_command("add cell z --channels 2 --wait")
     alder.run_command("add rule apart x z --distance 1 --wait")
     assert "x moved because of your rule apart." in alder.run_command("diff")
-    assert "x moved because of constraint alder/k." in birch.run_command("diff")
+    assert "x moved because of a move of alder (constraint alder/k)." in birch.run_command("diff")
 
     alder.run_command("add cell w --channels 18,19 --current 19 --wait")
     publish_band_plan(live, alder, BandPlan(12_500, (Band(0, 18),), 409_750_000))

@@ -90,6 +90,10 @@ class PublishBandPlan(Request, frozen=True):
     """The cells that are still outside the plan then are told to go off."""
 
 
+class GetEpoch(Request, frozen=True):
+    epoch: Annotated[int, Meta(ge=1, le=(1 << 63) - 1)]
+
+
 class SetMode(Request, frozen=True):
     mode: CooperativeMode
 
@@ -134,6 +138,7 @@ AnyRequest = (
     | PublishBandPlan
     | CancelWithdrawal
     | SetMode
+    | GetEpoch
     | ConfirmRegistry
     | RotateAuthority
     | ReadRows

@@ -61,6 +61,14 @@ RETUNING_CAUSES = {
     "unknown": "an unrecorded cause",
 }
 
+NEIGHBOUR_ACTIONS = {
+    "move": "a move of",
+    "change": "a change by",
+    "own_change": "your change towards",
+    "conflict": "a conflict with",
+}
+"""Each precedes the neighbours' names."""
+
 CELL_STATES = {
     "on_air": "confirmed on its target",
     "retune_due": "no other cell is in the way, and the retuning is not confirmed yet",
@@ -108,6 +116,7 @@ GLOSSARY = {
     "UNVERIFIED_ADVICE": UNVERIFIED_ADVICE,
     "CONSENT_STATES": CONSENT_STATES,
     "RETUNING_CAUSES": RETUNING_CAUSES,
+    "NEIGHBOUR_ACTIONS": NEIGHBOUR_ACTIONS,
     "CELL_STATES": CELL_STATES,
     "CLEARANCE_MODES": CLEARANCE_MODES,
     "COOPERATIVE_MODES": COOPERATIVE_MODES,

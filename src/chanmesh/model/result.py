@@ -27,7 +27,8 @@ AgentState = Literal[
 ]
 UnboundCause = Literal["waiting", "declined", "refuted", "unverified", "absent"]
 RetuningCause = Literal["edit", "band_plan", "rule", "constraint", "search", "unknown"]
-"""`glossary` describes the values of these three."""
+NeighbourAction = Literal["move", "change", "own_change", "conflict"]
+"""`glossary` describes the values of these four."""
 
 ChannelChanges = Mapping[str, tuple[int | None, int | None]]
 """Cell to (old channel, new channel). None means that the cell is absent."""
@@ -104,6 +105,11 @@ class Retuning(Struct, frozen=True):
     rules: tuple[str, ...] = ()
     """The own rules that `previous_channel` violates. At most one of `causes` and `rules` has names."""
     cause: RetuningCause = "unknown"
+    neighbours: dict[str, NeighbourAction] = {}
+    """The other ends of `causes`, with what made those exclude `previous_channel` in this epoch.
+
+    A cell that follows another own cell because of `rules` has that cell's neighbours.
+    """
 
 
 class ConsentRequest(Struct, frozen=True):

@@ -8,15 +8,17 @@ from collections.abc import Callable, Iterable, Mapping
 from itertools import islice
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.channel_sets import has_channel
 from chanmesh.model.document import Document
 from chanmesh.model.feasibility import find_start_values
-from chanmesh.model.result import Retuning, RetuningCause
+from chanmesh.model.result import NeighbourAction, Retuning, RetuningCause
 
 MAX_CHECKED_PAIR_COUNT = 100_000
 """Bounds the moves that are checked against the rules, times the largest rule's cells: about 0.3 s."""
+MAX_INHERITED_NEIGHBOUR_COUNT = 20
 
 
 class Move(Struct, frozen=True, array_like=True, gc=False):
@@ -27,11 +29,20 @@ class Move(Struct, frozen=True, array_like=True, gc=False):
     names: tuple[str, ...] = ()
     """The violated rules with `cause` "rule", and otherwise the violated constraints."""
     cause: RetuningCause = "unknown"
+    neighbours: dict[str, NeighbourAction] = {}
 
     def build_retuning(self, epoch: int, time: float | None, channel: int) -> Retuning:
         constraints, rules = ((), self.names) if self.cause == "rule" else (self.names, ())
         return Retuning(
-            epoch, time, self.cell, self.previous_channel, channel, constraints, rules, self.cause
+            epoch,
+            time,
+            self.cell,
+            self.previous_channel,
+            channel,
+            constraints,
+            rules,
+            self.cause,
+            self.neighbours,
         )
 
 
@@ -78,3 +89,37 @@ def explain_moves(
     for cell in checked.keys() - moves.keys():
         moves[cell] = Move(cell, old[cell], tuple(rules.get(cell, ())), "rule" if cell in rules else "search")
     return [moves.get(cell) or Move(cell, channel) for cell, channel in old.items()]
+
+
+def _map_followers(document: Document, values: Mapping[str, int], moves: list[Move]) -> dict[str, list[str]]:
+    """Return for each moved cell the cells whose previous channel a rule excludes only because it moved."""
+    old = {move.cell: move.previous_channel for move in moves}
+    followers: dict[str, list[str]] = {}
+    remaining_count = MAX_CHECKED_PAIR_COUNT
+    for move in moves:
+        for name in move.names if move.cause == "rule" else ():
+            rule = document.rules[name]
+            moved = [(index, cell) for index, cell in enumerate(rule.cells) if cell in old]
+            if (remaining_count := remaining_count - len(moved) * len(rule.cells)) < 0:
+                return followers
+            channels, own_index = [values[cell] for cell in rule.cells], rule.cells.index(move.cell)
+            for index, cell in moved:
+                channels[index] = old[cell]
+                is_excluded = has_channel(rule.get_conflicts(own_index, channels), move.previous_channel)
+                channels[index] = values[cell]
+                if not is_excluded and cell != move.cell:
+                    followers.setdefault(cell, []).append(move.cell)
+    return followers
+
+
+def inherit_neighbours(document: Document, values: Mapping[str, int], moves: list[Move]) -> list[Move]:
+    """Give each cell that moved for a rule the neighbours of the nearest cell that it follows."""
+    followers = _map_followers(document, values, moves)
+    neighbours = {move.cell: move.neighbours for move in moves if move.neighbours}
+    queue = list(neighbours)
+    for cell in queue:
+        for follower in followers.get(cell, ()):
+            if follower not in neighbours:
+                neighbours[follower] = dict(islice(neighbours[cell].items(), MAX_INHERITED_NEIGHBOUR_COUNT))
+                queue.append(follower)
+    return [replace(move, neighbours=neighbours.get(move.cell, {})) for move in moves]

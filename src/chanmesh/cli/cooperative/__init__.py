@@ -2,7 +2,7 @@
 
 import click
 
-from chanmesh.cli.cooperative import attempts, band_plans, epochs, members, mode, policy, setup
+from chanmesh.cli.cooperative import archive, attempts, band_plans, epochs, members, mode, policy, setup
 
 cooperative_command = click.Group(
     "cooperative",
@@ -23,6 +23,7 @@ cooperative_command = click.Group(
         "members": members.members_command,
         "status": epochs.status_command,
         "epochs": epochs.epochs_command,
+        "epoch": archive.epoch_command,
         "changes": attempts.changes_command,
         "attempts": attempts.attempts_command,
         "cancel": attempts.cancel_command,

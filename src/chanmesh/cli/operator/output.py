@@ -15,6 +15,7 @@ from chanmesh.model.document import Cell
 from chanmesh.model.entries import split_entry_key
 from chanmesh.model.glossary import (
     CONSENT_STATES,
+    NEIGHBOUR_ACTIONS,
     RETUNING_CAUSES,
     SECTION_NOUNS,
     UNBOUND_CAUSES,
@@ -261,7 +262,13 @@ def format_time(timestamp: float | None) -> str | None:
 
 
 def describe_cause(retuning: Retuning) -> str:
-    return f"{RETUNING_CAUSES[retuning.cause]} {format_names(retuning.causes + retuning.rules)}".rstrip()
+    entries = f"{RETUNING_CAUSES[retuning.cause]} {format_names(retuning.causes + retuning.rules)}".rstrip()
+    actions = [
+        f"{text} {format_names(names)}"
+        for action, text in NEIGHBOUR_ACTIONS.items()
+        if (names := sorted(name for name, each in retuning.neighbours.items() if each == action))
+    ]
+    return f"{'; '.join(actions)} ({entries})" if actions else entries
 
 
 def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None, plan_epoch: int = 0) -> None:

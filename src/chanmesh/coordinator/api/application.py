@@ -17,7 +17,8 @@ from chanmesh.coordinator import admin
 from chanmesh.coordinator.api.metrics import render_metrics
 from chanmesh.coordinator.backup import encode_backup
 from chanmesh.coordinator.replica.server import Replica
-from chanmesh.errors import InputError, UndecidedError
+from chanmesh.core.leader.archive import EpochRecord
+from chanmesh.errors import ConflictError, EpochUnavailableError, InputError, UndecidedError
 from chanmesh.model.band_plan import parse_band_plan
 from chanmesh.model.parsing import decode_json, decode_toml
 from chanmesh.net.http_tokens import enable_signed_requests, is_authorized, read_verified_body
@@ -48,6 +49,7 @@ class CooperativeApi:
         protected_routes = (
             ("GET", "/v1/status", self._get_status),
             ("GET", "/v1/epochs", self._list_epochs),
+            ("GET", "/v1/epochs/{epoch}", self._get_epoch),
             ("POST", "/v1/solve", self._request_solve),
             ("DELETE", "/v1/attempts/{id}", self._cancel_attempt),
             ("POST", "/v1/audit", self._request_audit),
@@ -91,6 +93,15 @@ class CooperativeApi:
         after = _parse_query(request, "after", int, 0)
         status = await self._call_leader(admin.GetStatus(), admin.CooperativeStatus)
         return create_json_response([summary for summary in status.history if summary.epoch > after])
+
+    async def _get_epoch(self, request: web.Request) -> web.Response:
+        try:
+            query = msgspec.convert(dict(request.match_info), admin.GetEpoch, strict=False)
+            return create_json_response(await self._call_leader(query, EpochRecord))
+        except msgspec.ValidationError as error:
+            raise InputError(f"epoch is {request.match_info['epoch'][:40]!r}: {error}") from error
+        except ConflictError as error:
+            raise EpochUnavailableError(str(error)) from error
 
     async def _request_solve(self, request: web.Request) -> web.Response:
         solve = await _parse_body(request, admin.Solve)

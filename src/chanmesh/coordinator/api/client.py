@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from chanmesh.coordinator import admin
+from chanmesh.core.leader.archive import EpochRecord
 from chanmesh.core.leader.status import AuditStatus, EpochSummary
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
@@ -60,6 +61,9 @@ class CooperativeClient:
     async def list_epochs(self, after: int = 0) -> list[EpochSummary]:
         """Return the epochs above `after` that the leader's bounded history still holds, oldest first."""
         return await self._call("GET", f"epochs?after={after}", list[EpochSummary])
+
+    async def get_epoch(self, epoch: int) -> EpochRecord:
+        return await self._call("GET", f"epochs/{epoch}", EpochRecord)
 
     async def watch_epochs(self, after: int) -> AsyncIterator[EpochSummary]:
         """Yield each epoch above `after`. Keeps polling while the replica or the leader is down."""

@@ -455,6 +455,8 @@ class Leadership:
                 case admin.ConfirmRegistry():
                     self._core.confirm_registry()
                     logger.info("registry confirmed")
+                case admin.GetEpoch():
+                    result = self._core.find_epoch_record(request.epoch)
                 case admin.CancelAttempt():
                     self._core.cancel_attempt(request.id)
                 case admin.GetStatus(lists_changes=True):

@@ -12,6 +12,7 @@ from sys import intern
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from chanmesh.core.leader.archive import EpochArchive
 from chanmesh.core.leader.conflicts import ConflictTable
 from chanmesh.core.leader.member_logs import MemberLogs
 from chanmesh.core.leader.neighbours import NEIGHBOURS_PREFIX, NeighbourTable
@@ -36,6 +37,7 @@ from chanmesh.wire.control import (
     Revision,
     StateSummary,
     Sync,
+    Vote,
 )
 
 NO_RECORD = MemberRecord()
@@ -53,6 +55,7 @@ class RegistryState:
         random_bytes: Callable[[int], bytes],
         options: LeaderOptions,
         minimum_epoch: int,
+        wall_clock: Callable[[], float],
     ) -> None:
         self._options = options
         self._minimum_epoch = minimum_epoch
@@ -74,6 +77,7 @@ class RegistryState:
         """A member's states from before this epoch are out of force. The driver stores these two."""
         self.exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
         self.conflicts = ConflictTable(transaction)
+        self.archive = EpochArchive(transaction, wall_clock)
         self.summaries = Table(transaction, "epoch/", int, EpochSummary)
         self._summary_epochs = {False: deque[int](), True: deque[int]()}
         """The keys of `summaries`, by whether the epoch is a solve."""
@@ -238,6 +242,17 @@ class RegistryState:
         if is_changed and self._deferrers.get(operator):
             self._outdated_deferrals.add(operator)
 
+    def archive_attempt(self, votes: Mapping[str, Vote]) -> None:
+        """Record who takes part in a commit. Call it before the records have the revisions of `votes`."""
+        initiators, retuned = [], []
+        for name, vote in votes.items():
+            is_saved = vote.is_locking and vote.revision != self.records.get(name, NO_RECORD).in_force
+            if is_saved or name in vote.attempt.initiators:
+                initiators.append(name)
+            elif vote.is_locking:
+                retuned.append(name)
+        self.archive.add_attempt(initiators, retuned)
+
     def stage_summary(self, operator: str, summary: StateSummary | None) -> None:
         """Write what does not depend on the epoch, if `summary` would put `operator` in force."""
         if summary is not None and summary.record is not None and not self.is_in_force(operator):
@@ -351,6 +366,9 @@ class RegistryState:
         self.timeline.set_verdict(summary.epoch, summary.refuted_count)
         self.update_header(epoch=summary.epoch)
         self.summaries.put(summary.epoch, summary)
+        refuted = [name for name, entry in entries.items() if entry.refuted and entry.refuted.number]
+        removed = [name for name in self._resets.get(summary.epoch, ()) if name != ALL_MEMBERS]
+        self.archive.close_epoch(summary, refuted, removed)
         is_solve = summary.kind in _SOLVE_KINDS
         epochs = self._summary_epochs[is_solve]
         epochs.append(summary.epoch)

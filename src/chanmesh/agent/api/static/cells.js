@@ -2,7 +2,7 @@
 
 import { createElement, createNote, createText, renderSection } from "./common/dom.js";
 import { compareNames, formatChannel, formatNames, formatTime } from "./common/format.js";
-import { RETUNING_CAUSES } from "./common/glossary.js";
+import { NEIGHBOUR_ACTIONS, RETUNING_CAUSES } from "./common/glossary.js";
 import { createTable } from "./common/table.js";
 import { describeCell, formatChannels, getEntry } from "./entries.js";
 
@@ -57,6 +57,15 @@ export function renderCells(state) {
   ]);
 }
 
+function describeCause({ cause, causes, rules, neighbours }) {
+  const entries = `${RETUNING_CAUSES[cause]} ${formatNames([...causes, ...rules])}`;
+  const namesByAction = Map.groupBy(Object.keys(neighbours).sort(compareNames), (name) => neighbours[name]);
+  const actions = Object.entries(NEIGHBOUR_ACTIONS)
+    .filter(([action]) => namesByAction.has(action))
+    .map(([action, text]) => `${text} ${formatNames(namesByAction.get(action))}`);
+  return actions.length ? `${actions.join("; ")} (${entries})` : entries;
+}
+
 export function renderRetunings(state) {
   const firstEpoch = state.status.first_epoch;
   const planEpoch = state.status.replay_bounds.replaced_plan_epoch;
@@ -68,14 +77,14 @@ export function renderRetunings(state) {
     createTable(retunings, {
       header: ["Cell", "From", "To", "Epoch", "Time", "Caused by"],
       getKey: ({ epoch, cell }) => [epoch, cell],
-      getNames: ({ cell, causes, rules }) => [cell, ...causes, ...rules],
+      getNames: ({ cell, causes, rules, neighbours }) => [cell, ...causes, ...rules, ...Object.keys(neighbours)],
       buildRow: (retuning) => [
         retuning.cell,
         createChannel(retuning.previous_channel, retuning.epoch > planEpoch ? state.plan : null),
         createChannel(retuning.channel, retuning.epoch > planEpoch ? state.plan : null),
         createText(retuning.epoch, "value"),
         createText(formatTime(retuning.time), "phrase"),
-        `${RETUNING_CAUSES[retuning.cause]} ${formatNames([...retuning.causes, ...retuning.rules])}`,
+        describeCause(retuning),
       ],
       emptyText: "No cell has been retuned.",
     }),

@@ -1,5 +1,6 @@
 // The cooperative's page.
 
+import { renderArchive } from "./archive.js";
 import { ApiClient } from "./common/api.js";
 import { startPage } from "./common/session.js";
 import { getQuery } from "./common/table.js";
@@ -33,5 +34,6 @@ startPage({
     renderMembers(status);
     renderReplicas(status);
     renderHistory(status);
+    renderArchive(session);
   },
 });

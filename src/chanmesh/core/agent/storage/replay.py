@@ -1,21 +1,20 @@
 """Applies the registry's log to the committed state, and detects the gaps in it."""
 
-from collections.abc import Iterator
 from math import inf
 
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.results import HeldReporter
-from chanmesh.core.agent.link.guard import iterate_violated
 from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
 from chanmesh.core.agent.recovery import StoreRecovery
+from chanmesh.core.agent.storage.attribution import MoveAttribution
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.pending_results import PendingResults
 from chanmesh.core.agent.storage.rows import LinkChange, Listing
 from chanmesh.errors import PeerProtocolError
-from chanmesh.model.retuning import Move, explain_moves
+from chanmesh.model.retuning import Move
 from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, UNSEALED_UPDATE, LogEntry, Update
 
 
@@ -200,22 +199,23 @@ class LogReplayer:
 
     def _commit_candidate(self, vote_id: bytes, entry: LogEntry) -> list[Move]:
         committed, header = self._committed, self._committed.header
-        candidate, previous = committed.candidates[vote_id], header.values
+        candidate = committed.candidates[vote_id]
         committed.candidates.remove(vote_id)
         joint = set(entry.votes.get(vote_id, ()))
         links = {peer: self._build_link(peer, each, joint, entry) for peer, each in candidate.links.items()}
         if committed.tracker.lacks_state:  # A possible link may have arrived since the vote.
             links = {**committed.links, **links}
+        attribution = None
         if (values := candidate.values) is not None:
+            attribution = MoveAttribution(committed, links, candidate.revision != header.in_force)
             self._recovery.on_state_committed(candidate.revision, vote_id, entry.epoch)
             committed.set_state(candidate.revision, values)
             header.plan_check = candidate.plan_check
         for peer, link in links.items():
             committed.set_link(peer, link)
-        if values is None:
+        if attribution is None:
             return []
-        plan = committed.restrictions.plan
-        moves = explain_moves(committed.index.document, previous, values, plan, self._iterate_causes)
+        moves = attribution.explain_moves()
         self._counters["retuned_cell_count"] += len(moves)
         return moves
 
@@ -231,15 +231,6 @@ class LogReplayer:
             return base
         # The peer of a pinned link is not given the new end.
         return replace(base, own=change.own, state=LinkState.UNVERIFIED if base.state else base.state)
-
-    def _iterate_causes(self, cell: str, channel: int) -> Iterator[str]:
-        """Yield the bound constraints that `cell` would violate on `channel`."""
-        committed = self._committed
-        values = committed.header.values | {cell: channel}
-        for peer in committed.index.peers_by_cell.get(cell, ()):
-            if (link := committed.links.get(peer)) is not None:
-                for bound in iterate_violated(build_end(link.own.declaration, values), link.peer):
-                    yield bound.name if bound.is_own else f"{peer}/{bound.name}"
 
     def _build_result(self, epoch: int, moves: tuple[Move, ...], refuted_count: int) -> Entry:
         committed, header = self._committed, self._committed.header
