@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt import search_pool, vote_builder
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
@@ -21,9 +22,9 @@ from chanmesh.core.leader import Leader, commit, decisions, verdicts
 from chanmesh.core.leader.commit import CommitRule
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.joint import JointScheduler
+from chanmesh.core.leader.member_logs import MemberLogs
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
-from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.wire.control import UNSEALED_WITHOUT_CONSTRAINTS, LinkVote, Presence, Sync, Vote
 from chanmesh.wire.peer import Frame
 from tests.support.cooperative import (
@@ -83,13 +84,18 @@ def check_no_rejoin(cooperative):
 # The commit rule
 
 
-def iterate_own_writes(votes):
-    return ((operator, commit.get_written_keys(vote)) for operator, vote in votes.items())
+def record_own_writes(record_writes, self, operator, keys, epoch):
+    """Only the write at the other end of a link has its key in a tuple."""
+    if not isinstance(keys, tuple):
+        record_writes(self, operator, keys, epoch)
 
 
-@register_race(
-    "version at the other end", replace_attribute(commit, "iterate_writes", iterate_own_writes), "P1"
-)
+def treat_links_as_independent(monkeypatch):
+    monkeypatch.setattr(LinkVote, "needs_peer", False)
+    monkeypatch.setattr(commit, "list_independent_peers", lambda vote: list(vote.links))
+
+
+@register_race("version at the other end", wrap_method(CommitRule, "_record_writes", record_own_writes), "P1")
 @register_race("rebase", replace_result(AttemptState, "rebase", None), "P1")
 def both_ends_bypass_each_other(_):
     cooperative = create_pair()
@@ -110,7 +116,7 @@ def two_attempts_move_different_cells_of_a_hub(_):
     assert cooperative.read_latest("h").assignment == {"a": 3, "b": 3, "c": 2}
 
 
-@register_race("closure", replace_attribute(LinkVote, "needs_peer", False), "P1")
+@register_race("closure", treat_links_as_independent, "P1")
 def needed_vote_is_late(_):
     cooperative = create_star()
     votes = cooperative.hold_messages("h", LEADER, Vote)
@@ -174,6 +180,18 @@ def two_new_members_skip_each_other(_):
     assert cooperative.list_refuted() in ("c", "d")
 
 
+@register_race("naming check", replace_result(CommitRule, "may_skip_link", True), "P1")
+def member_shares_with_one_that_names_it(_):
+    cooperative = Cooperative(create_document("b", [1, 2], differs_from="a"), create_document("c", [1]))
+    frames = cooperative.hold_messages(message_type=Frame)
+    cooperative.add_member(create_document("a", [1]))
+    cooperative.run_for(0.5)
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["b"]}}})
+    cooperative.run_for(0.5)
+    release_all(cooperative, frames)
+    assert cooperative.read_latest("b").assignment == {"x": 2}
+
+
 @register_race("write to a missing link", replace_result(VoteBuilder, "_skip_link", None), "P1")
 def member_joins_while_its_neighbour_moves(_):
     cooperative = Cooperative(create_document("a", [1], differs_from="b"))
@@ -196,7 +214,8 @@ def add_candidate_with_values(add_candidate, self, vote_id, candidate):
 @register_race(
     "link-only candidate", wrap_method(CommittedState, "add_candidate", add_candidate_with_values), "behind"
 )
-def vote_for_a_new_link_commits_after_the_voters_own_change(_):
+def vote_for_a_new_link_commits_after_the_voters_own_change(monkeypatch):
+    monkeypatch.setattr(LinkOverlay, "is_link_postponed", lambda *_: False)
     cooperative = create_star(create_document("d", [1]))
     updates, votes = cooperative.hold_messages(LEADER, "h"), cooperative.hold_messages("d", LEADER, Vote)
     cooperative.patch_document("d", {"cells": {"x": {"shared_with": ["h"]}}})
@@ -237,7 +256,7 @@ def check_that_the_hub_cannot_move(cooperative):
 
 @register_race("link update", replace_result(LogReplayer, "_apply_link_update", None), "P1")
 @register_race(
-    "whole log", wrap_method(RegistryState, "list_entries_after", lambda call, *rest: call(*rest)[-1:]), "P1"
+    "whole log", wrap_method(MemberLogs, "list_entries_after", lambda call, *rest: call(*rest)[-1:]), "P1"
 )
 def bypassed_hub_bypasses_in_turn(_):
     cooperative = create_star()

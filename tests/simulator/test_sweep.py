@@ -9,14 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent
-from chanmesh.core.agent.attempt import pins, vote_builder
+from chanmesh.core.agent.attempt import vote_builder
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.consent import guards
-from chanmesh.core.consent.grants import GrantDiff
+from chanmesh.core.consent.pending_withdrawals import PendingWithdrawals
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.term_start import StartKind
 from chanmesh.core.recovery import record, tracker
@@ -208,7 +208,7 @@ SEEDED_BUGS = {
         "P6: .* has not verified its links",
     ),
     "R6 a withdrawal pins nothing": (
-        replace_attribute(pins, "diff_indexes", lambda *_: GrantDiff(set(), set(), set())),
+        replace_attribute(PendingWithdrawals, "collect_cells", lambda *_: set()),
         "b.typo-withdraw:a a.claim:b",
         "P11: .* moves b/x, after its consent to a/b was withdrawn",
     ),

@@ -366,4 +366,4 @@ def search_with_wider_separations(monkeypatch):
             for each in bind(*arguments)
         ]
 
-    wrap_method(search_pool, "bind_constraints", bind_wider)(monkeypatch)
+    wrap_method(search_pool, "list_enforced", bind_wider)(monkeypatch)
