@@ -16,7 +16,8 @@ def _format_cell(cell: Cell) -> str:
 def check_safety(log: AirLog, timeline: Timeline) -> Iterator[str]:
     tunings: dict[Cell, Tuning] = {}
     aired: set[Cell] = set()
-    for event in log.events:
+    # A radio on its `current` was there before any other event of the same instant.
+    for event in sorted(log.events, key=lambda each: (each.time, each.epoch > 0)):
         if isinstance(event, Tuning):
             if event.is_cleared and event.channel is not None:
                 yield from _check_start(event, tunings, timeline, log)
