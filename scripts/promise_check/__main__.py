@@ -46,6 +46,7 @@ RECORD_OPTIONS = {
 RECORD_FLAGS = {
     "overlapping-losses": "also lose a disk while a neighbour or the registry recovers",
     "mirrors": "give every second agent process a mirror",
+    "observation": "observe in the first round, and cut over at the start of the second",
     "no-radios": "only the watchers have radios, and P13 is not checked",
     "wan": "inject the reference delay, loss and reordering",
 }
@@ -99,6 +100,11 @@ def main():
         parser.error(f"--channels is {arguments.channels}; expected at least 3")
     if unknown := set(arguments.faults.split(",")) - {"", *f"{ORDINARY_FAULTS},{LOSS_FAULTS}".split(",")}:
         parser.error(f"--faults has the unknown kinds {sorted(unknown)}")
+    actions, faults = set(arguments.administration.split(",")), set(arguments.faults.split(","))
+    if arguments.observation and (
+        actions & {"plan", "withdrawal", "revoke"} or faults & {*LOSS_FAULTS.split(",")}
+    ):
+        parser.error("--observation needs --administration without plans and revocations, and no lost store")
     arguments.no_radios |= bool(arguments.upgrade_from)  # An upgrade assumes that no retuning is open.
     return record_and_check(arguments)
 

@@ -144,6 +144,16 @@ def transmit_after_deadline(checker):
     return "W3 radio on an ended channel"
 
 
+def list_false_conflict(checker):
+    find_answer(checker, lambda answer: "assignment" in answer)[2]["conflicts"] = ["k"]
+    return "P1 conflicts are wrong"
+
+
+def start_while_observing(checker):
+    checker.history["arguments"]["observation"], checker.history["cut_over_s"] = True, 1e6
+    return "M1 start in the observation mode"
+
+
 def invert_what_ifs(checker):
     for what_if in checker.history["what_ifs"]:
         what_if["answer"]["status"] = (
@@ -423,6 +433,8 @@ CORRUPTIONS = (
     move_outside_plan,
     move_onto_announced_channel,
     transmit_after_deadline,
+    list_false_conflict,
+    start_while_observing,
     invert_what_ifs,
     clear_listing,
     block_solvable_change,

@@ -204,6 +204,11 @@ def check_progress(checker, checkpoint):
             return checker.has_losses
         if blocker is None:
             return any("window" in cell for each in documents for cell in each["cells"].values())
+        if blocker["cause"] == "observation":
+            return (
+                checker.get_write(operator, epoch, True).get("is_observed")
+                or "observed" in documents[0]["cells"][name]
+            )
         if blocker["cause"] == "band_plan":
             return bool(plans) and cells[operator][name]["target"] in plans[-1]["withdrawn"]
         if blocker["operator"] in answer.get("unverified", ()):

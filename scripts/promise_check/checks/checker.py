@@ -13,6 +13,7 @@ from scripts.promise_check.model.documents import (
     satisfies_relation,
     split_reference,
 )
+from scripts.promise_check.model.observation import mark_observed
 from scripts.promise_check.model.oracle import find_contradiction
 
 TERM_LISTS = ("certain_terms", "possible_terms")
@@ -45,7 +46,7 @@ class HistoryChecker:
             [each[0] for each in invoked],
             [inf, *itertools.accumulate((each[1] for each in invoked[::-1]), min)][::-1],
         )
-        self.scan_times, self.document_cache, self.variants = {}, {}, {}
+        self.scan_times, self.document_cache, self.variants, self.marked_documents = {}, {}, {}, {}
         self.known_violations, self.completeness, self.epoch_ranges = defaultdict(list), {}, {}
         self.neighbours = defaultdict(set)
         """The operators that any saved document links to each operator, in either direction."""
@@ -107,7 +108,14 @@ class HistoryChecker:
         return self.document_cache[key]
 
     def find_document(self, operator, revision, time_s=inf):
-        return (write := self.find_write(operator, revision, time_s)) and write["document"]
+        return (write := self.find_write(operator, revision, time_s)) and self.get_marked_document(write)
+
+    def get_marked_document(self, write):
+        if not write.get("is_observed"):
+            return write["document"]
+        if id(write) not in self.marked_documents:
+            self.marked_documents[id(write)] = mark_observed(write["document"])
+        return self.marked_documents[id(write)]
 
     def get_write(self, operator, epoch, is_saved=False):
         answer = self.table[epoch].get(operator)
@@ -118,11 +126,11 @@ class HistoryChecker:
     def get_document(self, operator, epoch, is_saved=False):
         if not (write := self.get_write(operator, epoch, is_saved)):
             return None
-        answer = self.table[epoch][operator]
+        answer, document = self.table[epoch][operator], self.get_marked_document(write)
         if is_saved or not (held := answer.get("held")):
-            return write["document"]
+            return document
         if (key := (id(write), *held.items())) not in self.variants:
-            self.variants[key] = self.build_variant(write["document"], held, self.scan_times[id(answer)])
+            self.variants[key] = self.build_variant(document, held, self.scan_times[id(answer)])
         return self.variants[key]
 
     def build_variant(self, document, held, time_s):

@@ -84,7 +84,9 @@ def check_checkpoints(checker):
             for change in status["changes"]
             if not (checker.has_losses and change["state"] == "blocked")
         }
-        if refuted != changes or bool(refuted) != (status["verdict"] == "partial"):
+        if refuted != changes or bool(refuted or status.get("conflict_count")) != (
+            status["verdict"] == "partial"
+        ):
             checker.report(
                 "O20 status",
                 f"{context}: {status['verdict']}, {status['changes']}; unsatisfiable at {refuted}",

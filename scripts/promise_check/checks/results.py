@@ -1,8 +1,10 @@
 """P1 and P11: one result fits its document and the neighbours' results."""
 
+from scripts.promise_check.checks.observation import check_conflicts
 from scripts.promise_check.model.answers import get_state, list_refuted_acceptances
 from scripts.promise_check.model.consent import find_bound_terms, list_bound_terms
 from scripts.promise_check.model.documents import get_peer, satisfies_relation, split_reference
+from scripts.promise_check.model.observation import apply_observation, get_observed
 
 
 def check_result(checker, operator, epoch):
@@ -19,14 +21,16 @@ def check_result(checker, operator, epoch):
     checker.counts["checked_results"] += 1
     if document is None or values.keys() != document["cells"].keys():
         return checker.report("P1 wrong cells", context)
-    for name, cell in document["cells"].items():
+    check_conflicts(checker, operator, epoch)
+    enforced = apply_observation(document)
+    for name, cell in enforced["cells"].items():
         if values[name] not in cell["channels"] or cell.get("locked", values[name]) != values[name]:
             checker.report("P1 domain violated", f"{name} of {context}")
-    for name, rule in document["rules"].items():
+    for name, rule in enforced["rules"].items():
         if not satisfies_relation(rule, map(values.get, rule["cells"])):
             checker.report("P1 rule violated", f"{name} of {context}")
     if (answer["status"] == "solved") == any(
-        map(answer.get, ("unbound", "excluded", "unverified", "outside_band_plan", "held"))
+        map(answer.get, ("unbound", "excluded", "unverified", "outside_band_plan", "held", "conflicts"))
     ) and "assignment" in answer:
         checker.report("A9 status contradicts lists", context)
     for name, entry in document["constraints"].items():
@@ -53,6 +57,11 @@ def check_result(checker, operator, epoch):
         if not is_unverified and (terms is not entry) != is_unbound:
             checker.report("P11 unbound is wrong", f"{name} of {context}; {peer} has {other}")
         other_value = terms and other_values.get(split_reference(terms["cells"][1])[1])
+        is_observed = terms and terms["cells"][0] in get_observed(document)
+        if is_observed and split_reference(terms["cells"][1])[1] in get_observed(
+            checker.get_document(peer, epoch)
+        ):
+            continue
         if other_value is not None and not satisfies_relation(
             terms, (values[terms["cells"][0]], other_value)
         ):

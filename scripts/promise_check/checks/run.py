@@ -8,6 +8,7 @@ from scripts.promise_check.checks.checkpoints import check_checkpoints, check_ou
 from scripts.promise_check.checks.earlier_terms import derive_earlier_terms
 from scripts.promise_check.checks.epochs import check_epochs
 from scripts.promise_check.checks.guards import check_withdrawals
+from scripts.promise_check.checks.observation import check_observation
 from scripts.promise_check.checks.protections import check_protections
 from scripts.promise_check.checks.reads import check_gaps, check_reads
 from scripts.promise_check.checks.recovery import check_backups
@@ -38,6 +39,7 @@ def run_checks(checker):
     check_air(checker)
     check_withdrawals(checker)
     check_scheduled_plans(checker)
+    check_observation(checker)
     return checker
 
 

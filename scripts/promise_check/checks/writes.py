@@ -24,7 +24,8 @@ def matches_in_force(checker, document, expected):
     variants = {
         id(variant := checker.get_document(operator, epoch)): variant
         for epoch in checker.epochs
-        if (checker.get_write(operator, epoch) or {}).get("document") is expected
+        if (write := checker.get_write(operator, epoch))
+        and (expected is write["document"] or expected is checker.get_marked_document(write))
     }
     return any(matches_variant(checker, document, each) for each in variants.values() or [expected])
 
@@ -114,8 +115,10 @@ def is_revert_outdated(checker, previous, write):
 
 
 def may_have_own_revisions(checker, write):
-    """Return whether a withdrawal, or a loss of its store or the registry, preceded the reply."""
+    """Return whether a withdrawal, a mode, or a loss of its store or the registry preceded the reply."""
     time_s = write["completed_s"]
+    if checker.history["arguments"]["observation"]:
+        return True
     return any(plan["withdrawn"] and plan["invoked_s"] < time_s for plan in checker.history["plans"]) or any(
         checker.get_generation(owner, time_s) for owner in (write["operator"], None)
     )

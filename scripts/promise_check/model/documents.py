@@ -49,7 +49,7 @@ def normalize_document(document):
         name: {
             key: sorted(value) if isinstance(value, list) else value
             for key, value in cell.items()
-            if value not in ([], None)
+            if value not in ([], None) and key != "observed"
         }
         for name, cell in document.get("cells", {}).items()
     }

@@ -6,10 +6,12 @@ from pysat.solvers import Solver
 
 from scripts.promise_check.model.consent import find_bound_terms
 from scripts.promise_check.model.documents import get_peer, satisfies_relation, split_reference
+from scripts.promise_check.model.observation import apply_observation
 
 
 def find_contradiction(documents, get_channels, is_certain):
     """Return the operators of an unsatisfiable core of `documents`, or None if they have a solution."""
+    documents = {operator: apply_observation(document) for operator, document in documents.items()}
     numbers, variables, domains = itertools.count(1), {}, {}
     selectors = {operator: next(numbers) for operator in documents}
     with Solver(name="cadical153") as solver:
@@ -31,9 +33,9 @@ def find_contradiction(documents, get_channels, is_certain):
             ]
             for name, entry in document["constraints"].items():
                 if terms := find_bound_terms(document, name, documents.get(get_peer(entry)), is_certain):
-                    relations.append(
-                        (terms, [(operator, terms["cells"][0]), split_reference(terms["cells"][1])])
-                    )
+                    cells = [(operator, terms["cells"][0]), split_reference(terms["cells"][1])]
+                    if not all("observed" in documents[owner]["cells"][cell] for owner, cell in cells):
+                        relations.append((terms, cells))
             for entry, cells in relations:
                 for values in itertools.product(*(domains[cell] for cell in cells)):
                     if not satisfies_relation(entry, values):

@@ -208,6 +208,7 @@ async def run_what_if(recorder, operator, document):
                 {
                     "operator": operator,
                     "patch": patch,
+                    "is_observed": operator in recorder.observers,
                     "document": apply_write(document, "PATCH", "/document", patch),
                     "answer": response.body,
                     "epochs": [before["epoch"], after["epoch"]],

@@ -52,6 +52,35 @@ async def generate_administration(recorder):
             await recorder.cluster.call_coordinator("POST", "/v1/solve", {"kind": kind})
 
 
+async def set_mode(recorder, mode):
+    if (response := await recorder.call_until_answered("PUT", "/v1/mode", {"mode": mode})).status != 200:
+        recorder.record_error("mode_refused", str(response))
+
+
+async def cut_over(recorder):
+    """An operator writes again once its agent has saved by itself, so that each write's mode is known."""
+
+    async def wait_for_save(operator):
+        async def read_enforced_document():
+            response = await recorder.cluster.call_agent(operator, "GET", "/document")
+            is_new = response.status == 200 and response.etag > recorder.revisions[operator]
+            return is_new and (response.etag, response.body)
+
+        revision, document = await wait_until(read_enforced_document, f"the cut-over of {operator}", 120)
+        recorder.observers.discard(operator)
+        recorder.record_observed_revision(
+            operator, "AGENT", revision, document, recorder.history["cut_over_s"]
+        )
+        recorder.write_locks[operator].release()
+
+    for operator in (members := recorder.list_members()):
+        await recorder.write_locks[operator].acquire()
+        await recorder.record_agent_revisions(operator)
+    recorder.history["cut_over_s"] = recorder.get_time()
+    await set_mode(recorder, "enforce")
+    await asyncio.gather(*map(wait_for_save, members))
+
+
 async def back_up_store(recorder, operator):
     """Overwrite the operator's backup file of its present store. Return whether that succeeded."""
     async with recorder.backup_locks[operator]:

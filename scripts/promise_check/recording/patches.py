@@ -95,8 +95,10 @@ async def add_cell(recorder, operator, document):
 
 
 async def remove_cell(recorder, operator, document):
-    if len(document["cells"]) > 1:
-        cell = select_cell(recorder, operator)
+    cell = select_cell(recorder, operator)
+    # The model of the observation mode does not know a name that is used again without `current`.
+    is_observed = operator in recorder.observers and "current" in document["cells"].get(cell, ())
+    if len(document["cells"]) > 1 and not is_observed:
         return {"cells": {cell: None}} | {
             section: {name: None for name, entry in document[section].items() if cell in entry["cells"]}
             for section in ("rules", "constraints", "accepted", "declined")

@@ -67,6 +67,8 @@ class Recorder:
         self.read_epochs = defaultdict(set)
         self.joiners = set()
         """The operators whose first save is scheduled."""
+        self.observers = set(self.operators if arguments.observation else ())
+        """The operators whose agents are in the observation mode."""
         self.radios = Radios(self)
 
     def start_task(self, coroutine):
@@ -195,7 +197,7 @@ class Recorder:
                 self.documents[operator], write["method"], write["path"], write["body"]
             )
             write["document"] = self.documents[operator] = normalize_document(document)
-            self.revisions[operator] = write["revision"]
+            self.revisions[operator], write["is_observed"] = write["revision"], operator in self.observers
         self.history["writes"].append(write)
 
     def record_observed_revision(self, operator, method, revision, document, invoked_s):

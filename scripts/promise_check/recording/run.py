@@ -5,7 +5,12 @@ import shutil
 import traceback
 
 from scripts.promise_check.cluster.cluster import Cluster
-from scripts.promise_check.recording.administration import generate_administration, upgrade_cluster
+from scripts.promise_check.recording.administration import (
+    cut_over,
+    generate_administration,
+    set_mode,
+    upgrade_cluster,
+)
 from scripts.promise_check.recording.checkpoints import record_checkpoint, record_outage
 from scripts.promise_check.recording.faults import generate_faults
 from scripts.promise_check.recording.load import (
@@ -39,6 +44,8 @@ async def start_cluster(recorder):
     """The largest hub has a process of its own."""
     arguments, cluster, count = recorder.arguments, recorder.cluster, recorder.arguments.processes - 1
     await cluster.start_coordinators(arguments.coordinators)
+    if arguments.observation:
+        await set_mode(recorder, "observe")
     groups = [recorder.operators[:1], *(recorder.operators[1 + index :: count] for index in range(count))]
     await asyncio.gather(
         *(
@@ -64,6 +71,8 @@ async def record_round(recorder, background_tasks, upgrade):
         recorder.start_task(each(recorder)) for each in (generate_writes, generate_reads, generate_faults)
     ]
     recorder.start_task(generate_administration(recorder))
+    if recorder.observers and recorder.history["checkpoints"]:
+        recorder.start_task(cut_over(recorder))
     await asyncio.sleep(arguments.duration_s / 2)
     if upgrade:
         await upgrade
@@ -92,7 +101,9 @@ async def record_history(recorder):
     arguments, operators = recorder.arguments, recorder.operators
     await start_cluster(recorder)
     background_tasks = {recorder.start_task(monitor_cluster(recorder)), *await start_radio_clients(recorder)}
-    recorder.joiners.update(joiners := operators[: len(operators) * 9 // 10])
+    recorder.joiners.update(
+        joiners := operators[: None if arguments.observation else len(operators) * 9 // 10]
+    )
     first_saves = [recorder.start_task(save_first_document(recorder, each)) for each in joiners]
     if not arguments.first_save_s:
         await asyncio.gather(*first_saves)
