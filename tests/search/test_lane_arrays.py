@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from chanmesh.model.channel_sets import has_channel
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, MaxDistinct, Offset, Separation
-from chanmesh.search.hard_regions.local_search.code_table import decode_codes, encode_codes
+from chanmesh.search.hard_regions.local_search.code_table import decode_planes, encode_codes
 from chanmesh.search.hard_regions.local_search.penalties import build_penalty_function
 from chanmesh.search.hard_regions.local_search.selection import decode_integers, encode_integers
 from chanmesh.search.options import SearchOptions
 from chanmesh.wire.search.local_search import LaneValues
 from tests.support.lanes import list_lane_channels
-from tests.support.populations import REGION, create_population
+from tests.support.populations import REGION, create_population, list_lanes, show_all_channels
 from tests.support.random_instances import DIFFERENT, build_documents
 
 LANE_COUNT = 32
@@ -54,13 +54,10 @@ def test_a_penalty_is_positive_for_exactly_the_conflicting_channels(kind, raster
 
 
 def list_solved_lanes(population, document):
-    members = {cell.name: member for cell, member in population.cells.items()}
+    rules = document.rules.values()
     return [
-        all(
-            rule.holds([members[name].cell.channels[members[name].lanes.values[lane]] for name in rule.cells])
-            for rule in document.rules.values()
-        )
-        for lane in range(population.lane_count)
+        all(rule.holds([lane[name] for name in rule.cells]) for rule in rules)
+        for lane in list_lanes(population)
     ]
 
 
@@ -76,8 +73,7 @@ def test_a_lane_has_no_cost_exactly_if_it_satisfies_all_rules(kind, channel_coun
     }
     document = Document("owner", dict.fromkeys(names, Cell(tuple(band), current=1)), rules)
     population = create_population([document], LANE_COUNT, SearchOptions(dead_ends_per_channel=10**-3))
-    for member in population.cells.values():
-        member.shown.show_channels(range(len(member.cell.channels)))
+    show_all_channels(population)
     outcomes = set()
     for wave in range(2, 20):
         if wave % 6 == 2:
@@ -85,20 +81,22 @@ def test_a_lane_has_no_cost_exactly_if_it_satisfies_all_rules(kind, channel_coun
         population.enter_wave(wave, encode_integers(np.array(random.choices(range(64), k=LANE_COUNT))), {})
         for _ in range(3):
             expected = list_solved_lanes(population, document)
-            assert (decode_integers(population.take_totals(is_exact=True)[0]) == 0).tolist() == expected
+            for is_exact in (True, False):
+                assert (decode_integers(population.take_totals(is_exact)[0]) == 0).tolist() == expected
             outcomes.update(expected)
             population.run_tick(1.0, is_restoring=wave > 10)
     assert outcomes == {False, True}
 
 
 @pytest.mark.parametrize("channel_count", [2, 16, 17, 256])
-@pytest.mark.parametrize("lane_count", [3, 64])
+@pytest.mark.parametrize("lane_count", [8, 64])
 def test_codes_survive_their_encoding(channel_count, lane_count):
     codes = [0, channel_count - 1, *Random(0).choices(range(channel_count), k=lane_count - 2)]
     data = encode_codes(np.array(codes, np.uint8), channel_count)
     item = LaneValues(REGION, "cell", tuple(range(channel_count)), data)
-    assert len(data) == (lane_count if channel_count > 16 else (lane_count + 1) // 2)
-    assert decode_codes([item])[0, :lane_count].tolist() == list_lane_channels(item)[:lane_count] == codes
+    assert len(data) == {2: 1, 16: 4, 17: 5, 256: 8}[channel_count] * lane_count // 8
+    planes = np.frombuffer(data, np.uint8).reshape(-1, lane_count // 8)
+    assert decode_planes(planes).tolist() == list_lane_channels(item) == codes
 
 
 def create_member_with_neighbour():
@@ -109,10 +107,10 @@ def create_member_with_neighbour():
 
 
 def list_conflicts(population):
-    return (decode_integers(population.take_totals(is_exact=True)[0]) > 0).tolist()
+    return (decode_integers(population.take_totals(is_exact=True)[0]) > 0).tolist()[:4]
 
 
-FIRST_LANE_CONFLICT = LaneValues(REGION, "c1", (0, 1), bytes([0x10, 0x11]), 1)
+FIRST_LANE_CONFLICT = LaneValues(REGION, "c1", (0, 1), bytes([0b0111_0111]), 1)
 
 
 def test_values_of_the_previous_wave_are_resampled_and_those_of_the_next_one_wait():

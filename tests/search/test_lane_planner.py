@@ -67,13 +67,15 @@ def test_an_improvement_undoes_a_swap_that_no_single_move_can_and_keeps_the_firs
     population = create_population(set_current_channels(documents, (0, 1)), 16)
     first, second = population.cells.values()
     second.shown.show_channels([1])
-    first.assign_values(np.ones(16, np.intp))
+    for member, index in ((first, 1), (second, 0)):
+        member.set_values(np.full(16, index))
+        population._record_change(member)
     for probability, expected in ((None, {(1, 0)}), (0.5, {(1, 0), (0, 1)})):
         if probability:
             population.perturb_lanes(probability)
         for _ in range(30):
             population.run_tick(1.0, is_restoring=False)
-        lanes = list(zip(first.lanes.values.tolist(), second.lanes.values.tolist(), strict=True))
+        lanes = list(zip(first.get_values().tolist(), second.get_values().tolist(), strict=True))
         assert set(lanes) == expected and lanes[0] == (1, 0)
     assert second.shown.channels == (0, 1)
 

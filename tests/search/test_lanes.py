@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from chanmesh.search.hard_regions.local_search.fixed_edges import FixedEdges
-from chanmesh.search.hard_regions.local_search.lanes import Lanes, MoveRules
+from chanmesh.model.document import Cell, Document
+from chanmesh.model.rules import Forbidden
 from chanmesh.search.hard_regions.local_search.selection import (
     decode_integers,
     encode_integers,
@@ -17,12 +17,13 @@ from chanmesh.search.hard_regions.local_search.selection import (
     select_lanes,
     sum_integers,
 )
+from chanmesh.search.hard_regions.local_search.terms import Terms
 from chanmesh.search.options import LaneOptions, SearchOptions
 from chanmesh.wire.search import DatagramItem, SearchItem
-from chanmesh.wire.search.local_search import LaneValues
+from chanmesh.wire.search.local_search import LaneValues, count_code_bits
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
 from tests.support.lanes import list_lane_channels
-from tests.support.populations import create_population
+from tests.support.populations import create_population, list_lanes, show_all_channels
 from tests.support.random_instances import DIFFERENT, build_documents
 from tests.support.search_network import SearchNetwork
 
@@ -50,63 +51,89 @@ def test_a_subtree_with_fewer_lanes_counts_in_each_lane():
     assert sum_integers([encode_row(1, 0, 0, 0), encode_row(5, 9)]) == encode_row(6, 9, 5, 9)
 
 
-def create_lanes(masks, initial=None, allow_values=lambda _: True, channel_count=3):
-    """Return one lane of a cell on channel 0, and its fixed edges, one for each of `masks`."""
-    lanes = Lanes(
-        0, MoveRules(np.zeros((channel_count, 1), np.float32), initial, allow_values), OPTIONS, Random(0)
-    )
-    edges = FixedEdges(len(masks), channel_count, OPTIONS)
-    for index, mask in enumerate(masks):
-        edges.set_mask(index, mask)
-    lanes.groups = [edges]
-    return lanes, edges
+def create_lanes(masks, initial=None):
+    """Return 8 lanes of a cell on channel 0 of three. A frozen cell forbids each of `masks`."""
+    names = [f"frozen{index}" for index in range(len(masks))]
+    rules = {
+        name: Forbidden(("cell", name), tuple((channel, 9) for channel in range(3) if mask >> channel & 1))
+        for name, mask in zip(names, masks, strict=True)
+    }
+    cells = {"cell": Cell((0, 1, 2), current=initial), **dict.fromkeys(names, Cell((9, 10), current=9))}
+    population = create_population([Document("owner", cells, rules)], 8, excluded_names=names)
+    population._scope.assignment.channels.update({population._scope.problem.cells[each]: 9 for each in names})
+    show_all_channels(population)
+    return population
 
 
-def run_lanes(masks, initial=None):
-    """Return the values that the cell takes in 30 steps."""
-    lanes, values = create_lanes(masks, initial)[0], set()
-    for _ in range(30):
-        lanes.step(None if initial is None else lanes.values != initial, ())
-        values.update(lanes.values.tolist())
-    return values
+def run_lanes(population, tick_count=30):
+    """Return the channels that the cell has after each of `tick_count` ticks."""
+    channels = set()
+    for _ in range(tick_count):
+        population.run_tick(1.0, is_restoring=True)
+        channels.update(lane["cell"] for lane in list_lanes(population))
+    return channels
 
 
 def test_weights_move_a_cell_out_of_a_local_minimum():
-    masks = [0b001, 0b110, 0b110, 0b110]
-    assert run_lanes(masks) > {0}
+    population = create_lanes([0b001, 0b110, 0b110, 0b110])
+    assert run_lanes(population, 4) == {0}
+    assert run_lanes(population) > {0}
 
 
-def test_violations_of_one_tuple_raise_the_cost_of_the_other_tuples_of_their_edge():
-    lanes, edges = create_lanes([0b01, 0], allow_values=lambda values: values == 0, channel_count=2)
-    for _ in range(100):
-        lanes.step(None, ())
-    edges.set_mask(0, 0b10)
-    edges.set_mask(1, 0b01)
-    costs = edges.compute_costs(np.zeros(1, np.intp))
-    assert costs[1] > 100 * costs[0]
+def test_violations_of_one_tuple_raise_the_weight_of_their_edge():
+    population = create_lanes([0b111, 0])
+    run_lanes(population, 100)
+    (group,) = population._batches
+    assert group.edge_weights[0] > 100 * group.edge_weights[1]
 
 
 def test_a_cell_without_a_conflict_moves_only_to_its_free_initial_channel():
-    assert run_lanes([0b010]) == run_lanes([0b010], initial=1) == {0}
-    assert run_lanes([0b010], initial=2) - {0} == {2}
+    assert run_lanes(create_lanes([0b010])) == run_lanes(create_lanes([0b010], initial=1)) == {0}
+    assert run_lanes(create_lanes([0b010], initial=2)) - {0} == {2}
 
 
 def test_a_lane_that_restores_a_channel_is_not_reported_as_solved():
-    lanes, _ = create_lanes([0], initial=2)
-    lanes.resample(np.zeros(100, np.intp))
-    lanes.step(lanes.values != 2, ())
-    assert set(lanes.values.tolist()) == {0, 2}
-    assert lanes.has_work and lanes.costs.all()
+    population = create_lanes([0], initial=2)
+    population.enter_wave(2, bytes(4 * 128), {})
+    assert run_lanes(population, 3) == {0, 2}
+    assert decode_integers(population.take_totals(is_exact=False)[0]).all()
 
 
-def get_tuple_weight(member, channel, other, other_channel):
+def test_a_cell_leaves_and_does_not_restore_a_channel_with_a_soft_edge_which_costs_nothing():
+    population = create_lanes([0b011, 0b101], initial=0)
+    (cell,) = population.cells
+    population.set_soft_edges(cell, {0: 1.0, 1: 8.0})
+    run_lanes(population)
+    assert run_lanes(population) == {1}
+    assert not decode_integers(population.take_totals(is_exact=False)[0]).any()
+    population.set_soft_edges(cell, {0: 0.0, 1: 0.0})
+    run_lanes(population)
+    assert run_lanes(population) == {0}
+
+
+def test_the_level_of_a_state_follows_from_its_two_heaviest_violations():
+    random, options = np.random.default_rng(0), LaneOptions(level_base=2, second_violation_factor=4)
+    states, weights = random.integers(6, size=40), 2 ** random.integers(10, size=40).astype(np.float32)
+    is_violated = np.vstack(([False] * 64, [True] * 64, random.random((40, 64)) < 0.2))
+    terms = Terms(states, np.arange(2, 42), (1, 6), options, Random(0))
+    terms.set_weights(weights, None, np.arange(6)[:, None])
+    is_blocked, levels = terms.evaluate_planes(np.packbits(is_violated, axis=1))
+    levels = np.unpackbits(levels, axis=3).sum(axis=0)[:, 0]
+    for state, lane in product(range(6), range(64)):
+        first, second, *_ = [*sorted(weights[(states == state) & is_violated[2:, lane]], reverse=True), 0, 0]
+        cost = max(first, 4 * second) / weights.max()
+        assert levels[state, lane] == (cost and options.level_count + np.log2(cost))
+        assert np.unpackbits(is_blocked[state])[lane] == (cost > 0)
+
+
+def get_tuple_weight(population, member, channel, other, other_channel):
     (edge_index,) = member.edge_indices["owner", other.cell.name]
-    weights = member._member_edges.entries[edge_index].weights
+    weights = population._groups[member].member_edges[edge_index].weights
     return weights[other.shown.channels.index(other_channel), member.cell.channels.index(channel)]
 
 
 def test_both_ends_of_a_rule_learn_about_the_same_tuple_weights():
-    """Channels 1 to 3 of c0 exclude the same channel of c1, and own cells react within one tick."""
+    """Channels 1 to 3 of c0 exclude the same channel of c1."""
     edges = [(*pair, {"type": "separation", "distance": 3}) for pair in combinations(range(3), 2)]
     documents = build_documents(["owner"] * 3, [(1, 2, 3, 9), (2, 9), (2, 9)], edges)
     # The rates stay below `max_weight_rate`, which would hide a difference.
@@ -116,8 +143,10 @@ def test_both_ends_of_a_rule_learn_about_the_same_tuple_weights():
         population.run_tick(1.0, is_restoring=True)
     for first, second in combinations(population.cells.values(), 2):
         for channel, other_channel in product(first.cell.channels, second.cell.channels):
-            expected = get_tuple_weight(second, other_channel, first, channel)
-            assert get_tuple_weight(first, channel, second, other_channel) == pytest.approx(expected, rel=0.5)
+            expected = get_tuple_weight(population, second, other_channel, first, channel)
+            assert get_tuple_weight(population, first, channel, second, other_channel) == pytest.approx(
+                expected, rel=0.5
+            )
 
 
 def start_receiver(seed=0, **cell_fields):
@@ -169,7 +198,7 @@ def test_a_locked_cell_keeps_its_channel_in_every_lane():
 @pytest.mark.parametrize(
     "fields",
     [
-        [20, 7, "c1", (1, 2), b""],
+        [20, 7, "c1", (1, 2, 3), bytes(3)],
         [21, [7, 1, bytes(5)], ["c1"]],
         [22, 7, 1, bytes(8), bytes(4), 1],
     ],
@@ -188,8 +217,10 @@ def test_items_that_disagree_on_waves_and_lane_counts_leave_the_candidate_intact
         row, phase = random.randbytes(4 * lane_count), random.choice([Phase.SEARCH] * 20 + list(Phase))
         plan = Plan(region, wave, row, phase, round_number=wave, solved_space=random.choice([None, 4_000]))
         names = [random.choice([(), ("unknown",), ("c0", "c1")]) for _ in range(2)]
+        channels = (3, None) * random.randint(1, 40)
+        code_size = count_code_bits(len(channels)) * (lane_count - 1)
         items = [
-            LaneValues(region, "c1", (3, None) * random.randint(1, 40), random.randbytes(lane_count), wave),
+            LaneValues(region, "c1", channels, random.randbytes(code_size), wave, common_code=index % 256),
             LaneValues(region, "unknown", (3,)),
             Probe(plan, *names, random.random() < 0.5),
             Echo(region, wave, row, row, random.randint(1, 9)),

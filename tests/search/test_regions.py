@@ -147,7 +147,7 @@ def test_every_member_restarts_its_lanes_periodically_on_channels_that_it_has_he
         restart_lanes(population)
         for cell, member in population.cells.items():
             restart_counts[cell.name] += 1
-            assert set(member.lanes.values.tolist()) == set(member.shown.indices)
+            assert set(member.get_values().tolist()) == set(member.shown.indices)
 
     monkeypatch.setattr(Population, "restart_lanes", record_restart)
     regions = RegionOptions(dense_cell_count=10)

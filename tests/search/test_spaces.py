@@ -5,12 +5,14 @@ from dataclasses import replace
 from random import Random
 
 import msgspec
+import numpy as np
 import pytest
 
 from chanmesh.checkers.coded_step import reduce_coded_step
 from chanmesh.checkers.derivation_step import Membership
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
+from chanmesh.search.hard_regions.local_search import arrays, batch
 from chanmesh.search.options import LaneOptions, SearchOptions
 from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
 from chanmesh.testing.workloads.generate import generate_workload
@@ -111,7 +113,9 @@ def test_the_region_grows_along_a_contradiction_and_leaves_the_rest_frozen(kind)
     check_derivations(network)
 
 
-def test_a_solved_space_reaches_the_candidate_through_lanes_that_cannot_move():
+def test_a_solved_space_reaches_the_candidate_through_lanes_that_cannot_move(monkeypatch):
+    monkeypatch.setattr(batch, "_MOVE_PROBABILITY", 0.02)
+    monkeypatch.setitem(arrays._PLANE_POOLS, 0.02, np.packbits(np.random.default_rng(0).random(2**20) < 0.02))
     documents = build_planted_colouring(3, 16, 2, 4, 125)
     regions = replace(
         EAGER_SPACES.regions,
@@ -121,9 +125,7 @@ def test_a_solved_space_reaches_the_candidate_through_lanes_that_cannot_move():
         space_period_s=600,
         invitation_violation_rate=0.0,
     )
-    options = replace(
-        EAGER_SPACES, regions=regions, lanes=LaneOptions(count=8, max_count=8, move_probability=0.02)
-    )
+    options = replace(EAGER_SPACES, regions=regions, lanes=LaneOptions(count=8, max_count=8))
     network = SearchNetwork(documents, options).start()
     assert network.run(25) == "solved"
     values = network.get_values()

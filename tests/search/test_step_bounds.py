@@ -9,7 +9,7 @@ from msgspec import structs
 
 from chanmesh.model.document import Cell
 from chanmesh.model.rules import Intermodulation
-from chanmesh.search.hard_regions.local_search.joint_rules import JointEdge
+from chanmesh.search.hard_regions.local_search.joint_edges import JointEdges
 from chanmesh.search.hard_regions.local_search.population import Population
 from chanmesh.search.hard_regions.regions.region import Region
 from chanmesh.search.options import MAX_STEP_WORK
@@ -57,14 +57,14 @@ def test_tick_of_the_lanes_evaluates_an_expensive_rule_for_few_lanes(monkeypatch
     network, lane_counts, evaluate_lanes = (
         SearchNetwork(documents, EAGER_SPACES),
         Counter(),
-        JointEdge._evaluate_lanes,
+        JointEdges._evaluate_lanes,
     )
 
-    def record_lanes(edge, lanes):
-        lane_counts[network.now] += len(lanes)
-        return evaluate_lanes(edge, lanes)
+    def record_lanes(edges, rule, codes, lanes):
+        lane_counts[network.now] += len(rule.edges) * len(lanes)
+        return evaluate_lanes(edges, rule, codes, lanes)
 
-    monkeypatch.setattr(JointEdge, "_evaluate_lanes", record_lanes)
+    monkeypatch.setattr(JointEdges, "_evaluate_lanes", record_lanes)
     assert network.start().run(8) == "timeout"
     assert network.engines["op0"].counters["region_join_count"] >= 6
     assert 0 < max(lane_counts.values()) < 1_000

@@ -1,4 +1,4 @@
-"""Cells that can only move together: the followers within an operator, and the answers between operators."""
+"""Cells that can only move together: the groups within an operator, and the answers between operators."""
 
 from dataclasses import replace
 from random import Random
@@ -8,11 +8,13 @@ import pytest
 
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Offset, Separation
-from chanmesh.search.hard_regions.local_search.pairs import is_tie, list_pairs
+from chanmesh.search.hard_regions.local_search.groups import partition_members
+from chanmesh.search.hard_regions.local_search.pairs import is_tie
 from chanmesh.search.options import LaneOptions, SpaceOptions
 from chanmesh.search.problem import LocalProblem
 from chanmesh.testing.workloads.regions import kinds, ports
 from chanmesh.wire.search.local_search import LaneValues
+from tests.support.populations import create_population
 from tests.support.search_network import EAGER_SPACES, SearchNetwork
 from tests.support.search_scenarios import assert_solution
 
@@ -31,7 +33,7 @@ def build_cells(domains, rules):
     return problem.cells
 
 
-def test_a_chain_of_offsets_follows_its_leading_cell_up_to_a_cell_with_a_choice():
+def test_a_chain_of_offsets_moves_as_one_group_with_a_state_for_each_of_its_solutions():
     domains = {"a": range(10, 19), "b": range(30, 39), "c": range(30, 39), "d": range(28, 41), "e": range(50)}
     rules = {
         "ab": Offset(("a", "b"), 20, "above"),
@@ -39,13 +41,14 @@ def test_a_chain_of_offsets_follows_its_leading_cell_up_to_a_cell_with_a_choice(
         "cd": Offset(("c", "d"), 2),
         "de": Offset(("d", "e"), 0),
     }
-    pairs = list_pairs(build_cells(domains, rules)["a"])
-    assert [(each.parent.name, each.partner.name, each.is_covered) for each in pairs] == [
-        ("a", "b", True),
-        ("b", "c", True),
-        ("c", "d", False),
-    ]
-    assert pairs[2].supports[0] == (0, 4)
+    document = Document("a", {name: Cell(tuple(each)) for name, each in domains.items()}, rules)
+    ((members, states),) = partition_members(create_population([document], 8).cells)
+    assert [member.cell.name for member in members] == list("abcde")
+    channels = {
+        tuple(each.cell.channels[index] for each, index in zip(members, state, strict=True))
+        for state in states
+    }
+    assert channels == {(a, a + 20, a + 20, a + d, a + d) for a in domains["a"] for d in (18, 22)}
 
 
 @pytest.mark.parametrize(

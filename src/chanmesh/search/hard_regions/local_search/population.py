@@ -6,24 +6,34 @@ from random import Random
 
 import numpy as np
 
-from chanmesh.model.rules import BaseRule
-from chanmesh.search.hard_regions.local_search.arrays import Indices, draw_flags
-from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes, Followers
-from chanmesh.search.hard_regions.local_search.code_table import CodeTable, Slot, encode_codes
+from chanmesh.search.hard_regions.local_search.arrays import Costs, Indices
+from chanmesh.search.hard_regions.local_search.batch import Batch
+from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes
+from chanmesh.search.hard_regions.local_search.code_table import CodeTable, build_item
 from chanmesh.search.hard_regions.local_search.edges import CellId
-from chanmesh.search.hard_regions.local_search.joint_rules import JointRule
-from chanmesh.search.hard_regions.local_search.pairs import Pair, list_pairs
+from chanmesh.search.hard_regions.local_search.groups import Group, States, partition_members
 from chanmesh.search.hard_regions.local_search.selection import (
     IMPROVEMENT_WAVE_COUNT,
     count_imported_lanes,
     decode_integers,
     encode_integers,
 )
-from chanmesh.search.hard_regions.local_search.tied_members import TiedMembers
+from chanmesh.search.hard_regions.local_search.ties import AddressedItem, Answers, add_answers
 from chanmesh.search.options import MAX_STEP_WORK
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search.local_search import LaneValues
+
+_IDLE_TICK_COUNT = 2
+"""A new member does not move for one round trip, in which the other members answer."""
+_MAX_SMALL_SIZE = 48
+"""Groups with up to this many edges and states share a batch. Larger ones have one for each power of two."""
+
+
+def _get_size_class(group: Group) -> tuple[int, ...]:
+    """Return the key of the batch of `group`, in which the padding costs at most a small factor."""
+    sizes = group.state_count, len(group.member_edges), len(group.joint_edges)
+    return tuple([(size // (_MAX_SMALL_SIZE + 1)).bit_length() for size in sizes])
 
 
 class Population:
@@ -35,13 +45,17 @@ class Population:
         self._wave = self._improvement_end_wave = 0
         self._has_imported = False
         self._is_restoring = True
-        self._sources = np.zeros(1, np.intp)
-        """For each lane, the lane of the previous wave that it copies."""
         self._table = CodeTable()
         """It has the own members, and the other members next to them."""
-        self._joint_rules: dict[int, JointRule] = {}
-        """By the identity of the rule."""
-        self._tied = TiedMembers(scope.operator)
+        self._costs: Costs = np.zeros(self.lane_count, np.float32)
+        """By lane: the sum over the steps. It is positive if any had a conflict or a channel to restore."""
+        self._groups: dict[CellLanes, Group] = {}
+        self._has_new_members = False
+        self._batches: dict[Group, Batch] = {}
+        self._batch_list: list[Batch] = []
+        self._idle_tick_counts: dict[CellLanes, int] = {}
+        self._answers: dict[CellLanes, Answers] = {}
+        self._unsent_answers: dict[CellLanes, None] = {}
         self._readers: dict[CellId, list[tuple[CellLanes, list[int]]]] = {}
         """For each cell, the own members next to it with the indices of those edges."""
         self._inbox: dict[CellId, LaneValues] = {}
@@ -52,7 +66,7 @@ class Population:
 
     @property
     def lane_count(self) -> int:
-        return len(self._sources)
+        return 8 * self._table.plane_size
 
     def estimate_tick_work(self) -> int:
         """Return the array elements of the next tick, if all lanes have a conflict."""
@@ -61,55 +75,91 @@ class Population:
     def compute_max_lane_count(self) -> int:
         """Return the lanes that keep a tick within `MAX_STEP_WORK`, as a power of two."""
         affordable_count = MAX_STEP_WORK // (1 + sum(each.lane_work for each in self.cells.values()))
-        return min(self._scope.options.lanes.max_count, 1 << max(affordable_count, 1).bit_length() - 1)
+        return min(self._scope.options.lanes.max_count, 1 << max(affordable_count, 8).bit_length() - 1)
 
     # Members
 
     def add_cell(self, cell: Cell, value: int) -> CellLanes:
-        member = CellLanes(
-            self._scope, cell, value, self._table, self._get_joint_rule, self._tied.by_cell, self._random
-        )
-        self.cells[cell] = member
-        self._tied.add_member(member)
+        member = self.cells[cell] = CellLanes(self._scope, cell, value, self._table)
+        self._has_new_members, self._idle_tick_counts[member] = True, _IDLE_TICK_COUNT
         for neighbour, indices in member.edge_indices.items():
             self._readers.setdefault(neighbour, []).append((member, indices))
         self._invalidate_readers((self._scope.operator, cell.name))
         self._record_change(member)
         # A rule over three cells can be so expensive that excess lanes cannot wait for a wave.
-        if member.joint_edges and (lane_count := 2 * self.compute_max_lane_count()) < self.lane_count:
+        has_joint_rule = any(len(cells) > 2 for _, _, cells in cell.rules)
+        if has_joint_rule and (lane_count := 2 * self.compute_max_lane_count()) < self.lane_count:
             self._resample(np.arange(lane_count))
         return member
 
-    def _get_joint_rule(self, rule: BaseRule) -> JointRule:
-        if id(rule) not in self._joint_rules:
-            self._joint_rules[id(rule)] = JointRule(rule, self.lane_count)
-        return self._joint_rules[id(rule)]
-
     def remove_cell(self, cell: Cell) -> None:
-        member = self.cells.pop(cell)
+        member, self._has_new_members = self.cells.pop(cell), True
         for neighbour in member.edge_indices:
             self._readers[neighbour] = [each for each in self._readers[neighbour] if each[0] is not member]
-        self._unsent.pop(member, None)
-        self._tied.remove_member(member)
+        for table in (self._unsent, self._idle_tick_counts, self._answers, self._unsent_answers):
+            table.pop(member, None)
         del self._change_waves[member]
-        if member.joint_edges:
-            edges = (edge for each in self.cells.values() for edge in each.joint_edges.values())
-            self._joint_rules = {id(edge.shared.rule): edge.shared for edge in edges}
         self.remove_values((self._scope.operator, cell.name))
 
     def update_cell(self, cell: Cell) -> bool:
         """Take the initial channel, rules and constraints of `cell`. Return whether its edges changed."""
         member = self.cells[cell]
-        member.lanes.rules, member.pairs = member.build_rules(), list_pairs(cell)
-        member.lanes.has_work = True
-        member.outdated_edges.update(member.frozen_edges, member.joint_edges)
         if is_outdated := member.is_outdated():
+            values = member.get_values()
             self.remove_cell(cell)
-            values, member = member.lanes.values, self.add_cell(cell, 1 << int(member.lanes.values[0]))
-            member.assign_values(values[: self.lane_count])
+            member = self.add_cell(cell, 1 << int(values[0]))
+            member.set_values(values[: self.lane_count])
             member.shown.set_receivers(self._receivers.get(cell, ()))
             self._record_change(member)
+        else:
+            member.outdated_edges.update(member.frozen_edges)
+            self._has_new_members |= member.update_pairs()
+            if member in self._groups:
+                self._groups[member].update_preferences()
         return is_outdated
+
+    def _update_groups(self) -> None:
+        """A group whose members have not changed keeps its weights."""
+        previous, self._groups, self._has_new_members = self._groups, {}, False
+        parts: list[tuple[tuple[CellLanes, ...], States | None]] = list(partition_members(self.cells))
+        grouped = {member for members, _ in parts for member in members}
+        for members, states in parts + [
+            ((each,), None) for each in self.cells.values() if each not in grouped
+        ]:
+            group = previous.get(members[0])
+            if group is None or not group.is_equal(members, states):
+                group = Group(self._scope, self._table, members, states)
+            self._groups.update(dict.fromkeys(members, group))
+
+    def _update_batches(self) -> None:
+        """Bring the groups and their arrays up to date with the members, their edges and their values."""
+        if has_new_layout := self._has_new_members:
+            self._update_groups()
+        has_new_violations = False
+        for member, group in self._groups.items():
+            if member.outdated_edges:
+                group.refresh_edges()
+            has_new_layout |= group.has_new_layout
+            has_new_violations |= group.has_new_violations
+        if has_new_layout:
+            self._rebuild_batches()
+        for batch in self._batch_list:
+            if (has_new_layout or has_new_violations) and any(
+                each.has_new_violations for each in batch.groups
+            ):
+                batch.update_violations()
+
+    def _rebuild_batches(self) -> None:
+        classes: dict[tuple[int, ...], list[Group]] = defaultdict(list)
+        for group in dict.fromkeys(self._groups.values()):
+            classes[_get_size_class(group)].append(group)
+        previous, self._batches, self._batch_list = self._batches, {}, []
+        for groups in classes.values():
+            batch = previous.get(groups[0])
+            if batch is None or batch.groups != groups or any(group.has_new_layout for group in groups):
+                batch = Batch(groups, self._table, self._scope.options.lanes, self._random)
+            self._batches.update(dict.fromkeys(groups, batch))
+            self._batch_list.append(batch)
 
     def record_candidate_change(self, cell: Cell) -> None:
         """A frozen neighbour of the member `cell` may have moved."""
@@ -119,17 +169,19 @@ class Population:
         for member, indices in self._readers.get(cell, ()):
             member.outdated_edges.update(indices)
 
-    def _wake_readers(self, cell: CellId, slot: Slot, channels: tuple[int | None, ...]) -> None:
-        """The codes of `cell` have changed, and now stand for `channels`."""
-        if slot.channels != channels:
-            slot.channels = channels
-            self._invalidate_readers(cell)
-        for member, _ in self._readers.get(cell, ()):
-            member.lanes.has_work = True
+    def _wake_batches(self) -> None:
+        for batch in self._batch_list:
+            batch.has_work = True
 
     def _record_change(self, member: CellLanes) -> None:
-        self._wake_readers((self._scope.operator, member.cell.name), member.slot, member.shown.channels)
+        """The values or the codes of `member` have changed."""
+        if member.slot.channels != member.shown.channels:
+            member.slot.channels = member.shown.channels
+            self._invalidate_readers((self._scope.operator, member.cell.name))
+            if member in self._groups:
+                self._groups[member].has_new_violations = True
         self._unsent[member], self._change_waves[member] = None, self._wave
+        self._wake_batches()
 
     # Items
 
@@ -147,23 +199,21 @@ class Population:
         """An item of the previous wave is resampled, as its sender is about to do. A later one waits."""
         items, self._inbox = self._inbox, {}
         wave, slots = self._wave, self._table.slots
-        entries: tuple[list[tuple[Slot, LaneValues]], ...] = ([], [])
         for sender, item in items.items():
             is_foreign = item.region != self._region
-            age = 0 if is_foreign or len(item.codes) == 1 else wave - item.wave
+            age = 0 if is_foreign or not (item.codes or item.answers) else wave - item.wave
             if age < 0:
                 self._inbox[sender] = item
             elif age <= 1:
                 slot = slots.get(sender) or self._table.add_slot(sender)
                 slot.wave = item.wave
-                if slot.is_foreign != is_foreign:
-                    slot.is_foreign = is_foreign
+                if slot.channels != item.channels or slot.is_foreign != is_foreign:
+                    slot.channels, slot.is_foreign = item.channels, is_foreign
                     self._invalidate_readers(sender)
-                self._wake_readers(sender, slot, item.channels)
-                entries[age].append((slot, item))
-        self._table.store_items(entries[0], None)
-        if entries[1]:
-            self._table.store_items(entries[1], self._sources)
+                self._table.store_item(slot, item, age == 1)
+        self._table.update_slots()
+        if items:
+            self._wake_batches()
 
     def set_receivers(self, receivers: Mapping[Cell, Iterable[Peer]]) -> None:
         """`receivers` has, for each own member, the owners of its neighbours in the region."""
@@ -180,20 +230,21 @@ class Population:
     def build_item(self, cell: Cell) -> LaneValues:
         """Return the values of the member `cell` for another region of this agent."""
         member = self.cells[cell]
-        codes = encode_codes(self._table.codes[member.slot.row], len(member.shown.channels))
-        return LaneValues(self._region, cell.name, member.shown.channels, codes, self._wave)
+        return build_item(self._region, cell.name, member.shown.channels, member.slot.data, self._wave)
 
     def send_values(self) -> None:
         """Send each neighbour one datagram with the members that have changed since the last call."""
         moved, self._unsent = self._unsent, {}
-        members = moved | self._tied.take_changed_members()
-        groups: list[tuple[tuple[str, ...], LaneValues]] = []
+        members, self._unsent_answers = moved | self._unsent_answers, {}
+        groups: list[AddressedItem] = []
         for member in members:
-            codes = self._table.codes[member.slot.row]
-            items, is_withheld = member.shown.build_items(self._region, codes, self._wave)
-            groups += self._tied.add_answers(member, items, member in moved)
+            items, is_withheld = member.shown.build_items(self._region, member.slot.data, self._wave)
+            answers = self._answers.get(member)
+            groups += (
+                add_answers(items, answers, self._table.plane_size, member in moved) if answers else items
+            )
             if is_withheld is not None:  # Such a lane may have a conflict that neither end sees.
-                member.lanes.costs += is_withheld
+                self._costs += is_withheld
                 self._unsent[member] = None
         if len(members) == 1:
             for names, item in groups:
@@ -213,72 +264,88 @@ class Population:
 
     def restart_lanes(self) -> None:
         """Reset the weights, and give each lane random channels among those that its cells have held."""
+        self._update_batches()
         random = np.random.default_rng(self._random.getrandbits(64))
+        for group in self._batches:
+            if len(states := group.find_shown_states().nonzero()[0]):
+                group.set_states(random.choice(states, self.lane_count))
         for member in self.cells.values():
-            member.assign_values(random.choice(member.shown.indices, self.lane_count))
-            member.scale_weights(0.0)
             self._record_change(member)
+        for batch in self._batch_list:
+            batch.scale_weights(0.0)
 
     def perturb_lanes(self, return_probability: float) -> None:
         """Start an improvement (see `lane_planner`). Its conflicts are by choice, so they earn no channel."""
         self._improvement_end_wave = self._wave + IMPROVEMENT_WAVE_COUNT
-        for member in self.cells.values():
-            member.shown.is_earning = False
-            is_returning = draw_flags(self.lane_count, return_probability, self._random)
+        self._update_batches()
+        random = np.random.default_rng(self._random.getrandbits(64))
+        for group, batch in self._batches.items():
+            is_returning = random.random(self.lane_count) < return_probability
             is_returning[0] = False
-            if member.return_to_initial(is_returning):
-                self._record_change(member)
+            is_returning = group.return_to_initial(is_returning)
+            batch.delay_group(group, is_returning)
+            for member in group.members:
+                member.shown.is_earning = False
+                if is_returning.any():
+                    self._record_change(member)
 
     def enter_wave(self, wave: int, sources: bytes, imported: Mapping[Cell, int]) -> None:
         """Replace the lanes by copies of those at `sources`, and the first ones by the `imported` masks."""
         self._wave, self._has_imported = wave, bool(imported)
-        previous = self._table.codes
+        previous = {member: member.slot.data for member in self.cells.values()}
         self._resample(decode_integers(sources)[: self.compute_max_lane_count()])
+        for batch in self._batch_list:
+            batch.scale_weights(1 - self._scope.options.lanes.shared_weight_decay)
         for cell, member in self.cells.items():
             member.shown.is_earning = wave >= self._improvement_end_wave
-            member.scale_weights(1 - self._scope.options.lanes.shared_weight_decay)
             if value := imported.get(cell):
-                member.assign_values(np.full(count_imported_lanes(self.lane_count), value.bit_length() - 1))
+                member.set_values(np.full(count_imported_lanes(self.lane_count), value.bit_length() - 1))
                 self._record_change(member)
-            elif previous[member.slot.row].tobytes() != self._table.codes[member.slot.row].tobytes():
+            elif previous[member] != member.slot.data:
                 self._unsent[member], self._change_waves[member] = None, wave
             # A member at rest repeats its item after 1, 2, 4 and so on waves, in case that was lost.
             elif (wave - self._change_waves[member]).bit_count() <= 1:
                 self._unsent[member] = None
 
     def _resample(self, sources: Indices) -> None:
-        self._sources, sources = sources, sources % self.lane_count
-        self._table.resample(sources)
-        for rule in self._joint_rules.values():
-            rule.resample(sources)
-        for member in self.cells.values():
-            member.resample(sources)
-        self._tied.reset_answers()
+        """The lanes fill whole bytes, so a further one may repeat the first `sources`."""
+        sources = np.resize(sources, -(-len(sources) // 8) * 8) if len(sources) % 8 else sources
+        self._costs = self._costs.take(sources % self.lane_count)
+        self._table.resample(sources, [member.slot for member in self.cells.values()])
+        for batch in self._batch_list:
+            batch.resample(sources)
+        self._answers, self._unsent_answers = {}, {}
 
     # Ticks
 
     def run_tick(self, min_violation_rate: float, is_restoring: bool) -> list[CellId]:
         """Move each member in the lanes in which it has a conflict. Return the frozen cells that block."""
         self._read_inbox()
-        self._tied.record_work()
+        self._update_batches()
+        if self._idle_tick_counts or self._has_imported:
+            self._delay_members()
         blocking_cells = []
-        covered: set[CellLanes] = set()
-        for member in self.cells.values():
-            member.refresh_edges()
-            member.lanes.has_work |= is_restoring > self._is_restoring
-            if member.idle_tick_count:
-                member.idle_tick_count -= 1
-            elif member not in covered:
-                followers = self._find_followers(member) if member.pairs else {}
-                for pair, other in followers.values():
-                    if pair.is_covered:
-                        covered.add(other)
-                        member.lanes.has_work |= other.lanes.has_work
-                if member.lanes.has_work and not (self._has_imported and self._has_late_neighbour(member)):
-                    blocking_cells += self._move_cell(member, followers, min_violation_rate, is_restoring)
+        for index in range(len(self._batch_list)):
+            if index:  # A member of an earlier batch may have earned a code.
+                self._update_batches()
+            batch = self._batch_list[index]
+            if batch.has_work or is_restoring > self._is_restoring:
+                moved, cells, answers = batch.step(self._costs, is_restoring, min_violation_rate)
+                blocking_cells += cells
+                for member in moved:
+                    self._record_change(member)
+                for member, each in answers.items():
+                    if each != self._answers.get(member):
+                        self._answers[member], self._unsent_answers[member] = each, None
         self._is_restoring = is_restoring
-        self._tied.update_answers()
         return blocking_cells
+
+    def _delay_members(self) -> None:
+        counts = self._idle_tick_counts
+        self._idle_tick_counts = {member: count - 1 for member, count in counts.items() if count > 1}
+        for member, group in self._groups.items():
+            if member in counts or (self._has_imported and self._has_late_neighbour(member)):
+                self._batches[group].delay_group(group)
 
     def _has_late_neighbour(self, member: CellLanes) -> bool:
         """Return whether a neighbour's values are from the previous wave, and so precede its import."""
@@ -289,57 +356,30 @@ class Population:
             if each in slots and each[0] != operator and not slots[each].is_foreign
         )
 
-    def _find_followers(self, member: CellLanes) -> Followers:
-        followers: dict[Cell, tuple[Pair, CellLanes]] = {}
-        for pair in member.pairs:
-            if pair.partner in self.cells and (pair.parent is member.cell or pair.parent in followers):
-                followers[pair.partner] = pair, self.cells[pair.partner]
-                self.cells[pair.partner].refresh_edges()
-        return followers
-
-    def _move_cell(
-        self, member: CellLanes, followers: Followers, min_violation_rate: float, is_restoring: bool
-    ) -> list[CellId]:
-        choice = member.step(is_restoring, followers)
-        for pair, other in followers.values():
-            if pair.is_covered:
-                other.lanes.has_work = member.lanes.has_work
-        if choice is None:
-            return []
-        blocking_cells = []
-        movers = (member, *[other for _, other in followers.values()])
-        for each, moves in zip(movers, (choice.moves, *choice.partner_moves), strict=True):
-            if len(moves.moved):
-                each.lanes.has_work = True
-                self._record_change(each)
-            if each.frozen_edges:
-                blocking_cells += each.take_blocking_cells(choice._replace(moves=moves), min_violation_rate)
-        return blocking_cells
-
     def take_totals(self, is_exact: bool) -> tuple[bytes, bytes]:
         """Return the costs and the retuned cells of each lane.
 
         A cost is the weight of the violations since the last call, or if `is_exact` their present count.
         """
         self._read_inbox()
-        costs, retunings = np.zeros(self.lane_count, np.float32), np.zeros(self.lane_count, np.intp)
-        for member in self.cells.values():
-            member.refresh_edges()
-            costs += member.count_conflicts()
-            if not is_exact:
-                costs += member.lanes.costs
-            member.lanes.costs[:] = 0
-            retunings += member.find_retunings()
-        return encode_integers(np.ceil(costs).astype(np.intp)), encode_integers(retunings)
+        self._update_batches()
+        costs, self._costs = self._costs * (not is_exact), np.zeros_like(self._costs)
+        retunings = np.zeros_like(costs)
+        for batch in self._batch_list:
+            if batch.has_work:
+                costs += batch.count_conflicts(is_exact)
+            retunings += batch.count_retunings()
+        return encode_integers(np.ceil(costs).astype(np.intp)), encode_integers(retunings.astype(np.intp))
 
     def get_lane(self, sources: bytes) -> dict[Cell, int]:
         """Return the members' masks in the lane at the first of `sources`."""
         index = int(decode_integers(sources)[0]) % self.lane_count
-        return {cell: 1 << int(member.lanes.values[index]) for cell, member in self.cells.items()}
+        return {cell: 1 << int(member.get_values()[index]) for cell, member in self.cells.items()}
 
     def compute_cell_weight(self, cell: Cell) -> float:
         """Return the growth of the shared weights of the member `cell`, which is high in the hard part."""
-        return self.cells[cell].compute_weight()
+        group = self._groups.get(self.cells[cell])
+        return 0.0 if group is None else group.sum_excess_weights()
 
     # The boundary
 
@@ -349,9 +389,20 @@ class Population:
         member.outdated_edges |= edge_indices ^ member.ignored_edges
         member.ignored_edges = edge_indices
 
+    def set_soft_edges(self, cell: Cell, weights: Mapping[int, float]) -> None:
+        """Give exactly the edges of `cell` that `weights` lists a constant weight while they are frozen.
+
+        Such an edge is no conflict. `cell` leaves a channel that has more than the least sum of those
+        weights, and restores none that has any. A weight of 0, or a rule over more cells, is ignored.
+        """
+        member = self.cells[cell]
+        member.outdated_edges.update(index for index, _ in weights.items() ^ member.soft_weights.items())
+        member.soft_weights = dict(weights)
+
     def list_heavy_edges(self, cell: Cell, min_weight: float) -> list[int]:
         """Return the indices of the frozen edges of `cell` that have a tuple of over `min_weight`."""
-        return self.cells[cell].list_heavy_edges(min_weight)
+        group = self._groups.get(member := self.cells[cell])
+        return [] if group is None else group.list_heavy_edges(member, min_weight)
 
     def set_blocker_limit(self, cell: Cell, has_limit: bool) -> None:
         """Without the limit, `run_tick` also returns the cells on a channel that many cells block."""

@@ -1,145 +1,184 @@
 """Moves of cells that can only move together, such as a tenant's transmitter and its copy at a mast's owner.
 
-A *tie* is a rule or constraint that leaves its other cell at most two channels. A cell that moves breaks its
-ties, and the other cells follow in their next tick. So it needs to know where they can follow. Each end says,
+A *tie* is a constraint that leaves its other cell at most two channels. A cell that moves breaks its ties,
+and the other cells follow in their next tick. So it needs to know where they can follow. Each end *answers*,
 for each lane and each value that it has shown on the link, whether its side of the tie has a conflict there.
 The figures are in journal/decisions/ties.md.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from functools import lru_cache
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
-from chanmesh.search.hard_regions.local_search.arrays import Costs, Flags, Indices
-from chanmesh.search.hard_regions.local_search.edges import CellId, LaneEdge
-from chanmesh.search.hard_regions.local_search.member_edges import MemberEdges
-from chanmesh.search.hard_regions.local_search.pairs import is_tie
-from chanmesh.search.hard_regions.local_search.shown_channels import ShownChannels
+from chanmesh.search.hard_regions.local_search.arrays import (
+    ALL_LANES_ROW,
+    NO_LANE_ROW,
+    Indices,
+    Planes,
+    unite_planes,
+)
+from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes
+from chanmesh.search.hard_regions.local_search.code_table import CodeReader, CodeTable
+from chanmesh.search.hard_regions.local_search.groups import Group, MemberEdge
+from chanmesh.search.hard_regions.local_search.terms import TermList
 from chanmesh.search.options import LaneOptions
-from chanmesh.search.problem import Cell
+from chanmesh.wire.search.local_search import LaneValues
 
-_CHANNEL_COUNTS = range(3, 65)
-"""With fewer channels, a cell finds the move by itself. With more, the answers would cost more than it."""
-_MAX_TIE_COUNT = 8
+AddressedItem = tuple[tuple[str, ...], LaneValues]
+Answers = dict[str, bytes]
+"""By receiver: one plane for each code of a member."""
 
-
-def list_ties(cell: Cell, edges: Sequence[LaneEdge]) -> list[int]:
-    """Return the indices of those of `edges` that are ties of `cell`."""
-    return [
-        index
-        for index, edge in enumerate(edges if len(cell.channels) in _CHANNEL_COUNTS else ())
-        if len(edge.neighbours) == 1 and is_tie(cell, edge.rule, edge.position)
-    ][:_MAX_TIE_COUNT]
-
-
-@lru_cache(maxsize=16)
-def _get_padding(lane_count: int) -> Flags:
-    """Return the answers for a channel that is blocked in all lanes, and for one that is free."""
-    return np.repeat([[True], [False]], lane_count, axis=1)
+_FORWARDING_PERIOD = 32
+"""One in this many steps forwards no answers, which ends those that circle among ties."""
 
 
 class Ties:
-    """The ties of one member with other members. Flags are by channel index or code, and by lane."""
+    """The ties of one batch, each of which has one weight. The arrays are by tie and state."""
 
     def __init__(
         self,
-        partners: Mapping[int, CellId],
-        member_edges: MemberEdges,
-        shown: ShownChannels,
-        own_ties: Mapping[CellId, "Ties"],
-        find_conflicts: Callable[[Collection[int]], Flags],
+        groups: Sequence[Group],
+        first_edge_rows: Sequence[int],
+        state_count: int,
+        table: CodeTable,
         options: LaneOptions,
     ) -> None:
-        """`partners` has each tie's other cell by edge index, and `own_ties` the ties of all own members.
+        """`first_edge_rows` are by group."""
+        self._groups = groups
+        self._table = table
+        ties = [
+            (index, first_edge_rows[index] + number, entry)
+            for index, group in enumerate(groups)
+            for number, entry in group.member_edges.items()
+            if entry.is_tie
+        ]
+        self._entries = [entry for *_, entry in ties]
+        self._tie_groups, self.edge_rows = np.array([each[:2] for each in ties]).T
+        self._states: Indices = self._tie_groups[:, None] * state_count + np.arange(state_count)
+        """Numbered through all groups."""
+        edge_rows = np.tile(self.edge_rows.repeat(state_count), 3)
+        factors = options.free_tie_factor, 1, options.free_tie_factor + options.blocked_tie_factor
+        self._terms = TermList(
+            np.tile(self._states.ravel(), 3),
+            np.arange(len(edge_rows)),
+            edge_rows * state_count,
+            edge_rows,
+            np.array(factors, np.float32).repeat(self._states.size),
+        )
+        self._keys: list[object] = [None] * len(ties)
+        self._supports: Indices = np.full((2, *self._states.shape), -1)
+        """The partner's first and last code that fit the state, or -1."""
+        self._default_rows: Indices = np.full(self._states.shape, NO_LANE_ROW)
+        """The answer where no code fits."""
+        self._support_rows = self._supports
+        self._answer_sizes: list[int] = []
+        self._answer_rows = self._supports
+        self._answer_blocks = [self._supports] * len(ties)
+        self._answer_index = self._supports
+        self._is_blocked: Planes = np.zeros(0, np.uint8)
+        """The lanes in which the partner cannot follow."""
+        self._step_count = 0
 
-        `find_conflicts` returns where the member would violate an edge other than those at the given indices.
+    def list_terms(self, reader: CodeReader, first_plane: int) -> TermList:
+        """Read the channels of both ends. Return the terms, whose planes start at `first_plane`."""
+        for tie, entry in enumerate(self._entries):
+            if (key := (entry.channels, entry.member.shown.channels)) != self._keys[tie]:
+                self._keys[tie] = key
+                self._update_tie(tie, entry)
+        first_rows = np.array([reader.first_rows[entry.slot] for entry in self._entries])
+        self._support_rows = np.where(self._supports < 0, NO_LANE_ROW, self._supports + first_rows[:, None])
+        depth = max(map(len, self._answer_blocks))
+        blocks = [
+            each if len(each) == depth else np.resize(each, (depth, *each.shape[1:]))
+            for each in self._answer_blocks
+        ]
+        self._answer_index, self._answer_sizes = np.concatenate(blocks, axis=2), []
+        return self._terms._replace(planes=self._terms.planes + first_plane)
+
+    def _update_tie(self, tie: int, entry: MemberEdge) -> None:
+        index, shown = int(self._tie_groups[tie]), entry.member.shown
+        group = self._groups[index]
+        values, columns = group.states[group.members.index(entry.member)], slice(group.state_count)
+        is_free = entry.weights[: len(entry.channels)] == 0
+        is_free[[code for code, each in enumerate(entry.channels) if each is None]] = False
+        codes = is_free.argmax(axis=0), len(is_free) - 1 - is_free[::-1].argmax(axis=0)
+        self._supports[:, tie, columns] = np.where(is_free.any(axis=0), codes, -1)
+        # The partner has not taken a channel that the member has shown. Any other gets a try.
+        self._default_rows[tie, columns] = np.where(shown.is_shown.take(values), ALL_LANES_ROW, NO_LANE_ROW)
+        # An answer unites a state's own conflicts with the answers of the ties to other operators.
+        state_count = self._states.shape[1]
+        first_rows = [index * state_count] + [
+            (len(self._groups) + other) * state_count
+            for other in (self._tie_groups == index).nonzero()[0].tolist()
+            if self._entries[other].neighbour[0] != entry.neighbour[0]
+        ]
+        states = list(enumerate(values.tolist()))
+        ends = {value: state for state, value in reversed(states)}, {value: state for state, value in states}
+        shown_states = [[each.get(value, 0) for value in shown.indices] for each in ends]
+        self._answer_blocks[tie] = np.array(first_rows)[:, None, None] + shown_states
+
+    def read_planes(self, codes: Planes, states: Planes) -> tuple[Planes, Planes]:
+        """Return the planes of the terms, and by tie and state the lanes in which it is violated.
+
+        It is cheap to break a tie where the partner can follow, and dear where it cannot. `codes` are those
+        of `CodeReader.read_planes`, and `states` has the lanes of each state.
         """
-        self.partners = partners
-        self.conflicts: Flags | None = None
-        """The result of `find_conflicts` without the ties, or None if it is outdated."""
-        self._member_edges = member_edges
-        self._shown = shown
-        self._own_ties = own_ties
-        self._find_conflicts = find_conflicts
-        self._options = options
-        self._supports: dict[int, tuple[object, Indices]] = {}
-        """By edge index: the result of `_get_supports`, with what it was computed from."""
+        answers = [entry.slot.answers for entry in self._entries]
+        if (sizes := list(map(len, answers))) != self._answer_sizes:
+            counts = np.array(sizes)[:, None] // self._table.plane_size
+            rows = np.where(
+                self._supports < 0, self._default_rows, self._supports + 2 + counts.cumsum(0) - counts
+            )
+            self._answer_sizes, self._answer_rows = sizes, np.where(counts, rows, NO_LANE_ROW)
+        planes = self._table.get_planes(b"".join([self._table.constant_planes, *answers]))
+        first, last = planes.take(self._answer_rows, axis=0)
+        self._is_blocked = first & last
+        is_violated = ~unite_planes(codes.take(self._support_rows, axis=0))
+        is_broken = np.bitwise_or.reduce(is_violated & states.take(self._states, axis=0), axis=1)
+        terms = np.empty((3, *is_violated.shape), np.uint8)
+        np.bitwise_and(is_violated, self._is_blocked, terms[2])
+        np.bitwise_xor(is_violated, terms[2], terms[0])
+        np.bitwise_and(terms[0], is_broken[:, None], terms[1])
+        terms[0] ^= terms[1]
+        return terms.reshape(-1, terms.shape[-1]), is_violated
 
-    def _list_indices(self) -> list[int]:
-        """Return the edge indices of the ties with a member of this region."""
-        entries = self._member_edges.entries
-        return [index for index in self.partners if index in entries and not entries[index].slot.is_foreign]
+    def find_broken_lanes(self, is_violated: Planes, states: Planes) -> Planes:
+        """Return, by group, the lanes in which `states` violate a tie. `read_planes` gave `is_violated`."""
+        planes = np.bitwise_or.reduce(is_violated & states.take(self._states, axis=0), axis=1)
+        lanes = np.zeros((len(self._groups), planes.shape[1]), np.uint8)
+        for index, plane in zip(self._tie_groups.tolist(), planes, strict=True):
+            lanes[index] |= plane
+        return lanes
 
-    def _list_breakable_indices(self) -> list[int]:
-        """Return those of `_list_indices` whose other cell does not move in the same step."""
-        return [index for index in self._list_indices() if index not in self._member_edges.ignored_indices]
+    def build_answers(self, is_blocked: Planes) -> dict[CellLanes, Answers]:
+        """`is_blocked` has, by state, the lanes in which an edge other than a tie is violated."""
+        self._step_count += 1
+        index = self._answer_index if self._step_count % _FORWARDING_PERIOD else self._answer_index[:1]
+        size = is_blocked.shape[1]
+        planes = np.concatenate((is_blocked, self._is_blocked.reshape(-1, size)))
+        first, last = unite_planes(planes.take(index, axis=0))
+        data, start = (first & last).tobytes(), 0
+        answers: dict[CellLanes, Answers] = {}
+        for entry, block in zip(self._entries, self._answer_blocks, strict=True):
+            end = start + block.shape[2] * size
+            answers.setdefault(entry.member, {})[entry.neighbour[0]], start = data[start:end], end
+        return answers
 
-    def find_broken_lanes(self, values: Indices) -> Flags | None:
-        """Return the lanes in which the member's `values` violate a tie, or None if it can break none."""
-        indices = self._list_breakable_indices()
-        return self._member_edges.find_violated_lanes(indices, values) if indices else None
 
-    def adjust_costs(self, costs: Costs, lanes: Indices, values: Indices) -> None:
-        """Make it cheap to break a tie where the partner can follow, and dear where it cannot.
-
-        `costs` are those that the member's edges have just computed for `lanes`, in which it has `values`.
-        """
-        options, positions = self._options, np.arange(len(lanes))
-        for index in self._list_breakable_indices():
-            if (is_blocked := self._find_blocked_channels(index, {self})) is not None:
-                weights = self._member_edges.compute_edge_costs(index)
-                factors = is_blocked.take(lanes, axis=1) * np.float32(options.blocked_tie_factor)
-                factors += (weights[values, positions] == 0) * np.float32(options.free_tie_factor - 1)
-                factors *= weights
-                costs += factors
-
-    def build_answers(self, operator: str, is_forwarded: bool) -> Flags:
-        """Return, by code, where this side of the ties with `operator` has a conflict.
-
-        Unless `is_forwarded`, that omits the other ties' answers, which ends those that circle among ties.
-        """
-        others = [index for index in self._list_indices() if self.partners[index][0] != operator]
-        return self._collect_answers(others if is_forwarded else (), {self})
-
-    def _collect_answers(self, indices: Iterable[int], visited: set["Ties"]) -> Flags:
-        """Return, by code, where the member or the partner of a tie at `indices` has a conflict."""
-        if self.conflicts is None:
-            self.conflicts = self._find_conflicts(self._list_indices())
-        is_blocked = self.conflicts
-        for index in indices:
-            if (further := self._find_blocked_channels(index, visited)) is not None:
-                is_blocked = is_blocked | further
-        return is_blocked.take(self._shown.indices, axis=0)
-
-    def _find_blocked_channels(self, index: int, visited: set["Ties"]) -> Flags | None:
-        """Return where the partner of the tie at `index` cannot follow, or None if that is unknown."""
-        answers = self._member_edges.entries[index].slot.answers
-        if (partner := self._own_ties.get(self.partners[index])) is not None and partner not in visited:
-            visited.add(partner)
-            answers = partner._collect_answers(partner._list_indices(), visited)
-        if answers is None:
-            return None
-        padding = _get_padding(answers.shape[1])
-        rows = np.concatenate((answers, padding)).take(self._get_supports(index, len(answers)), axis=0)
-        is_blocked: Flags = rows[0] & rows[1]
-        return is_blocked
-
-    def _get_supports(self, index: int, code_count: int) -> Indices:
-        """Return, by channel index, the first and the last of the partner's `code_count` codes that fit it.
-
-        Without one, they are `code_count` if the member has shown the channel, which the partner has then not
-        taken. Otherwise they are `code_count` + 1, and the channel counts as free, so that it gets a try.
-        """
-        entry = self._member_edges.entries[index]
-        key = entry.channels, code_count, len(self._shown.indices)
-        if index not in self._supports or self._supports[index][0] != key:
-            supports = np.full((2, entry.weights.shape[1]), code_count + 1, np.intp)
-            supports[:, self._shown.indices] = code_count
-            codes = [code for code, each in enumerate(entry.channels[:code_count]) if each is not None]
-            positions, indices = (entry.weights[codes] == 0).nonzero()
-            for position, channel_index in zip(positions.tolist(), indices.tolist(), strict=True):
-                is_first = supports[0, channel_index] >= code_count
-                supports[int(not is_first) :, channel_index] = codes[position]
-            self._supports[index] = key, supports
-        return self._supports[index][1]
+def add_answers(
+    items: Iterable[AddressedItem], answers: Answers, plane_size: int, has_moved: bool
+) -> Iterator[AddressedItem]:
+    """Yield a member's `items` with its `answers`. Unless it `has_moved`, omit the other receivers."""
+    for names, item in items:
+        if has_moved and (others := tuple([name for name in names if name not in answers])):
+            yield others, item
+        for name in filter(answers.__contains__, names):
+            data = answers[name]
+            if None in item.channels or len(data) != plane_size * len(item.channels):
+                planes = [
+                    b"" if each is None else data[code * plane_size : (code + 1) * plane_size]
+                    for code, each in enumerate(item.channels)
+                ]
+                data = b"".join([each.ljust(plane_size, b"\0") for each in planes])
+            yield (name,), replace(item, answers=data)
