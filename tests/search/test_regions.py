@@ -192,7 +192,7 @@ def test_a_solved_region_goes_quiet_while_a_connected_one_is_undecided():
     edges += [
         (*pair, DIFFERENT) for pair in (*combinations(clique, 2), (5, clique.stop), (clique[1], clique.stop))
     ]
-    network = SearchNetwork(build_documents(owners, domains, edges), create_options(max_rest_wave_count=4))
+    network = SearchNetwork(build_documents(owners, domains, edges), create_options())
     records = record_items(network)
     assert network.start().run(TIMEOUT_S + 5) == "timeout"
     searched = {item.cell for now, _, _, item in records if now > TIMEOUT_S and isinstance(item, LaneValues)}

@@ -8,29 +8,27 @@ import pytest
 
 from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
 from chanmesh.wire.search.local_search import LaneValues
-from chanmesh.wire.search.regions import Phase, Probe, Reach, RestLevel
+from chanmesh.wire.search.regions import Phase, Probe
 from tests.support.random_instances import (
     DIFFERENT,
     assert_central_verdict,
     build_documents,
     check_derivations,
 )
-from tests.support.regions import list_plans, list_regions, record_items
+from tests.support.regions import list_regions, record_items
 from tests.support.search_network import SearchNetwork
 
 OPTIONS = SearchOptions(
     has_counting=False,
     scheduler=SchedulerOptions(global_stall_level=1, min_conflicts_tick_count=0, max_suspension_s=600),
-    regions=RegionOptions(dense_cell_count=6, dense_degree=5, heavy_weight=20, heavy_weight_half_life=4),
+    regions=RegionOptions(dense_cell_count=6, dense_degree=5, heavy_weight=20, weight_half_life=4),
     lanes=LaneOptions(count=32, max_count=32),
     spaces=SpaceOptions(count=0),
 )
 """Small clusters and few lanes. Backtracking gets no turn in a cluster."""
-MERGING_OPTIONS = replace(
+REFUTING_OPTIONS = replace(
     OPTIONS,
-    regions=replace(
-        OPTIONS.regions, space_delay_s=0.4, space_period_s=90, isolation_wave_count=6, merge_wave_count=8
-    ),
+    regions=replace(OPTIONS.regions, space_delay_s=0.4, space_period_s=90),
     spaces=SpaceOptions(count=32, max_count=32),
 )
 
@@ -102,6 +100,11 @@ def record_regions(network):
     return members, plans
 
 
+def is_repair(plan):
+    """Return whether an earlier cluster had solved the cell of the root."""
+    return plan.cluster not in (0, plan.region)
+
+
 def build_two_towns():
     """Return two unsatisfiable towns, whose regions therefore never end."""
     instance = Instance()
@@ -144,12 +147,12 @@ def build_blocked_town(blocker_count, blocker_neighbour_count):
 
 
 def solve_blocked_town(seed, blocker_count=3, blocker_neighbour_count=0):
-    """Return the cell count of the cluster that solved the town, and the count of released edges."""
+    """Return the cell count of the cluster that solved the town, and the count of soft edges."""
     network = build_blocked_town(blocker_count, blocker_neighbour_count).start_network(seed, has_current=True)
     members, plans = record_regions(network)
     assert assert_central_verdict(network, 60.0) == "solved"
     (cluster,) = (each.region for each in plans.values() if each.is_cluster and each.phase is Phase.ADOPT)
-    return len(members[cluster]), network.get_total("released_edge_count")
+    return len(members[cluster]), network.get_total("soft_edge_count")
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -158,21 +161,21 @@ def test_a_cluster_admits_the_sparse_cells_that_make_it_unsatisfiable(seed):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_a_cluster_releases_the_hub_cells_that_make_it_unsatisfiable(seed):
+def test_a_cluster_softens_its_edges_to_the_hub_cells_that_make_it_unsatisfiable(seed):
     assert solve_blocked_town(seed, blocker_neighbour_count=12) == (10, 3)
 
 
-def test_a_hub_cell_in_a_cluster_releases_its_many_sparse_neighbours_and_invites_none():
+def test_a_hub_cell_in_a_cluster_softens_its_edges_to_many_sparse_cells_and_invites_none():
     assert solve_blocked_town(0, blocker_count=10) == (10, 10)
 
 
-def test_a_hub_cell_releases_all_its_frozen_edges_with_the_first():
+def test_a_hub_cell_softens_all_its_frozen_edges_with_the_first():
     instance = build_blocked_town(blocker_count=10, blocker_neighbour_count=0)
     for _ in range(4):
         instance.add_cell((70,), [9])  # The hub's cell is at index 9, and never conflicts with channel 70.
     network = instance.start_network(0, has_current=True)
     assert assert_central_verdict(network, 60.0) == "solved"
-    assert network.get_total("released_edge_count") == 14
+    assert network.get_total("soft_edge_count") == 14
 
 
 def build_towns_with_one_common_solution(owner_count=24):
@@ -187,49 +190,44 @@ def build_towns_with_one_common_solution(owner_count=24):
 
 @pytest.mark.parametrize("owner_count", [24, 12], ids=["a constraint", "an own rule"])
 @pytest.mark.parametrize("seed", range(2))
-def test_coupled_towns_satisfy_their_common_edge_in_one_search_each(seed, owner_count):
+def test_linked_towns_reach_their_only_common_solution(seed, owner_count):
     network = build_towns_with_one_common_solution(owner_count).start_network(seed, has_current=True)
-    _, plans = record_regions(network)
     assert assert_central_verdict(network, 30.0) == "solved"
-    results = [plan for plan in plans.values() if plan.is_cluster and plan.phase is Phase.ADOPT]
-    assert [(plan.is_repair, plan.cell_count <= 12) for plan in results] == [(False, True)] * 2
-    assert network.get_total("released_edge_count") == 0
 
 
-def test_a_coupled_cell_sends_no_lane_values_once_an_edit_has_stopped_sharing_it():
-    instance, first, second = build_two_towns()
-    instance.edges.append((first[0], second[0], DIFFERENT))
-    owner, neighbour = f"op{first[0]}", f"op{second[0]}"
-    network = instance.start_network(0)
-    records = record_items(network)
-
-    def count_values():
-        return sum(isinstance(each[3], LaneValues) for each in records if each[1:3] == (owner, neighbour))
-
+@pytest.mark.parametrize("seed", range(2))
+def test_a_town_with_one_solution_makes_a_solved_town_move_without_a_common_region(seed):
+    instance = Instance()
+    flexible_town = instance.add_town(0, (18, 19))
+    rigid_town = instance.add_clique(12, range(30, 41))
+    instance.edges.append((flexible_town[0], rigid_town[0], {"type": "forbidden", "tuples": [[99, 48]]}))
+    network = instance.start_network(seed, has_current=True)
     assert network.run(8.0) == "timeout"
-    assert count_values() > 10
-    instance.edges.pop()
-    records.clear()
-    network.rebase(next(each for each in instance.build_documents() if each.operator == owner))
-    assert network.run(10.0) == "timeout"
-    assert count_values() == 0
+    channel = network.get_values()["op0"]["c0"]
+    assert channel in (18, 19)
+    instance.domains[rigid_town[0]] = (*range(30, 41), 48)
+    instance.edges[-1] = (flexible_town[0], rigid_town[0], {"type": "forbidden", "tuples": [[channel, 48]]})
+    members, _ = record_regions(network)
+    for document in instance.build_documents():
+        if document.operator in ("op0", f"op{rigid_town[0]}"):
+            network.rebase(document)
+    assert assert_central_verdict(network, 40.0) == "solved"
+    assert all(cells.isdisjoint(flexible_town) or cells.isdisjoint(rigid_town) for cells in members.values())
 
 
-def test_a_solved_town_rests_beside_an_unsolved_one_for_a_limited_time():
+def test_a_solved_town_ends_while_a_linked_one_is_unsolved():
     instance = Instance()
     open_town, town = instance.add_clique(12, range(11)), instance.add_town(20, (31,))
     instance.edges.append((open_town[0], town[0], DIFFERENT))
-    options = replace(OPTIONS, regions=replace(OPTIONS.regions, max_rest_wave_count=7))
-    network = instance.start_network(0, options, has_current=True)
+    network = instance.start_network(0, has_current=True)
+    assert network.run(12.0) == "timeout"
     records = record_items(network)
-    assert network.run(25.0) == "timeout"
-    plans = list_plans(record for record in records if record[1] == f"op{town[0]}")
-    assert len({plan.wave for plan in plans if plan.rest_level is RestLevel.SOLVED}) == 7
-    assert plans[-1].phase is Phase.ADOPT
+    assert network.run(14.0) == "timeout"
+    assert {int(item.cell[1:]) for *_, item in records if isinstance(item, LaneValues)} == set(open_town)
     assert len({network.get_values()[f"op{cell}"][f"c{cell}"] for cell in town}) == 12
 
 
-def test_a_cell_that_cannot_yield_to_a_solved_town_makes_it_start_a_coupled_repair():
+def test_a_cell_that_cannot_yield_to_a_solved_town_gets_the_solved_cell_into_its_region():
     instance = Instance()
     town = instance.add_town(0, (18, 19))
     hub = instance.add_hub_cell((50,), [], [(51,)] * 12)
@@ -241,8 +239,7 @@ def test_a_cell_that_cannot_yield_to_a_solved_town_makes_it_start_a_coupled_repa
     network.rebase(next(each for each in instance.build_documents() if each.operator == f"op{hub}"))
     members, plans = record_regions(network)
     assert assert_central_verdict(network, network.now + 20.0) == "solved"
-    assert {plan.is_repair for region, plan in plans.items() if town[0] in members[region]} == {True}
-    assert {plan.is_repair for region, plan in plans.items() if hub in members[region]} == {False}
+    assert any({hub, town[0]} <= members[region] for region in plans)
 
 
 def start_conflict_with_solved_town(hub_domain, options=OPTIONS):
@@ -278,7 +275,7 @@ def test_backtracking_moves_a_solved_cell_only_after_four_times_the_suspension_l
     assert network.run(started_at + 9.0) == "solved"
 
 
-def test_a_released_rule_is_left_to_its_unsolved_cell_and_starts_no_repair():
+def test_a_soft_rule_is_left_to_its_unsolved_cell_and_starts_no_repair():
     """The cells `c9` and `c10` have one operator, which an unsatisfiable town keeps suspended."""
     instance = build_blocked_town(blocker_count=1, blocker_neighbour_count=12)
     instance.owners = {10: 9, instance.add_clique(7, range(6))[0]: 9}
@@ -286,42 +283,43 @@ def test_a_released_rule_is_left_to_its_unsolved_cell_and_starts_no_repair():
     _, plans = record_regions(network)
     assert network.run(12.0) == "timeout"
     assert network.get_values()["op9"].items() >= {"c9": 50, "c10": 51}.items()
-    assert network.get_total("released_edge_count") == 1
-    assert not any(plan.is_repair for plan in plans.values())
+    assert network.get_total("soft_edge_count") == 1
+    assert not any(map(is_repair, plans.values()))
 
 
 def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
     instance = Instance()
     first, second = instance.add_partite_graph(4, 4), instance.add_partite_graph(4, 4)
     instance.edges += [(cell, part[0], DIFFERENT) for cell, part in zip(first[0], second, strict=True)]
-    network = instance.start_network(0, MERGING_OPTIONS)
+    network = instance.start_network(0, REFUTING_OPTIONS)
     members, plans = record_regions(network)
     assert network.run(90.0) == "unsatisfiable"
-    assert any(plan.reach is Reach.CLUSTERS for plan in plans.values())
     assert {len(members[region]) for region, plan in plans.items() if plan.round_number} >= {32}
     check_derivations(network)
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_a_contradiction_between_a_cluster_and_the_hub_cells_that_it_releases_is_refuted(seed):
+def test_a_contradiction_between_a_cluster_and_the_hub_cells_around_it_is_refuted(seed):
     """The first part of the town needs one channel, and a hub's cell blocks each."""
     instance = Instance()
     for channel, cell in enumerate(instance.add_partite_graph(4, 4)[0]):
         instance.add_hub_cell((channel,), [cell], [(60,)] * 12)
-    network = instance.start_network(seed, MERGING_OPTIONS)
+    network = instance.start_network(seed, REFUTING_OPTIONS)
     assert network.run(120.0) == "unsatisfiable"
-    assert network.get_total("released_edge_count") > 0
+    assert network.get_total("soft_edge_count") > 0
     check_derivations(network)
 
 
-def test_a_hub_cell_without_a_channel_to_keep_releases_its_edges_before_they_are_heavy():
+def test_a_hub_cell_without_a_channel_to_keep_softens_its_edges_before_they_are_heavy():
     instance = Instance()
     town = instance.add_clique(12, range(11))
     for _ in range(50):
         instance.add_cell((70,), town[:1])
-    network = instance.start_network(0, replace(OPTIONS, regions=replace(OPTIONS.regions, heavy_weight=1e9)))
+    network = instance.start_network(
+        0, replace(OPTIONS, regions=replace(OPTIONS.regions, global_heavy_weight=1e9))
+    )
     assert network.run(8.0) == "timeout"
-    assert network.get_total("released_edge_count") >= 50
+    assert network.get_total("soft_edge_count") >= 50
 
 
 def test_a_duplex_partner_joins_a_cluster_without_support():
@@ -345,6 +343,6 @@ def test_no_agent_keeps_a_record_of_a_region_that_has_ended():
     while sum(map(bool, records)) < 13:
         assert network.run(network.now + 0.1) == "timeout"
         searches = filter(None, (engine._attempt.hard_regions for engine in network.engines.values()))
-        records = [each._neighbours._plans for each in searches]
+        records = [each._locations._plans for each in searches]
     assert network.run_until_idle(60.0)
     assert not any(records)

@@ -27,7 +27,7 @@ _COUNTER_NAMES = (
     "promotion_count",
     "region_count",
     "region_join_count",
-    "released_edge_count",
+    "soft_edge_count",
     "solver_call_count",
     "solver_count",
     "space_import_count",

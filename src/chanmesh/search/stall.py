@@ -53,6 +53,12 @@ class StallDetector:
     def is_stalled(self) -> bool:
         return self.has_diverged or self.level >= self._stall_level
 
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether the CPU is busy in a global attempt, in which all towns stall at once."""
+        context = self._scope.context
+        return context.is_cold and context.load is not None and context.load.is_cpu_busy
+
     def reset(self, now: float) -> None:
         """Discard the work so far, because a region has handed over a result."""
         self.has_diverged = self.has_many_conflicts(now)
@@ -90,6 +96,8 @@ class StallDetector:
 
     def should_count(self, cell: Cell) -> bool:
         """Return whether to count around `cell`, which costs a few frames for each of its constraints."""
+        if self.is_overloaded and self._is_crowded(cell):
+            return False  # Its region counts later.
         cell_level = _MIN_LEVEL * len(cell.arcs) / SPARSE_ARC_COUNT
         return self.level >= min(self._stall_level, max(_MIN_LEVEL, cell_level))
 
@@ -106,13 +114,14 @@ class StallDetector:
         arc_count = sum([len(cell.arcs) for cell in (*failed_cells, *moved_cells)])
         self._activity += arc_count / (scope.weight + SPARSE_ARC_COUNT)
         self.level = max(self.level, self._activity / options.stall_activity)
+        crowded_level = 1 if self.is_overloaded else _CROWDED_LEVEL
         for cell in failed_cells:
             scope.disclosure.record_cell_nogoods(cell, 1)
             counts[cell] = counts.get(cell, 0) + 1
             self.level = max(self.level, counts[cell] / options.stall_dead_end_count)
             if (
                 self._may_stall_early
-                and counts[cell] >= _CROWDED_LEVEL * options.stall_dead_end_count
+                and counts[cell] >= crowded_level * options.stall_dead_end_count
                 and self._is_crowded(cell)
             ):
                 self.crowded_cell, self._may_stall_early = cell, False

@@ -2,7 +2,7 @@
 
 `start` names the cells at which backtracking has stalled. In a global attempt they first get min-conflicts on
 the candidate, in place of backtracking. A cell whose conflict outlasts that starts a region (see `regions`),
-unless a region has the conflict's other end. A crowded cell (see `stall`) starts a tentative region at once.
+unless `conflicts` leaves it to the other end. A crowded cell (see `stall`) starts a tentative region at once.
 
 Backtracking goes on beside a small region, and is suspended in a dense one, so that the candidate is at rest
 there. It resumes when the region ends, and when min-conflicts has no conflict left. Nothing is stored, so all
@@ -10,18 +10,19 @@ of this stops with the attempt. NumPy is imported only when an own cell joins a 
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from math import inf
 from random import Random
 from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
+from chanmesh.search.hard_regions.conflicts import Conflicts
 from chanmesh.search.hard_regions.local_search.min_conflicts import MinConflicts
-from chanmesh.search.hard_regions.regions.joining import list_joining_cells
-from chanmesh.search.hard_regions.regions.neighbours import NeighbourRegions
+from chanmesh.search.hard_regions.regions.joining import MIN_SUPPORT, list_joining_cells
+from chanmesh.search.hard_regions.regions.locations import CellLocations, get_peer_cell
 from chanmesh.search.options import SPARSE_ARC_COUNT
-from chanmesh.search.problem import Arc, Cell, Peer
+from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.stall import StallDetector
 from chanmesh.search.ticker import Ticker
@@ -35,10 +36,12 @@ if TYPE_CHECKING:
 
 _DISPLACED_TICK_COUNT = 4
 """The ticks that backtracking has, at most, to move a cell that a cluster's result conflicts with."""
+_PROMPT_CONFLICT_COUNT = 2
+"""A move of min-conflicts waits one tick for each conflict that it causes beyond this count."""
 _COUNTING_WAVE = 20
 """The lanes have solved about half of the dense towns by then."""
 _SOLVED_SUSPENSION_FACTOR = 4
-"""Of `max_suspension_s` while a solved cell has a conflict, since the region that ends it may be resting."""
+"""Of `max_suspension_s` while a solved cell has a conflict, since the region that ends it may take long."""
 
 
 class Suggestion(NamedTuple):
@@ -54,19 +57,22 @@ class HardRegions:
         self._stall = stall
         self._options = scope.options.scheduler
         self._random = Random(f"{scope.seed}/{scope.operator}/{scope.context.tag.hex()}")
-        self._min_conflicts = MinConflicts(scope, self._random)
         self._table: RegionTable | None = None
-        self._neighbours = NeighbourRegions()
+        self._locations = CellLocations(scope)
+        self._conflicts = Conflicts(scope, self._locations)
+        self._min_conflicts = MinConflicts(scope, self._random, self._conflicts.is_peer_solved)
         self._ticker = Ticker(scope.context.clock_offset_s)
         self._conflict_tick_counts: Counter[Cell] = Counter()
         """The ticks of min-conflicts that each cell has had."""
+        self._wait_tick_counts: dict[Cell, int] = {}
+        """The ticks for which each cell still leaves the conflicts of its last move to its neighbours."""
         self._adoption_counts: Counter[Cell] = Counter()
         self._resting_until = -inf
         """The candidate is at rest until this time, because this agent is or was in a dense region."""
         self._suspended_at = inf
         """The start of the present suspension of backtracking, or its last turn within that."""
         self._has_solved_conflict = False
-        """Whether a cell that a cluster has solved violated a constraint at the last check."""
+        """Whether a cell that a cluster has solved had a conflict at the last check."""
         self._may_defer = not scope.context.is_cold
         """False once a region has run here on a spare CPU, since its own load must not stop its growth."""
         self._is_deferring = False
@@ -79,17 +85,17 @@ class HardRegions:
         if self._table is None:
             from chanmesh.search.hard_regions.regions.table import RegionTable  # It imports NumPy.
 
-            self._table = RegionTable(self._scope, self._neighbours, self._random, self._may_join)
+            self._table = RegionTable(self._scope, self._locations, self._random, self._may_join)
         return self._table
 
     def _find_region(self, cell: Cell) -> "Region | None":
-        return None if self._table is None else self._table.cell_regions.get(cell)
+        return self._locations.own_regions.get(cell)
 
     # Events
 
     def update_link(self, peer: Peer) -> None:
         """The arcs to `peer` were replaced or removed."""
-        self._neighbours.remove_peer(peer)
+        self._locations.remove_peer(peer)
         if self._table is not None:
             self._table.update_link(peer)
 
@@ -99,16 +105,21 @@ class HardRegions:
             self._table.update_cells()
 
     def reset_peer(self, peer: Peer) -> None:
-        self._neighbours.remove_peer(peer)
+        self._locations.remove_peer(peer)
         for region in self.list_regions():
             region.unlink_peer(peer)
 
     def receive_item(self, sender: Peer, item: RegionItem) -> None:
         """Raises PeerProtocolError on a malformed item."""
         if isinstance(item, Probe):
-            self._neighbours.record_probe(sender, item)
+            self._locations.record_probe(sender, item)
             self._decline_wave(sender, item.plan)
-            if self._table is None and list_joining_cells(self._scope, sender, item, self._random):
+            if item.plan.phase is Phase.ADOPT and item.plan.is_cluster:
+                for cell in (arc.cell for arc in sender.arcs if arc.peer_cell in item.cells):
+                    self._conflict_tick_counts[cell] = self._wait_tick_counts[cell] = 0
+            if self._table is None and list_joining_cells(
+                self._scope, self._locations, sender, item, self._random
+            ):
                 self._get_table()
         if self._table is not None:
             self._table.receive_item(sender, item)
@@ -136,9 +147,14 @@ class HardRegions:
                 self._start_region(cell, now)
                 return
         if (crowded := self._stall.crowded_cell) and not (
-            self._stall.has_diverged or self._find_region(crowded)
+            self._stall.has_diverged or self._find_region(crowded) or self._is_beside_region(crowded)
         ):
             self._start_region(crowded, now, is_tentative=True)
+
+    def _is_beside_region(self, cell: Cell) -> bool:
+        """Return whether a region is about to get `cell`. Merging two regions rebuilds the lanes of one."""
+        regions = Counter(self._locations.find_region(get_peer_cell(arc)) for arc in cell.arcs)
+        return any(number is not None and count >= MIN_SUPPORT - 1 for number, count in regions.items())
 
     def _start_region(self, cell: Cell, now: float, is_tentative: bool = False) -> None:
         if self._scope.assignment.values[cell] and cell.arcs and self._scope.options.regions.size_limit:
@@ -185,10 +201,9 @@ class HardRegions:
         values = self._step_regions(now) if self._table is not None else {}
         is_suspended = self._is_suspending(now)
         if is_suspended and is_tick and not values:
-            values = self._repair_conflicts(now)
+            values = self._repair_conflicts(self._conflicts.iterate_unclaimed_cells(), now)
         elif is_tick and not values:  # The conflicts are those of the candidate that `values` replaces.
-            for cell in self._list_displaced_cells()[:1]:
-                self._start_region(cell, now)
+            values = self._repair_conflicts(self._conflicts.list_displaced_cells(), now)
         return Suggestion(values, self._get_resume_time(is_suspended, now))
 
     def run_tick(self, now: float) -> None:
@@ -208,7 +223,7 @@ class HardRegions:
         if self._suspended_at < inf and assignment.unchecked_cells:
             assignment.check_rules()
             for cell in [cell for cell in assignment.unchecked_cells if cell in self._scope.solved_cells]:
-                assignment.unchecked_cells.update(dict.fromkeys(self._list_yielding_cells(cell)))
+                assignment.unchecked_cells.update(dict.fromkeys(self._conflicts.list_yielding_cells(cell)))
         if self._table is not None:
             self._record_candidate_changes(
                 other for cell in moved_cells for _, _, cells in cell.rules for other in cells
@@ -221,7 +236,7 @@ class HardRegions:
 
         Return the cells with a conflict that counting should examine, since they have no dead ends.
         """
-        if self._table is None and not (self._stall.is_stalled or self._neighbours.solved_cells):
+        if self._table is None and not (self._stall.is_stalled or self._locations.solved_neighbours):
             return ()
         outbox, options, regions = self._scope.outbox, self._options, self.list_regions()
         for region in regions:
@@ -231,10 +246,10 @@ class HardRegions:
         if not self._is_suspending(now):
             if self._suspended_at < inf:
                 outbox.request_step(now)
-            if self._list_displaced_cells():
+            if self._conflicts.list_displaced_cells():
                 outbox.request_step(self._ticker.request_tick(_DISPLACED_TICK_COUNT * options.tick_s, now))
             return ()
-        cells = dict.fromkeys(self._iterate_conflict_cells(self._scope.assignment.violated_arcs))
+        cells = dict.fromkeys(self._conflicts.iterate_cells(self._scope.assignment.violated_arcs))
         if not all(map(self._find_region, cells)):
             interval_s = options.tick_s + options.lateness_factor * self._ticker.lateness_s
             outbox.request_step(self._ticker.request_tick(interval_s, now))
@@ -245,9 +260,8 @@ class HardRegions:
 
     def _is_count_deferred(self, cell: Cell) -> bool:
         """In a global attempt all towns form their regions at once, and a busy CPU serves those first."""
-        context, region = self._scope.context, self._find_region(cell)
-        is_busy = context.is_cold and context.load is not None and context.load.is_cpu_busy
-        return is_busy and region is not None and region.plan.wave < _COUNTING_WAVE
+        region = self._find_region(cell)
+        return self._stall.is_overloaded and region is not None and region.plan.wave < _COUNTING_WAVE
 
     def is_keeping(self, cell: Cell, now: float) -> bool:
         """Return whether the candidate of `cell` is a cluster's result, which only a region may replace."""
@@ -279,104 +293,60 @@ class HardRegions:
             if (region := self._find_region(cell)) is not None and cell in region.cells:
                 region.lanes.record_candidate_change(cell)
 
-    def _repair_conflicts(self, now: float) -> Mapping[Cell, int]:
-        """Run min-conflicts on the cells that no region has, or start a region where it has failed."""
-        scope, counts = self._scope, self._conflict_tick_counts
-        cells = dict.fromkeys(self._iterate_unclaimed_cells())
+    def _repair_conflicts(self, conflict_cells: Iterable[Cell], now: float) -> Mapping[Cell, int]:
+        """Run min-conflicts on `conflict_cells`, or start a region where it has failed."""
+        scope, counts, waits = self._scope, self._conflict_tick_counts, self._wait_tick_counts
+        cells = dict.fromkeys(conflict_cells)
         if not cells or now < scope.ignore_conflicts_until:
             return {}
+        has_diverged = self._stall.has_many_conflicts(now)
         for cell in list(cells):
-            counts[cell] += not self._stall.has_many_conflicts(now)
+            if waits.get(cell):
+                waits[cell] -= 1
+                del cells[cell]
+                continue
+            counts[cell] += not has_diverged
             if not self._may_run_min_conflicts(cell):
                 del cells[cell]
                 self._start_region(cell, now)
         if not cells:
             return {}
         scope.counters["min_conflicts_tick_count"] += 1
-        return self._min_conflicts.run_tick(cells)
+        values = self._min_conflicts.run_tick(cells)
+        # A hub's cell displaces a dozen neighbours, and would move again before all of them have answered.
+        for cell, value in () if has_diverged else values.items():
+            waits[cell] = max(0, sum(bool(arc.mask & value) for arc in cell.arcs) - _PROMPT_CONFLICT_COUNT)
+        return values
 
     # The suspension of backtracking
+
+    def _is_exclusive(self, plan: Plan) -> bool:
+        """On a busy CPU, backtracking would delay the wave that finds a tentative region dense."""
+        return plan.is_dense or (plan.is_tentative and self._stall.is_overloaded)
 
     def _is_suspending(self, now: float) -> bool:
         """Return whether a search here has this agent's conflicts, in place of backtracking."""
         regions, assignment = self.list_regions(), self._scope.assignment
-        is_in_dense_region = any(region.plan.is_dense or now < self._resting_until for region in regions)
-        solved_cells, had_conflict = self._scope.solved_cells, self._has_solved_conflict
-        self._has_solved_conflict = bool(solved_cells) and any(
-            arc.cell in solved_cells for arc in assignment.violated_arcs
+        is_in_dense_region = any(
+            self._is_exclusive(region.plan) or now < self._resting_until for region in regions
         )
+        had_conflict = self._has_solved_conflict
+        self._has_solved_conflict = self._conflicts.has_solved_conflict()
         # Backtracking would move the solved cell, and each such move causes more conflicts in its cluster.
         is_new_conflict = self._has_solved_conflict and not had_conflict
-        if is_in_dense_region or is_new_conflict or self._is_awaiting_neighbour_region():
+        if is_in_dense_region or is_new_conflict or self._conflicts.is_awaiting_region():
             self._resting_until = now + self._options.rest_s
         if now < self._resting_until:
             return bool(
                 regions
+                or self._has_solved_conflict
                 or assignment.violated_arcs
                 or not assignment.unchecked_cells
                 or now < self._scope.ignore_conflicts_until
             )
         return self._stall.is_stalled and any(
-            map(self._may_run_min_conflicts, self._iterate_unclaimed_cells())
+            map(self._may_run_min_conflicts, self._conflicts.iterate_unclaimed_cells())
         )
-
-    def _is_awaiting_neighbour_region(self) -> bool:
-        """Return whether a cluster's result conflicts with a member of a region, which will repair that."""
-        solved_cells, find_region = self._scope.solved_cells, self._neighbours.find_region
-        return bool(solved_cells) and any(
-            arc.cell in solved_cells and find_region(arc) is not None
-            for arc in self._scope.assignment.violated_arcs
-        )
-
-    def _iterate_conflict_cells(self, violated_arcs: Iterable[Arc]) -> Iterator[Cell]:
-        """Yield the cell of each of `violated_arcs`, and each cell that may violate a rule."""
-        assignment = self._scope.assignment
-        yield from (arc.cell for arc in violated_arcs)
-        yield from (cell for cell in assignment.unchecked_cells if assignment.values[cell])
-
-    def _iterate_unclaimed_cells(self) -> Iterator[Cell]:
-        """Yield the cells of the conflicts that no region has at either end.
-
-        A member's candidate is about to be replaced, so a move away from it would be a needless retuning.
-        A cell that a cluster has solved leaves a conflict to the other end, unless that is solved too.
-        """
-        neighbours, solved_cells = self._neighbours, self._scope.solved_cells
-        arcs = (
-            arc
-            for arc in self._scope.assignment.violated_arcs
-            if neighbours.find_region(arc) is None
-            and (arc.cell not in solved_cells or neighbours.is_solved(arc.peer.name, arc.peer_cell))
-        )
-        return (cell for cell in self._iterate_conflict_cells(arcs) if not self._is_claimed(cell))
-
-    def _is_claimed(self, cell: Cell) -> bool:
-        """Return whether `cell` is a member, or is solved and leaves a violated rule to another cell."""
-        scope = self._scope
-        is_waiting = cell in scope.solved_cells and cell in scope.assignment.unchecked_cells
-        others = (each for _, _, cells in cell.rules for each in cells) if is_waiting else ()
-        is_in_region = any(map(self._find_region, (cell, *others)))
-        return is_in_region or (is_waiting and bool(self._list_yielding_cells(cell)))
-
-    def _list_yielding_cells(self, solved_cell: Cell) -> list[Cell]:
-        """Return the unsolved cells in the violated rules of `solved_cell` that can start a region."""
-        scope = self._scope
-        return [
-            cell
-            for cells in solved_cell.iterate_violated_rules(scope.assignment.channels.get)
-            for cell in cells
-            if cell.arcs and cell not in scope.solved_cells
-        ]
-
-    def _list_displaced_cells(self) -> list[Cell]:
-        """Return the cells without a region that conflict with the result of a cluster which has ended."""
-        neighbours = self._neighbours
-        return [
-            arc.cell
-            for arc in (self._scope.assignment.violated_arcs if neighbours.solved_cells else ())
-            if neighbours.is_solved(arc.peer.name, arc.peer_cell)
-            and neighbours.find_region(arc) is None
-            and self._find_region(arc.cell) is None
-        ]
 
     def _get_resume_time(self, is_suspended: bool, now: float) -> float:
         """Return when backtracking may decide next. One decision interrupts a long suspension."""
@@ -385,11 +355,7 @@ class HardRegions:
             self._suspended_at = inf
             return settled_at
         self._suspended_at = min(self._suspended_at, now)
-        scope = self._scope
-        has_solved_conflict = self._has_solved_conflict or any(
-            cell in scope.solved_cells for cell in scope.assignment.unchecked_cells
-        )
-        factor = _SOLVED_SUSPENSION_FACTOR if has_solved_conflict else 1
+        factor = _SOLVED_SUSPENSION_FACTOR if self._has_solved_conflict else 1
         turn_at = self._suspended_at + factor * self._options.max_suspension_s
         if now < turn_at:
             return max(settled_at, min(turn_at, self._resting_until if now < self._resting_until else inf))

@@ -3,7 +3,7 @@
 It removes the bulk of the conflicts where backtracking diverges, and leaves the hard ones to the regions.
 """
 
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from random import Random
 
 from chanmesh.model.rules import Separation
@@ -19,6 +19,7 @@ _SIZE_OFFSET = 256
 """A constraint with an operator of this weight starts at twice the cost of one with the smallest."""
 _NODE_COUNT = 3
 """Of an ejection chain: enough for a duplex pair."""
+_SOLVED_WEIGHT = 1_000
 
 
 class _WeightedRestrictions(Restrictions):
@@ -29,12 +30,19 @@ class _WeightedRestrictions(Restrictions):
 
     soft_rule_types = (Separation,)
 
-    def __init__(self, scope: AttemptScope, weights: Mapping[Hashable, float], random: Random) -> None:
+    def __init__(
+        self,
+        scope: AttemptScope,
+        weights: Mapping[Hashable, float],
+        random: Random,
+        is_solved: Callable[[Arc], bool],
+    ) -> None:
         super().__init__(scope.assignment, (), scope.rank, set())
         self.moved: dict[Cell, int] = {}
         self._offline_peers = scope.offline_peers
         self._size = scope.weight
         self._weights = weights
+        self._is_solved, self._solved_cells = is_solved, scope.solved_cells
         self._random = random
 
     def record_moves(self, values: Mapping[Cell, int]) -> None:
@@ -71,15 +79,23 @@ class _WeightedRestrictions(Restrictions):
         scale = len(sizes) / max(1, sum(sizes))
         for (key, mask), size in zip(masks, sizes, strict=True):
             mask_costs[mask] = mask_costs.get(mask, 0) + size * scale + self._weights.get(key, 0)
+        # A cell that a cluster has solved moves only in a region, so it outweighs all other neighbours.
+        solved_masks = [mask for other, mask in self.list_separations(cell) if other in self._solved_cells]
         for arc in cell.arcs:
             if arc.peer in self._offline_peers:
                 result.blocked |= arc.mask
+            elif self._is_solved(arc):
+                solved_masks.append(arc.mask)
+        for mask in solved_masks:
+            mask_costs[mask] += _SOLVED_WEIGHT
         result.add_costs([(mask, int(weight * _VIOLATION_COST)) for mask, weight in mask_costs.items()])
         return result
 
 
 class MinConflicts:
-    def __init__(self, scope: AttemptScope, random: Random) -> None:
+    def __init__(self, scope: AttemptScope, random: Random, is_solved: Callable[[Arc], bool]) -> None:
+        """`is_solved` returns whether a cluster has solved the peer's cell of an arc."""
+        self._is_solved = is_solved
         self._scope = scope
         self._random = random
         self._weights: dict[Hashable, float] = {}
@@ -91,7 +107,7 @@ class MinConflicts:
         A cell that moved in the last tick leaves its conflict to the neighbour.
         """
         scope, weights, options = self._scope, self._weights, self._scope.options.lanes
-        restrictions = _WeightedRestrictions(scope, weights, self._random)
+        restrictions = _WeightedRestrictions(scope, weights, self._random, self._is_solved)
         repair = Repair(restrictions)
         for cell in cells:
             if repair.is_exhausted:

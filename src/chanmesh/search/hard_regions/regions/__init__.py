@@ -8,7 +8,7 @@ limit. `admission` decides which region gets a cell. A region ends by handing a 
 only if that lane has fewer conflicts.
 
 A *cluster* is a region whose members have many relations with each other, such as a town. It does not grow
-into other clusters, but is coupled to them (`coupling`), and no frozen cell can block it (`boundary`).
+into other clusters, and no frozen cell can block it (`boundary`).
 
 Regions only add implied nogoods and suggest values. Nothing of them is stored, and any of it may be lost.
 """

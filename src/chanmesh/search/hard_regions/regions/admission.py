@@ -5,21 +5,19 @@ A region must solve all its members in one lane, so two towns take far longer in
 neighbours in any part that it borders. A hub's cell or a constraint between two towns gives a support of 1.
 
 A cell without support joins only as far as `Plan.reach` allows, which rises while a region neither grows nor
-finds a solution. The reach of a cluster stays at `Reach.SUPPORTED` until it merges (see `coupling`).
+finds a solution. The reach of a cluster stays at `Reach.SUPPORTED`, so it gets such a cell only if it needs
+it (see `boundary`).
 """
 
-from collections.abc import Mapping
-
+from chanmesh.search.hard_regions.local_search.edges import CellId, list_edges
 from chanmesh.search.hard_regions.local_search.pairs import is_tie, list_pairs
-from chanmesh.search.hard_regions.regions.neighbours import NeighbourRegions
-from chanmesh.search.hard_regions.regions.region import Region
+from chanmesh.search.hard_regions.regions.joining import MIN_SUPPORT
+from chanmesh.search.hard_regions.regions.locations import CellLocations, get_peer_cell
 from chanmesh.search.options import SPARSE_ARC_COUNT
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search.regions import Plan, Reach
 
-_MIN_SUPPORT = 3
-"""The support with which any cell joins. With 2, a region crossed the 8 constraints between two towns."""
 _SMALL_CELL_COUNT = 8
 """A region of fewer cells gives few cells that support, so 1 less is enough."""
 _RELATIONS_PER_SUPPORT = 4
@@ -29,39 +27,42 @@ _MAJORITY_FACTOR = 2
 
 
 class Admission:
-    def __init__(
-        self, scope: AttemptScope, neighbours: NeighbourRegions, cell_regions: Mapping[Cell, Region]
-    ) -> None:
+    def __init__(self, scope: AttemptScope, locations: CellLocations) -> None:
         self._scope = scope
-        self._neighbours = neighbours
-        self._cell_regions = cell_regions
+        self._locations = locations
 
-    def is_admitted(self, cell: Cell, plan: Plan) -> bool:
+    def is_admitted(self, cell: Cell, plan: Plan, is_needed: bool) -> bool:
         """Return whether `cell` joins the region of `plan`, of which it is no member."""
-        support, owner = self._count_support(cell, plan.region), self._cell_regions.get(cell)
-        min_support = min(
-            (len(cell.arcs) + len(cell.rules)) // _RELATIONS_PER_SUPPORT,
-            _MIN_SUPPORT - (plan.cell_count < _SMALL_CELL_COUNT),
-        )
+        owner = self._locations.own_regions.get(cell)
+        members = self._list_members(cell, plan.region)
         is_supported = (
-            support >= min_support
-            or self._scope.solved_cells.get(cell) == plan.cluster
+            is_needed
+            or len(members) >= self._get_min_support(cell, plan)
+            or self._has_solved_member(cell, members)
             or self._has_partner(cell, plan.region)
             or self._is_exempt(cell, plan)
         )
-        if not is_supported and self._get_reach(plan) < self._get_required_reach(cell, owner):
+        is_in_cluster = owner is not None and owner.plan.is_cluster
+        is_reserved = is_in_cluster or (plan.is_cluster and cell in self._scope.solved_cells)
+        if not is_supported and (is_reserved or self._get_reach(plan) < Reach.FREE):
             return False
         if owner is None:
             return True
-        if (is_merging := plan.reach is Reach.CLUSTERS) != (owner.plan.reach is Reach.CLUSTERS):
-            return is_merging
         has_higher_rank = plan.rank > owner.plan.rank
-        if is_merging or plan.cluster == owner.plan.cluster:
+        if is_needed or plan.cluster == owner.plan.cluster:
             return has_higher_rank
-        owner_support = self._count_support(cell, owner.plan.region)
+        support, owner_support = len(members), len(self._list_members(cell, owner.plan.region))
         if plan.is_cluster and support > _MAJORITY_FACTOR * owner_support:
             return True
-        return has_higher_rank and not (owner.plan.is_cluster and owner_support > _MAJORITY_FACTOR * support)
+        return has_higher_rank and not (is_in_cluster and owner_support > _MAJORITY_FACTOR * support)
+
+    def _get_min_support(self, cell: Cell, plan: Plan) -> int:
+        """In a global attempt, the sparse cells around a town would take a third of its CPU time."""
+        relation_count = len(cell.arcs) + len(cell.rules)
+        if plan.is_cluster and self._scope.context.is_cold:
+            return min(relation_count // 2 + 1, MIN_SUPPORT)
+        is_small = plan.cell_count < _SMALL_CELL_COUNT
+        return min(relation_count // _RELATIONS_PER_SUPPORT, MIN_SUPPORT - is_small)
 
     def _is_exempt(self, cell: Cell, plan: Plan) -> bool:
         """Return whether `cell` is sparse and needs no support. A cluster takes it to undo a retuning."""
@@ -73,24 +74,24 @@ class Admission:
         """A change has its conflicts in one area, so its regions need no support until they are clusters."""
         return plan.reach if plan.is_cluster or self._scope.context.is_cold else max(plan.reach, Reach.FREE)
 
-    def _get_required_reach(self, cell: Cell, owner: Region | None) -> Reach:
-        is_in_cluster = cell in self._scope.solved_cells or (owner is not None and owner.plan.is_cluster)
-        return Reach.CLUSTERS if is_in_cluster else Reach.FREE
+    def _has_solved_member(self, cell: Cell, members: list[CellId]) -> bool:
+        """Return whether one cluster has solved both `cell` and one of its neighbours in `members`."""
+        cluster = self._scope.solved_cells.get(cell)
+        return cluster is not None and cluster in map(self._locations.get_cluster, members)
 
     def _has_partner(self, cell: Cell, number: int) -> bool:
         """Return whether `cell` can only move together with a member of the region with `number`."""
-        return any(self._is_member(pair.partner, number) for pair in list_pairs(cell)) or any(
-            self._neighbours.find_region(arc) == number and is_tie(cell, arc.constraint, arc.index)
+        find_region, operator = self._locations.find_region, self._scope.operator
+        return any(find_region((operator, pair.partner.name)) == number for pair in list_pairs(cell)) or any(
+            find_region(get_peer_cell(arc)) == number and is_tie(cell, arc.constraint, arc.index)
             for arc in cell.arcs
         )
 
-    def _count_support(self, cell: Cell, number: int) -> int:
-        """Return the relations of `cell` that have another member of the region with `number`."""
-        rule_count = sum(
-            any(each is not cell and self._is_member(each, number) for each in cells)
-            for _, _, cells in cell.rules
+    def _list_members(self, cell: Cell, number: int) -> list[CellId]:
+        """Return one member of the region with `number` for each relation of `cell` that has any."""
+        find_region = self._locations.find_region
+        members = (
+            next((each for each in edge.neighbours if find_region(each) == number), None)
+            for edge in list_edges(self._scope.operator, cell)
         )
-        return rule_count + sum(self._neighbours.find_region(arc) == number for arc in cell.arcs)
-
-    def _is_member(self, cell: Cell, number: int) -> bool:
-        return cell in self._cell_regions and self._cell_regions[cell].plan.region == number
+        return [each for each in members if each is not None]

@@ -1,62 +1,66 @@
 """What one agent's members do about the frozen cells around a region, so that none can keep it unsolved.
 
 The weights of an unsatisfiable set of edges keep rising, and the threshold falls with the region's age. So
-each such set that has a frozen edge gets a *heavy* one, whose cells the member invites. If they do not join,
-they are *needed*: they start a region of their own, which is coupled to this one (see `coupling`).
+each such set that has a frozen edge gets a *heavy* one, whose cells the member invites. If they do not join a
+cluster, the edge becomes *soft*: violating it has a cost that only falls, and a lane that violates only soft
+edges is a result. The cells outside then repair those edges.
 
-A cluster *releases* such an edge instead, unless another cluster has solved its cell. The lanes then ignore
-it. That is far cheaper, since the result satisfies most released edges anyway, and backtracking moves most
-cells that it does not. A conflict that returns to a repair is never released again, so releases are finite.
+That makes two linked towns take turns. One of them may have a single solution, which it finds only if no
+arbitrary choice of the other binds it. Each repair of an edge raises its cost, and after `_MAX_REPAIR_COUNT`
+it binds, and its cells are *needed*: they join without support. So the turns are finite, and a contradiction
+that spans two clusters ends up in one region.
 """
 
-from collections import defaultdict
-from collections.abc import Callable, Container, Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from chanmesh.search.hard_regions.local_search.edges import CellId
+from chanmesh.search.hard_regions.local_search.edges import CellId, LaneEdge
 from chanmesh.search.hard_regions.local_search.population import Population
-from chanmesh.search.hard_regions.regions.coupling import CouplingIndex
+from chanmesh.search.hard_regions.regions.locations import CellLocations
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search.regions import Plan, Reach
 
 _INVITATION_WAVE_COUNT = 2
-"""The waves in which a heavy edge's cells are invited before they are needed, or the edge is released."""
+"""The waves in which a heavy edge's cells are invited before the edge becomes soft."""
 _HUB_EDGE_COUNT = 48
 """A member of a growing town has fewer frozen edges."""
-_ARBITRARY_WEIGHT_FACTOR = 0.25
-"""Of the threshold at a cell without a channel to keep, whose frozen neighbours have arbitrary channels."""
+_SOFT_WEIGHT = 12.0
+"""Of an edge to a cell that has a channel to keep. 4 to 30 differ by less than two seeds do."""
+_REPAIR_WEIGHT_FACTOR = 3
+_MAX_REPAIR_COUNT = 2
 
 
 @dataclass(slots=True)
 class _MemberEdges:
     """The state of one member's frozen edges, by edge index."""
 
-    released: set[int] = field(default_factory=set)
-    heavy_wave_counts: dict[int, int] = field(default_factory=dict)
-    """The consecutive waves in which each edge was heavy."""
-    solved_waves: dict[int, int] = field(default_factory=dict)
-    """The first wave in which each edge was frozen at another cluster's result."""
+    refused: dict[int, int] = field(default_factory=dict)
+    """The edges whose cells did not join, each with the waves for which it has had a cost."""
+    heavy_wave_counts: Counter[int] = field(default_factory=Counter)
+    """The waves since each edge became heavy."""
 
 
 class Boundary:
-    def __init__(self, scope: AttemptScope, lanes: Population, index: CouplingIndex) -> None:
+    def __init__(self, scope: AttemptScope, lanes: Population, locations: CellLocations) -> None:
         self.invited_cells: list[CellId] = []
-        """The cells on the heavy edges of this wave, until the next tick invites them."""
+        """The cells on the heavy and refused edges of this wave, until the next tick invites them."""
         self.needed_cells: set[CellId] = set()
         self._scope = scope
         self._lanes = lanes
-        self._index = index
+        self._locations = locations
         self._members: dict[Cell, _MemberEdges] = defaultdict(_MemberEdges)
 
     def reset_cell(self, cell: Cell) -> None:
         """`cell` has left the region, or its edges have new indices."""
         self._members.pop(cell, None)
         if self.invited_cells:  # An edit may have removed one of them, or its operator's link.
-            neighbours = {each for member in self._lanes.cells.values() for each in member.edge_indices}
+            members = self._lanes.cells.values()
+            neighbours = {each for member in members for edge in member.edges for each in edge.neighbours}
             self.invited_cells = [each for each in self.invited_cells if each in neighbours]
 
-    def enter_wave(self, plan: Plan, coupled_cells: Container[CellId]) -> None:
+    def enter_wave(self, plan: Plan) -> None:
         assignment = self._scope.assignment
         conflict_cells: set[Cell] = set()
         if plan.reach >= Reach.BLOCKERS:
@@ -64,78 +68,79 @@ class Boundary:
         self.invited_cells, self.needed_cells = [], set()
         for cell, member in self._lanes.cells.items():
             self._lanes.set_blocker_limit(cell, cell not in conflict_cells)
-            if member.frozen_edges:
-                self._update_member(cell, plan, coupled_cells)
+            if member.frozen_edges or self._members[cell].refused:
+                self._update_member(cell, plan)
 
-    def _update_member(self, cell: Cell, plan: Plan, coupled_cells: Container[CellId]) -> None:
+    def _update_member(self, cell: Cell, plan: Plan) -> None:
         member, state = self._lanes.cells[cell], self._members[cell]
-        coupled_edges = self._select_edges(cell, coupled_cells.__contains__)
-        solved_edges = self._select_edges(cell, self._index.is_solved) - coupled_edges
-        state.solved_waves = {index: state.solved_waves.get(index, plan.wave) for index in solved_edges}
-        releasable_edges = self._find_releasable_edges(cell, plan, coupled_edges) - solved_edges
-        state.released &= releasable_edges
-        # A full region invites no cell, so it cannot learn which ones refuse.
-        counts = state.heavy_wave_counts = {
-            index: state.heavy_wave_counts.get(index, 0) + 1
-            for index in (self._list_heavy_edges(cell, plan) if plan.growth else ())
+        edges, frozen = member.edges, member.frozen_edges
+        pending = {index for index in frozen if self._is_pending(edges[index], plan)}
+        binding = {index for index in frozen if self._is_binding(cell, edges[index])}
+        softenable = (frozen if plan.is_cluster else pending) - binding
+        counts = state.heavy_wave_counts
+        counts.update({*counts, *pending, *self._list_heavy_edges(cell, plan)})
+        counts = state.heavy_wave_counts = Counter({each: counts[each] for each in counts if each in frozen})
+        refused = state.refused.keys() | {
+            index for index, count in counts.items() if count > _INVITATION_WAVE_COUNT
         }
-        refused_edges = {index for index, count in counts.items() if count > _INVITATION_WAVE_COUNT}
-        self._release_edges(cell, refused_edges & releasable_edges)
         # A hub's cell would bring in hundreds of cells, and its edges become heavy one channel at a time.
-        is_hub_cell = 2 * len(releasable_edges) > len(member.edges)
-        is_arbitrary = len(releasable_edges) >= _HUB_EDGE_COUNT and not self._has_channel(cell)
-        if is_hub_cell and (state.released or is_arbitrary):
-            self._release_edges(cell, releasable_edges)
-        for index in counts.keys() - (releasable_edges if is_hub_cell else state.released):
-            neighbours = member.edges[index].neighbours
-            self.invited_cells += neighbours
-            if index in refused_edges:
-                self.needed_cells.update(neighbours)
-        isolated_edges = coupled_edges | solved_edges if plan.is_isolated else set()
-        self._lanes.set_ignored_edges(cell, state.released | isolated_edges)
+        unclaimed = {index for index in softenable - pending if not self._is_solved(edges[index])}
+        is_hub_cell = 2 * len(unclaimed) > len(edges)
+        is_arbitrary = len(unclaimed) >= _HUB_EDGE_COUNT and not self._has_channel(cell)
+        if is_hub_cell and (is_arbitrary or not refused.isdisjoint(unclaimed)):
+            refused |= unclaimed
+        refused &= softenable
+        self._scope.counters["soft_edge_count"] += len(refused - state.refused.keys())
+        weights = {
+            index: self._compute_soft_weight(cell, edges[index], index in pending) for index in refused
+        }
+        ages = state.refused = {
+            index: state.refused.get(index, 0) + bool(weights[index]) for index in refused
+        }
+        for index in counts.keys() - (unclaimed if is_hub_cell else set()):
+            self.invited_cells += edges[index].neighbours
+            if index in binding:
+                self.needed_cells.update(edges[index].neighbours)
+        half_life = self._scope.options.regions.weight_half_life
+        self._lanes.set_soft_edges(
+            cell, {index: weight * 0.5 ** (ages[index] // half_life) for index, weight in weights.items()}
+        )
+
+    def _is_pending(self, edge: LaneEdge, plan: Plan) -> bool:
+        """Return whether `edge` has a member of another region, and one of the two regions is a cluster."""
+        return any(
+            other is not None and other.cluster != plan.cluster and other.region != plan.region
+            for other in map(self._locations.find_plan, edge.neighbours)
+        )
+
+    def _is_solved(self, edge: LaneEdge) -> bool:
+        return any(map(self._locations.get_cluster, edge.neighbours))
+
+    def _is_binding(self, cell: Cell, edge: LaneEdge) -> bool:
+        offline = self._scope.context.offline
+        is_offline = any(operator in offline for operator, _ in edge.neighbours)
+        return is_offline or self._count_repairs(cell, edge.neighbours) >= _MAX_REPAIR_COUNT
+
+    def _count_repairs(self, cell: Cell, neighbours: Iterable[CellId]) -> int:
+        counts = self._locations.repair_counts.get(cell)
+        return max((counts[each] for each in neighbours), default=0) if counts else 0
 
     def _has_channel(self, cell: Cell) -> bool:
         """Return whether `cell` has a channel to keep, and so probably its neighbours too."""
         return bool(cell.initial_value) or cell in self._scope.solved_cells or not self._scope.context.is_cold
 
-    def _select_edges(self, cell: Cell, is_selected: Callable[[CellId], bool]) -> set[int]:
-        """Return the frozen edges of `cell` that have a selected neighbour."""
-        member = self._lanes.cells[cell]
-        return {
-            index for index in member.frozen_edges if any(map(is_selected, member.edges[index].neighbours))
-        }
-
-    def _find_releasable_edges(self, cell: Cell, plan: Plan, coupled_edges: set[int]) -> set[int]:
-        if not plan.is_cluster or plan.reach is Reach.CLUSTERS:
-            return set()
-        member, returned_cells = self._lanes.cells[cell], self._index.returned_cells
-        if cell in self._scope.solved_cells:
-            assignment = self._scope.assignment
-            returned_cells.update(
-                (arc.peer.name, arc.peer_cell) for arc in cell.arcs if arc in assignment.violated_arcs
-            )
-            returned_cells.update(each for index in coupled_edges for each in member.edges[index].neighbours)
-            if cell in assignment.unchecked_cells:
-                operator = self._scope.operator
-                returned_cells.update((operator, each.name) for _, _, cells in cell.rules for each in cells)
-        return member.frozen_edges - coupled_edges - self._select_edges(cell, returned_cells.__contains__)
+    def _compute_soft_weight(self, cell: Cell, edge: LaneEdge, is_pending: bool) -> float:
+        """Return 0 if the neighbour's channel is arbitrary, or is about to be replaced for the first time."""
+        if self._is_solved(edge) or (self._has_channel(cell) and not is_pending):
+            return _SOFT_WEIGHT * float(_REPAIR_WEIGHT_FACTOR ** self._count_repairs(cell, edge.neighbours))
+        return 0.0
 
     def _list_heavy_edges(self, cell: Cell, plan: Plan) -> list[int]:
-        """The threshold of an edge to a solved cell starts anew, since waking that can cost a whole town."""
-        options, solved_waves = self._scope.options.regions, self._members[cell].solved_waves
-        indices = []
-        for first_wave in {0, *solved_waves.values()}:
-            factor = 1 if first_wave or self._has_channel(cell) else _ARBITRARY_WEIGHT_FACTOR
-            factor *= 0.5 ** ((plan.wave - first_wave) / options.heavy_weight_half_life)
-            heavy_edges = self._lanes.list_heavy_edges(cell, 1 + factor * options.heavy_weight)
-            indices += [index for index in heavy_edges if solved_waves.get(index, 0) == first_wave]
-        return indices
-
-    def _release_edges(self, cell: Cell, edge_indices: Iterable[int]) -> None:
-        """Release those of `edge_indices` that have no cell of an offline operator."""
-        edges, released = self._lanes.cells[cell].edges, self._members[cell].released
-        offline = self._scope.context.offline
-        for index in edge_indices:
-            if index not in released and not any(name in offline for name, _ in edges[index].neighbours):
-                released.add(index)
-                self._scope.counters["released_edge_count"] += 1
+        """A full region invites no cell, so it cannot learn which ones refuse."""
+        if not plan.growth:
+            return []
+        options = self._scope.options.regions
+        is_global = self._scope.context.is_cold and plan.is_cluster
+        weight = options.global_heavy_weight if is_global else options.heavy_weight
+        weight *= 0.5 ** (plan.wave / options.weight_half_life)
+        return self._lanes.list_heavy_edges(cell, 1 + weight)

@@ -6,11 +6,10 @@ from msgspec.structs import replace
 
 from chanmesh.search.hard_regions.local_search.lane_planner import LanePlanner
 from chanmesh.search.hard_regions.local_search.selection import find_best_lane
-from chanmesh.search.hard_regions.regions.coupling import FIRST_LANE, CouplingPlanner
 from chanmesh.search.hard_regions.spaces.schedule import SpaceSchedule
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import round_interval
-from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan, Reach, RestLevel
+from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan, Reach
 
 _LATE_FRACTION = 0.25
 """Of the frames, which miss their receiver's next tick. At 0.4 a town takes 1.6 times the ticks."""
@@ -34,7 +33,8 @@ class Planner:
         self._growth_wave = self._grown_cell_count = 1
         """The last wave in which the region counted as growing, and its cell count then."""
         self._flooded_cell_count = 0
-        self._coupling = CouplingPlanner(scope)
+        self._may_improve = bool(scope.preferred) or not scope.context.is_cold
+        """False in a solve from nothing, in which a repair changes only channels that nobody uses yet."""
 
     def plan_first_wave(self, cluster: int, is_tentative: bool) -> Plan:
         """`cluster` is that which has solved the root's cell, or 0."""
@@ -42,6 +42,7 @@ class Planner:
             self._random.getrandbits(63),
             1,
             bytes(4),
+            is_dense=bool(cluster),
             growth=self._size_limit,
             tick_s=self._options.scheduler.tick_s,
             cluster=cluster,
@@ -82,18 +83,12 @@ class Planner:
         round_number = self._spaces.advance_round(plan, is_dense, best_cost == 0, now)
         # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
         is_overloaded = tick_s > 2 * options.max_tick_s
-        is_solved, coupling = best_cost == 0 and phase >= Phase.ADOPT, self._coupling
-        self._lanes.record_wave(total, is_solved, phase is Phase.ADOPT and not plan.is_isolated, is_dense)
-        if self._lanes.is_improving:
-            coupling.postpone_end()
-        else:
-            coupling.record_wave(total, is_solved)
-        if is_solved and coupling.rest_level < RestLevel.ENDED:
+        is_solved = best_cost == 0 and phase >= Phase.ADOPT
+        self._lanes.record_wave(total, is_solved, phase is Phase.ADOPT and self._may_improve, is_dense)
+        if is_solved and self._lanes.is_improving:
             phase = Phase.SEARCH
         lanes = self._lanes.plan_lanes(total)
         sources = best_lane if phase is Phase.ADOPT else lanes.sources
-        if coupling.rest_level and not self._lanes.is_improving:
-            sources = (FIRST_LANE if coupling.keeps_first_lane else best_lane) + sources[len(FIRST_LANE) :]
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -112,8 +107,6 @@ class Planner:
             self._choose_reach(plan.wave, cell_count, bool(cluster) or is_solved),
             len(sources) // 4,
             self._take_flood(total) or phase >= Phase.ADOPT,
-            min(coupling.rest_level, RestLevel.CONFIRMED),
-            coupling.is_isolated,
             plan.is_tentative and not is_connected,
             lanes.return_probability,
         )
@@ -126,8 +119,6 @@ class Planner:
 
     def _choose_reach(self, wave: int, cell_count: int, is_complete: bool) -> Reach:
         """Return the reach after `wave`. A root alone gives no support, so it starts at `Reach.FREE`."""
-        if self._coupling.is_merging:
-            return Reach.CLUSTERS
         if is_complete or cell_count >= _GROWTH_FACTOR * self._grown_cell_count:
             self._growth_wave, self._grown_cell_count = wave, cell_count
         level = (wave - self._growth_wave) // self._options.regions.waves_per_reach

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.local_search.population import Population
 from chanmesh.search.hard_regions.regions.boundary import Boundary
-from chanmesh.search.hard_regions.regions.coupling import Coupling, CouplingIndex
+from chanmesh.search.hard_regions.regions.locations import CellLocations
 from chanmesh.search.hard_regions.regions.planner import Planner
 from chanmesh.search.hard_regions.regions.wave import Wave
 from chanmesh.search.hard_regions.spaces.search import SpaceSearch
@@ -17,11 +17,9 @@ from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import Ticker
 from chanmesh.wire.search.local_search import LaneValues
-from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe, Reach, RestLevel
+from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe, Reach
 from chanmesh.wire.search.spaces import encode_spaces
 
-_RESTING_PERIOD = 3
-"""In ticks. The neighbours keep disturbing some lanes, so a resting tick costs as much as any other."""
 _INVITATION_PERIOD = 8
 """The waves after which a cluster whose members are constant invites a cell again that has refused."""
 
@@ -30,7 +28,7 @@ class Region:
     def __init__(
         self,
         scope: AttemptScope,
-        index: CouplingIndex,
+        locations: CellLocations,
         plan: Plan,
         planner: Planner | None,
         random: Random,
@@ -47,15 +45,13 @@ class Region:
         """The cells that this agent may still invite in this wave: its share of the room."""
         self._invited_cells: set[CellId] = set()
         """The cells that this agent has invited in this wave, or in a cluster since its members changed."""
-        self._resting_tick_count = 0
         self._has_entered_wave = False
-        """False until `coupling` and `boundary` have had a plan, which needs a tick of the lanes."""
+        """False until `boundary` has had a plan, which needs a tick of the lanes."""
         self._ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000)
         self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
         self.lanes.enter_wave(plan.wave, bytes(4 * plan.lane_count), {})
-        self.boundary = Boundary(scope, self.lanes, index)
-        self.coupling = Coupling(scope, index, self.lanes, plan.region)
+        self.boundary = Boundary(scope, self.lanes, locations)
         self.spaces = SpaceSearch(scope, plan.region, random, self.lanes.compute_cell_weight)
         self.cells = self.lanes.cells.keys()
         self.is_contested = self.is_root
@@ -97,7 +93,6 @@ class Region:
 
     def add_cell(self, cell: Cell, value: int) -> None:
         """Start `cell` from the mask `value`, and announce it to all its neighbours."""
-        self.coupling.remove_cell((self._scope.operator, cell.name))
         self.lanes.add_cell(cell, value)
         self._scope.counters["region_join_count"] += 1
         self._record_change(arc.peer for arc in cell.arcs)
@@ -142,8 +137,7 @@ class Region:
             self._is_changing = self._has_new_links = True
             for name in set(old_cells) - set(cells):
                 self.lanes.remove_values((peer.name, name))
-            for name in set(cells) - set(old_cells):
-                self.coupling.remove_cell((peer.name, name))
+            if not set(cells).issubset(old_cells):
                 self._new_peers[peer] = None
 
     def _is_adjacent(self, peer: Peer, probe: Probe) -> bool:
@@ -159,9 +153,7 @@ class Region:
                 receivers[arc.cell][peer] = None
             if not arcs:
                 self._set_link(peer, None)
-        self.coupling.remove_outdated_edges()
-        coupled = self.coupling.receivers
-        self.lanes.set_receivers({cell: peers | coupled.get(cell, {}) for cell, peers in receivers.items()})
+        self.lanes.set_receivers(receivers)
         links = self._wave.links.items()
         self.spaces.set_members(
             receivers, {(peer.name, name) for peer, probe in links for name in probe.cells}
@@ -191,22 +183,13 @@ class Region:
 
     def run_searches(self) -> list[Cell]:
         """Run a tick of the lanes and the spaces. Return the own cells that are to join."""
-        own_cells = self._run_lanes() if self.plan.phase is Phase.SEARCH and self._take_turn() else []
+        own_cells = self._run_lanes() if self.plan.phase is Phase.SEARCH else []
         if not self._has_entered_wave:
-            self._update_boundary(self.plan)
-        self.coupling.publish_own_values()
+            self._update_boundary()
         if self.spaces.is_due(self.plan.round_number):
             self.send_probes()
             self.spaces.run_tick(self.plan.round_number)
         return own_cells
-
-    def _take_turn(self) -> bool:
-        """Return whether the lanes move. On a busy CPU, a resting region leaves most ticks to the others."""
-        load = self._scope.context.load
-        if self.plan.rest_level is not RestLevel.SOLVED or load is None or not load.is_cpu_busy:
-            return True
-        self._resting_tick_count += 1
-        return self._resting_tick_count % _RESTING_PERIOD == 0
 
     def _run_lanes(self) -> list[Cell]:
         """Invite the blocking cells that the size limit allows, and return the own ones."""
@@ -302,23 +285,11 @@ class Region:
         self.lanes.enter_wave(plan.wave, plan.sources, imported)
         if plan.return_probability:
             self.lanes.perturb_lanes(plan.return_probability)
-        self._update_boundary(previous)
+        self._update_boundary()
 
-    def _update_boundary(self, previous: Plan) -> None:
-        """Apply the present plan to the edges that leave the region. `previous` is the plan before it."""
-        plan, coupling, receivers = self.plan, self.coupling, self.coupling.receivers
+    def _update_boundary(self) -> None:
         self._has_entered_wave = True
-        coupling.enter_wave(plan)
-        self.boundary.enter_wave(plan, coupling.cells)
-        if coupling.receivers != receivers:
-            self._update_links()
-        for cell, peers in coupling.receivers.items():
-            for peer in peers:
-                is_new = peer not in receivers.get(cell, ())
-                if is_new:
-                    self.lanes.resend_values(peer)
-                if is_new or (plan.cluster, plan.rest_level) != (previous.cluster, previous.rest_level):
-                    self._unsent.setdefault(peer, [])
+        self.boundary.enter_wave(self.plan)
 
     def _take_echo(self) -> Echo:
         plan, assignment, links = self.plan, self._scope.assignment, self._wave.links
@@ -335,11 +306,8 @@ class Region:
             len(self.cells),
             sum(len(each.edges) - len(each.frozen_edges) for each in self.lanes.cells.values()),
             conflict_count,
-            self.is_contested or conflict_count > 0 or bool(self.coupling.cells),
+            self.is_contested or conflict_count > 0,
             self._is_changing,
-            rest_level=self.coupling.find_rest_level(),
-            coupled_mask=self.coupling.mask,
-            coupled_cell_count=len(self.coupling.cells),
         )
         self.is_contested, self._is_changing, self._is_counted = False, False, True
         return echo

@@ -5,11 +5,9 @@ from math import inf
 from random import Random
 
 from chanmesh.search.hard_regions.local_search.cell_lanes import estimate_lane_work
-from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.regions.admission import Admission
-from chanmesh.search.hard_regions.regions.coupling import CouplingIndex
 from chanmesh.search.hard_regions.regions.joining import list_joining_cells
-from chanmesh.search.hard_regions.regions.neighbours import NeighbourRegions
+from chanmesh.search.hard_regions.regions.locations import CellLocations
 from chanmesh.search.hard_regions.regions.planner import Planner
 from chanmesh.search.hard_regions.regions.region import Region
 from chanmesh.search.options import MAX_STEP_WORK
@@ -28,18 +26,17 @@ class RegionTable:
     def __init__(
         self,
         scope: AttemptScope,
-        neighbours: NeighbourRegions,
+        locations: CellLocations,
         random: Random,
         may_join: Callable[[Cell, Plan], bool],
     ) -> None:
         self.regions: dict[int, Region] = {}
-        self.cell_regions: dict[Cell, Region] = {}
+        self._cell_regions = locations.own_regions
         self._scope = scope
         self._random = random
         self._may_join = may_join
-        self._admission = Admission(scope, neighbours, self.cell_regions)
-        self._neighbours = neighbours
-        self._index = CouplingIndex(self._find_plan, self._is_solved)
+        self._admission = Admission(scope, locations)
+        self._locations = locations
         self._domains: dict[Cell, list[int]] = {}
         """The domain under which each member joined."""
         self._left_waves: dict[int, float] = {}
@@ -47,45 +44,30 @@ class RegionTable:
         self._inboxes: dict[int, list[tuple[Peer, Probe | Echo]]] = {}
         """By region: the items that await its next tick."""
 
-    def _find_plan(self, cell: CellId) -> Plan | None:
-        if cell[0] != self._scope.operator:
-            return self._neighbours.find_plan(*cell)
-        region = self.cell_regions.get(self._scope.problem.cells[cell[1]])
-        return None if region is None or region.is_over else region.plan
-
-    def _is_solved(self, cell: CellId) -> bool:
-        if cell[0] != self._scope.operator:
-            return self._neighbours.is_solved(*cell)
-        return self._scope.problem.cells[cell[1]] in self._scope.solved_cells
-
     def start_region(self, cell: Cell, now: float, is_tentative: bool = False) -> None:
         if not self._is_affordable(cell):
             return
         planner = Planner(self._scope, self._random, now)
         plan = planner.plan_first_wave(self._scope.solved_cells.get(cell, 0), is_tentative)
-        region = Region(self._scope, self._index, plan, planner, self._random, now)
+        region = Region(self._scope, self._locations, plan, planner, self._random, now)
         self.regions[region.plan.region] = region
         self._scope.counters["region_count"] += 1
         self._move_cell(cell, region)
 
     def offer_cells(self, cells: Iterable[Cell], plan: Plan, needed: Container[str], now: float) -> None:
-        """Give the region of `plan` those of `cells` that `Admission` admits.
-
-        Any other cell whose name is in `needed` starts a region, unless it has one.
-        """
+        """Give the region of `plan` those of `cells` that `Admission` admits. `needed` has cell names."""
         for cell in cells:
-            owner = self.cell_regions.get(cell)
+            owner = self._cell_regions.get(cell)
             if not (self._scope.assignment.values[cell] and self._may_join(cell, plan)) or (
                 owner and owner.plan.region == plan.region
             ):
                 continue
-            if not (self._admission.is_admitted(cell, plan) and (owner or self._is_affordable(cell))):
-                if owner is None and cell.name in needed:
-                    self.start_region(cell, now)
+            is_admitted = self._admission.is_admitted(cell, plan, cell.name in needed)
+            if not (is_admitted and (owner or self._is_affordable(cell))):
                 continue
             if (region := self.regions.get(plan.region)) is None:
                 region = self.regions[plan.region] = Region(
-                    self._scope, self._index, plan, None, self._random, now
+                    self._scope, self._locations, plan, None, self._random, now
                 )
             if not region.is_over:
                 self._move_cell(cell, region)
@@ -99,9 +81,11 @@ class RegionTable:
         return estimate_lane_work(cell) + sum([member.lane_work for member in members]) <= MAX_STEP_WORK
 
     def _move_cell(self, cell: Cell, region: Region) -> None:
-        if (owner := self.cell_regions.get(cell)) is not None and not owner.is_over:
+        if (owner := self._cell_regions.get(cell)) is not None and not owner.is_over:
             owner.remove_cell(cell)
-        self.cell_regions[cell], self._domains[cell] = region, cell.channels
+        elif cell in self._scope.solved_cells:
+            self._locations.record_repair(cell)
+        self._cell_regions[cell], self._domains[cell] = region, cell.channels
         region.add_cell(cell, self._scope.get_start_value(cell))
 
     def receive_item(self, sender: Peer, item: RegionItem) -> None:
@@ -112,12 +96,11 @@ class RegionTable:
             region.spaces.receive_item(sender, item)
 
     def receive_datagram(self, sender: str, item: DatagramItem) -> None:
-        region = self.regions.get(item.region)
+        if (region := self.regions.get(item.region)) is None:
+            return
         if isinstance(item, LaneValues):
-            self._index.store_values((sender, item.cell), item)
-            if region is not None:
-                region.datagrams[sender, item.cell] = item
-        elif region is not None:
+            region.datagrams[sender, item.cell] = item
+        else:
             region.spaces.receive_datagram(sender, item)
 
     def run_ticks(self, now: float) -> None:
@@ -160,7 +143,7 @@ class RegionTable:
         if plan.wave > self._left_waves.get(plan.region, 0):
             region = self.regions.get(plan.region)
             if probe.invited_cells or region is None or not region.has_probe(sender, probe):
-                cells = list_joining_cells(self._scope, sender, probe, self._random)
+                cells = list_joining_cells(self._scope, self._locations, sender, probe, self._random)
                 self.offer_cells(cells, plan, probe.needed_cells, now)
         if (region := self.regions.get(plan.region)) is not None:
             region.receive_probe(sender, probe, now)
@@ -169,11 +152,13 @@ class RegionTable:
         ended = [region for region in self.regions.values() if region.is_over]
         for region in ended:
             del self.regions[region.plan.region]
-            region.coupling.close()
             if region.plan.is_cluster:
-                self._scope.solved_cells.update(dict.fromkeys(region.result, region.plan.cluster))
-            for cell in [cell for cell, owner in self.cell_regions.items() if owner is region]:
-                del self.cell_regions[cell]
+                solved_cells = self._scope.solved_cells
+                for cell in region.result:
+                    solved_cells.pop(cell, None)
+                    solved_cells[cell] = region.plan.cluster
+            for cell in [cell for cell, owner in self._cell_regions.items() if owner is region]:
+                del self._cell_regions[cell]
             last_wave = inf if region.is_root else region.plan.wave
             self._left_waves[region.plan.region] = max(last_wave, self._left_waves.get(region.plan.region, 0))
         return ended
@@ -189,9 +174,9 @@ class RegionTable:
 
     def update_cells(self) -> None:
         """The document or the committed channels changed. A member whose domain did leaves its region."""
-        for cell, region in list(self.cell_regions.items()):
+        for cell, region in list(self._cell_regions.items()):
             if self._scope.problem.cells.get(cell.name) is not cell or cell.channels != self._domains[cell]:
-                del self.cell_regions[cell]
+                del self._cell_regions[cell]
                 region.remove_cell(cell)
         for region in self.regions.values():
             region.update_cells(list(region.cells))

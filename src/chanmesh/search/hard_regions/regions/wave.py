@@ -13,7 +13,7 @@ after b - a + d and a - b + d, so the mean over the region is the one-way delay 
 
 from collections.abc import Sequence
 from functools import reduce
-from operator import and_, or_
+from operator import and_
 
 from msgspec.structs import replace
 
@@ -43,10 +43,7 @@ def merge_echoes(echoes: Sequence[Echo]) -> Echo:
         any(echo.is_changing for echo in echoes),
         min(probe_count, MAX_TOTAL),
         min(total_delay_s / max(probe_count, 1), MAX_DURATION_S),
-        min(echo.rest_level for echo in echoes),
         any(echo.has_lost_link for echo in echoes),
-        reduce(or_, [echo.coupled_mask for echo in echoes]),
-        min(sum(echo.coupled_cell_count for echo in echoes), MAX_TOTAL),
     )
 
 

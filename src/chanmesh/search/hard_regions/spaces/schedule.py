@@ -47,12 +47,7 @@ class SpaceSchedule:
         self._advanced_at = now
         if is_solved and is_dense:
             self._solved_age_s, self._period_age_s = self._age_s, -inf
-        if (
-            plan.rest_level
-            or plan.is_tentative
-            or not options.spaces.count
-            or self._age_s < options.regions.space_delay_s
-        ):
+        if plan.is_tentative or not options.spaces.count or self._age_s < options.regions.space_delay_s:
             return 0
         if self._is_overloaded(plan) or (is_dense and not self._advance_period(plan.cell_count)):
             return 0
