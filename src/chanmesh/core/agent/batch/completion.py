@@ -69,14 +69,14 @@ class Completion(AttemptState):
         self._attempts = attempts
         self.forced_cells: Collection[str] = ()
         """The initiator moves these, although its revision does not require that."""
-        self._moved_cells: set[str] = set()
+        self.moved_cells: set[str] = set()
         self._unsettled_since = inf
         self._is_reported = overlay.is_initiator
         self._may_take_goal = not overlay.is_initiator
 
     def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
         if is_state_changed:
-            self._moved_cells = set()
+            self.moved_cells = set()
         super().rebase(peers, is_state_changed, now)
 
     def _advance_search(self, now: float) -> float:
@@ -84,7 +84,7 @@ class Completion(AttemptState):
         if wake_at is None and self._try_take_goal(now):
             wake_at = self._follow_search(now)
         if wake_at is None:
-            self._moved_cells = set()
+            self.moved_cells = set()
             self._request_abort()  # Unless it has yielded to the search, which is still at work.
         return inf if wake_at is None else wake_at
 
@@ -115,14 +115,14 @@ class Completion(AttemptState):
                 self._may_take_goal = False
                 self.request_yield()
                 return None
-            if not cells.isdisjoint(self._moved_cells):
+            if not cells.isdisjoint(self.moved_cells):
                 self._may_take_goal = False  # The candidate has changed.
                 return None
             if has_moved_pin(overlay.pins, followed) or not satisfies_document(self.index.document, followed):
                 return None
             if any(not cells.isdisjoint(each) for each in self._iterate_preceding_moves()):
                 return now + RECHECK_INTERVAL_S
-            self._moved_cells |= cells
+            self.moved_cells |= cells
             values = followed
         return None
 
@@ -170,4 +170,4 @@ class Completion(AttemptState):
     def _iterate_preceding_moves(self) -> Iterator[set[str]]:
         for number, other in self._attempts.items():
             if number < self.id.number and isinstance(other, Completion):
-                yield other._moved_cells
+                yield other.moved_cells

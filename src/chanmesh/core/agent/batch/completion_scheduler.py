@@ -1,11 +1,16 @@
-"""Starts a member's completions, once the shared search has settled the cells that its goal has to move."""
+"""Starts a member's completions, once the shared search has settled the cells that its goal has to move.
+
+All members of a solved town become ready together, and the completion of each would move the whole town. So
+a member whose deferred links need a move waits for a random time, and gives way to a completion that reaches
+its cells first. The times have an exponential density, so only a few members start, however many there are.
+"""
 
 from collections.abc import Iterable, Mapping
-from math import inf
+from math import inf, log
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.table import AttemptTable
-from chanmesh.core.agent.batch.completion import select_start_values
+from chanmesh.core.agent.batch.completion import Completion, select_start_values
 from chanmesh.core.agent.batch.early_moves import EarlyMoveScheduler
 from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.context import AgentContext
@@ -17,6 +22,14 @@ from chanmesh.wire.peer import AttemptKind
 
 MAX_OUTSIDE_FAILURE_COUNT = 2
 _RETRY_BACKOFF = Backoff(0.25, 4.0)
+_MOVE_BACKOFF = Backoff(1.0, 16.0)
+"""The longest wait of a completion that moves cells, by the failed ones that have moved the same cells."""
+_TOWN_PEER_COUNT = 8
+"""A cell with fewer neighbours moves few others, so its first completion does not wait."""
+_WAIT_EXPONENT = 5.0
+"""One in e to this power of the members does not wait."""
+_BUSY_SLOWDOWN = 16
+"""Of that wait on a busy CPU, which the search needs more."""
 _WHOLE_GOAL = ""
 """Stands for a goal with a new document, as the name of a deferred peer stands for its link."""
 
@@ -33,12 +46,18 @@ class CompletionScheduler:
         self._failure_count, self._retry_at = 0, -inf
         self._settled: dict[str, tuple[int, ...]] = {}
         """For each part of the goal whose cells were settled at the last check: their candidate."""
+        self._wait_s: float | None = None
+        """What remains of the wait before cells are moved for deferred links, or None before it is drawn."""
+        self._stepped_at = -inf
+        self._foreign_number, self._foreign_count = -1, 0
+        """The last completion of another member that has moved the needed cells, and how many have."""
 
     def reset(self) -> None:
         self._early_moves.reset()
         if self.number in self._attempts.open:
             self._attempts.leave_attempt(self.number)
         self.stuck_since, self._failure_count, self._retry_at, self._settled = inf, 0, -inf, {}
+        self._wait_s, self._foreign_count = None, 0
 
     def on_completion_closed(self, outcome: Outcome, now: float) -> None:
         """A completion yields where it reaches a cell that the search has yet to settle."""
@@ -58,6 +77,7 @@ class CompletionScheduler:
 
     def step(self, goal: Revision, batch_number: int, search: BatchSearch | None, now: float) -> None:
         """Start a completion for the parts of `goal` whose candidate is the same as at the last call."""
+        elapsed_s, self._stepped_at = now - self._stepped_at, now
         if (completion := self._attempts.open.get(self.number)) is not None:
             if completion.revision.completed == goal.completed:
                 return
@@ -74,7 +94,7 @@ class CompletionScheduler:
             },
         )
         if not self._settled.items() <= previous.items():
-            self._failure_count, self._retry_at = 0, -inf
+            self._failure_count, self._retry_at, self._wait_s, self._foreign_count = 0, -inf, None, 0
         has_work = any(not unsettled.isdisjoint(cells) for cells in cells_by_part.values())
         self.stuck_since = inf if has_work else min(self.stuck_since, now)
         if search is not None and _WHOLE_GOAL in cells_by_part and (has_work or self._failure_count):
@@ -83,8 +103,34 @@ class CompletionScheduler:
             self.stuck_since = -inf
         elif now >= self._retry_at:
             ready = [part for part, each in self._settled.items() if each in ((), previous.get(part))]
+            link_cells = {cell for part in ready if part != _WHOLE_GOAL for cell in cells_by_part[part]}
+            if link_cells and self._advance_wait(link_cells, elapsed_s):
+                ready = [part for part in ready if not cells_by_part[part]]
             if ready:
                 self._start_completion(goal, batch_number, ready, now)
+
+    def _advance_wait(self, cells: set[str], elapsed_s: float) -> bool:
+        """Return whether the own completion that would move `cells` has to wait longer."""
+        for number, other in self._attempts.open.items():
+            if isinstance(other, Completion) and not cells.isdisjoint(other.moved_cells):
+                self._foreign_count += number != self._foreign_number
+                self._foreign_number, self._wait_s = number, None
+                return True
+        failure_count, peers = (
+            self._failure_count + self._foreign_count,
+            self._context.committed.index.peers_by_cell,
+        )
+        if not failure_count and all(len(peers.get(cell, ())) < _TOWN_PEER_COUNT for cell in cells):
+            return False
+        if self._wait_s is None:
+            fraction = (1 + int.from_bytes(self._context.random_bytes(2))) / 2**16
+            max_wait_s = _MOVE_BACKOFF.get_delay_s(1 + failure_count)
+            self._wait_s = max_wait_s * (1 + log(fraction) / _WAIT_EXPONENT)
+        else:
+            self._wait_s -= elapsed_s / (_BUSY_SLOWDOWN if self._context.load.is_cpu_busy else 1)
+        if not (is_waiting := self._wait_s > 0):
+            self._wait_s = None
+        return is_waiting
 
     def _collect_needed_cells(self, goal: Revision, search: BatchSearch | None) -> dict[str, list[str]]:
         """Return, for each part of `goal` that can commit alone, the own cells that it puts in a conflict."""

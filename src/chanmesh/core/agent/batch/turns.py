@@ -27,6 +27,7 @@ class TurnSchedule:
         """The goal, without its deferrals, that needs no probe for being new."""
         self._yield_count = FIRST_YIELD_COUNT + has_checkpoint
         self._probe_count, self._probed_at = 0, -inf
+        self._has_checkpoint = has_checkpoint
         self._begin_waiting(now)
 
     def _begin_waiting(self, now: float) -> None:
@@ -46,5 +47,8 @@ class TurnSchedule:
         spread = self._fraction * max(member_count - 1, 0) / CONCURRENT_TURN_COUNT
         if now >= self._waiting_since + FIRST_TURN_S * 2**self._yield_count * (1 + spread):
             return self._yield_count
-        probe_at = max(stuck_since, self._probed_at) + FIRST_PROBE_DELAY_S * 2**self._probe_count
+        # After a checkpoint, thousands of members can wait for one unsolved town, and each would search it.
+        is_spread = self._has_checkpoint and stuck_since > -inf
+        delay_s = FIRST_PROBE_DELAY_S * 2**self._probe_count * (1 + spread * is_spread)
+        probe_at = max(stuck_since, self._probed_at) + delay_s
         return 0 if goal.completed != self.tried or now >= probe_at else None
