@@ -123,8 +123,8 @@ class Terms:
         counts = np.add.reduce(np.unpackbits(levels, axis=2).view(np.uint64)).view(np.uint8)
         offsets = np.arange(0, self._level_costs.size, self._level_costs.shape[1])[:, None]
         costs: Costs = self._level_costs.take(counts if len(counts) == 1 else counts + offsets)
-        costs = costs[0] if len(counts) == 1 else np.add.reduce(costs)
-        return costs
+        totals: Costs = costs[0] if len(counts) == 1 else np.add.reduce(costs)
+        return totals
 
     def evaluate_planes(self, planes: Planes) -> tuple[Planes, Planes]:
         """Return the violating lanes by state; and by level, position and group those that reach it."""
