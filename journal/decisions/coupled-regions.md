@@ -1,6 +1,6 @@
 # Coupled regions
 
-Status: built. Linked towns stay in separate regions at 20,000 operators. No full-size run from nothing has reached its verdict yet, and linked `sectors` towns are hard even without a CPU limit.
+Status: replaced by [soft-boundaries](soft-boundaries.md).
 
 This continues [separate-regions](separate-regions.md), and replaces its pending neighbours, its repeated releases and its merge after two of them.
 
@@ -54,7 +54,7 @@ the same one for minutes. The product isolates after 35 waves, since its waves h
 
 ## The rules
 
-[The manual](../../docs/search.md#coupled-regions) has them. A cluster still releases its frozen edges, because a hub's cell would otherwise bring hundreds of sparse cells into regions.
+The manual of commit aec78cf9 has them. A cluster still releases its frozen edges, because a hub's cell would otherwise bring hundreds of sparse cells into regions.
 A repair never releases a neighbour that it finds in conflict or in a region, and wakes that instead. So no counter of releases is needed.
 
 ### Ending together

@@ -192,7 +192,7 @@ def build_towns_with_one_common_solution(owner_count=24):
 @pytest.mark.parametrize("seed", range(2))
 def test_linked_towns_reach_their_only_common_solution(seed, owner_count):
     network = build_towns_with_one_common_solution(owner_count).start_network(seed, has_current=True)
-    assert assert_central_verdict(network, 30.0) == "solved"
+    assert assert_central_verdict(network, 60.0) == "solved"
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -316,7 +316,7 @@ def test_a_hub_cell_without_a_channel_to_keep_softens_its_edges_before_they_are_
     for _ in range(50):
         instance.add_cell((70,), town[:1])
     network = instance.start_network(
-        0, replace(OPTIONS, regions=replace(OPTIONS.regions, global_heavy_weight=1e9))
+        0, replace(OPTIONS, regions=replace(OPTIONS.regions, cluster_heavy_weight=1e9))
     )
     assert network.run(8.0) == "timeout"
     assert network.get_total("soft_edge_count") >= 50

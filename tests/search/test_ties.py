@@ -72,7 +72,7 @@ def port(monkeypatch):
 
 
 def test_answers_go_only_to_the_other_end_of_a_tie_and_name_only_shown_values(port):
-    network, answer_count = SearchNetwork(port, LANES_ALONE).start(), 0
+    answer_count = 0
 
     def check_frame(sender, receiver, items):
         nonlocal answer_count
@@ -86,9 +86,11 @@ def test_answers_go_only_to_the_other_end_of_a_tie_and_name_only_shown_values(po
                     answer_count += 1
         return items
 
-    network.on_frame = check_frame
-    assert network.run(120) == "solved"
-    assert_solution(port, network.get_values())
+    for seed in range(3):
+        network = SearchNetwork(port, LANES_ALONE, seed).start()
+        network.on_frame = check_frame
+        assert network.run(120) == "solved"
+        assert_solution(port, network.get_values())
     assert answer_count > 100
 
 

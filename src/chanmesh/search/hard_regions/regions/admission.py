@@ -57,9 +57,9 @@ class Admission:
         return has_higher_rank and not (is_in_cluster and owner_support > _MAJORITY_FACTOR * support)
 
     def _get_min_support(self, cell: Cell, plan: Plan) -> int:
-        """In a global attempt, the sparse cells around a town would take a third of its CPU time."""
+        """The sparse cells around a town would take a third of its CPU time."""
         relation_count = len(cell.arcs) + len(cell.rules)
-        if plan.is_cluster and self._scope.context.is_cold:
+        if plan.is_cluster:
             return min(relation_count // 2 + 1, MIN_SUPPORT)
         is_small = plan.cell_count < _SMALL_CELL_COUNT
         return min(relation_count // _RELATIONS_PER_SUPPORT, MIN_SUPPORT - is_small)

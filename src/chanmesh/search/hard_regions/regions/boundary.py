@@ -6,13 +6,12 @@ cluster, the edge becomes *soft*: violating it has a cost that only falls, and a
 edges is a result. The cells outside then repair those edges.
 
 That makes two linked towns take turns. One of them may have a single solution, which it finds only if no
-arbitrary choice of the other binds it. Each repair of an edge raises its cost, and after `_MAX_REPAIR_COUNT`
+arbitrary choice of the other binds it. Once one end has repaired an edge `_MAX_REPAIR_COUNT` times,
 it binds, and its cells are *needed*: they join without support. So the turns are finite, and a contradiction
 that spans two clusters ends up in one region.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from chanmesh.search.hard_regions.local_search.edges import CellId, LaneEdge
@@ -28,7 +27,6 @@ _HUB_EDGE_COUNT = 48
 """A member of a growing town has fewer frozen edges."""
 _SOFT_WEIGHT = 12.0
 """Of an edge to a cell that has a channel to keep. 4 to 30 differ by less than two seeds do."""
-_REPAIR_WEIGHT_FACTOR = 3
 _MAX_REPAIR_COUNT = 2
 
 
@@ -117,13 +115,8 @@ class Boundary:
         return any(map(self._locations.get_cluster, edge.neighbours))
 
     def _is_binding(self, cell: Cell, edge: LaneEdge) -> bool:
-        offline = self._scope.context.offline
-        is_offline = any(operator in offline for operator, _ in edge.neighbours)
-        return is_offline or self._count_repairs(cell, edge.neighbours) >= _MAX_REPAIR_COUNT
-
-    def _count_repairs(self, cell: Cell, neighbours: Iterable[CellId]) -> int:
-        counts = self._locations.repair_counts.get(cell)
-        return max((counts[each] for each in neighbours), default=0) if counts else 0
+        offline, counts = self._scope.context.offline, self._locations.repair_counts.get(cell, {})
+        return any(each[0] in offline or counts.get(each, 0) >= _MAX_REPAIR_COUNT for each in edge.neighbours)
 
     def _has_channel(self, cell: Cell) -> bool:
         """Return whether `cell` has a channel to keep, and so probably its neighbours too."""
@@ -131,16 +124,13 @@ class Boundary:
 
     def _compute_soft_weight(self, cell: Cell, edge: LaneEdge, is_pending: bool) -> float:
         """Return 0 if the neighbour's channel is arbitrary, or is about to be replaced for the first time."""
-        if self._is_solved(edge) or (self._has_channel(cell) and not is_pending):
-            return _SOFT_WEIGHT * float(_REPAIR_WEIGHT_FACTOR ** self._count_repairs(cell, edge.neighbours))
-        return 0.0
+        return _SOFT_WEIGHT * (self._is_solved(edge) or (self._has_channel(cell) and not is_pending))
 
     def _list_heavy_edges(self, cell: Cell, plan: Plan) -> list[int]:
         """A full region invites no cell, so it cannot learn which ones refuse."""
         if not plan.growth:
             return []
         options = self._scope.options.regions
-        is_global = self._scope.context.is_cold and plan.is_cluster
-        weight = options.global_heavy_weight if is_global else options.heavy_weight
+        weight = options.cluster_heavy_weight if plan.is_cluster else options.heavy_weight
         weight *= 0.5 ** (plan.wave / options.weight_half_life)
         return self._lanes.list_heavy_edges(cell, 1 + weight)

@@ -1,0 +1,3 @@
+# Soft boundaries
+
+Status: built. It replaces [coupled-regions](coupled-regions.md).
