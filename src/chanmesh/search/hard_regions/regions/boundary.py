@@ -115,8 +115,8 @@ class Boundary:
         return any(map(self._locations.get_cluster, edge.neighbours))
 
     def _is_binding(self, cell: Cell, edge: LaneEdge) -> bool:
-        offline, counts = self._scope.context.offline, self._locations.repair_counts.get(cell, {})
-        return any(each[0] in offline or counts.get(each, 0) >= _MAX_REPAIR_COUNT for each in edge.neighbours)
+        offline, counts = self._scope.context.offline, self._locations.repair_counts.get(cell, Counter())
+        return any(each[0] in offline or counts[each] >= _MAX_REPAIR_COUNT for each in edge.neighbours)
 
     def _has_channel(self, cell: Cell) -> bool:
         """Return whether `cell` has a channel to keep, and so probably its neighbours too."""
