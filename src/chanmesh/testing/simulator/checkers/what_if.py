@@ -42,7 +42,13 @@ def _check_what_if(what_if: WhatIf) -> Iterator[str]:
     if outside != set(after_save.results[operator].outside_band_plan if result.assignment else ()):
         yield "its assignment has a withdrawn channel"
     retuned = [name for name in channels if after_save.results[name].channels != channels[name]]
-    if bool(retuned) != (result.status == "retunes_neighbours"):
+    # Each new acceptance is a unit of its own, which comes into force beside the refuted rest of its save.
+    earlier, held = before.saved[operator].document.get("accepted", {}), after_save.results[operator].held
+    has_bound_acceptance = result.status == "unsatisfiable" and any(
+        earlier.get(name) != entry and f"accepted.{name}" not in held
+        for name, entry in document.get("accepted", {}).items()
+    )
+    if bool(retuned) != (result.status == "retunes_neighbours") and not has_bound_acceptance:
         yield f"the save retuned {retuned}"
 
 
