@@ -287,8 +287,13 @@ class HistoryChecker:
             "constraints": {name: each for name, each in constraints if not is_deferred_conflict(each)}
         }
 
-    def solve_epoch(self, epoch, replacements, is_restricted=True, fixed=(), omitted=(), has_pins=False):
-        """Solve the documents in force with `replacements`, under every lock and plan that may hold."""
+    def solve_epoch(
+        self, epoch, replacements, is_restricted=True, fixed=(), omitted=(), has_pins=False, plan_epoch=None
+    ):
+        """Solve the documents in force with `replacements`, under every lock and plan that may hold.
+
+        The plans are those of `plan_epoch`, if that is given.
+        """
         documents = {
             operator: self.omit_deferred_conflicts(document, epoch, replacements)
             for operator in self.table[epoch]
@@ -299,12 +304,12 @@ class HistoryChecker:
         }
         withdrawn = {
             channel
-            for plan in self.list_possible(self.history["plans"], epoch)
+            for plan in self.list_possible(self.history["plans"], plan_epoch or epoch)
             for channel in plan["withdrawn"]
         }
         announced = {
             channel
-            for announcement in self.list_possible(self.history["announcements"], epoch)
+            for announcement in self.list_possible(self.history["announcements"], plan_epoch or epoch)
             for channel in announcement["withdrawn"]
         }
         saved = {operator: self.list_possible(self.writes[operator], epoch) for operator in documents}

@@ -53,15 +53,24 @@ def find_refutation_core(checker, operator, epoch, previous):
     """Return the operators of a contradiction with the saved revision of `operator`, or report none."""
     answer = checker.table[epoch][operator]
     checker.counts["refutation_checks"] += 1
-    if core := checker.solve_epoch(epoch, {operator: checker.get_document(operator, epoch, True)}):
+    if core := checker.solve_epoch(epoch, saved := {operator: checker.get_document(operator, epoch, True)}):
+        checker.refutation_epochs[operator] = epoch
         return core | {operator}
     is_new = (previous.get("status"), previous.get("revision")) != ("unsatisfiable", answer["revision"])
+    # The leader ends a refutation under a replaced band plan once its participants have reported again.
+    plan_epoch = None if is_new else checker.refutation_epochs.get(operator)
+    is_settled = any(each["status"].get("epoch") == epoch for each in checker.history["checkpoints"])
+    if plan_epoch and not is_settled and checker.solve_epoch(epoch, saved, plan_epoch=plan_epoch):
+        checker.counts["refutations_under_a_replaced_plan"] += 1
+        return None
     kind = "P3 false refutation" if is_new else "P3 refutation outlives its proof"
     return checker.report(kind, f"epoch {epoch}: {answer}")
 
 
 def check_epochs(checker):
     checker.moves, checker.additions = defaultdict(list), defaultdict(list)
+    checker.refutation_epochs = {}
+    """For each operator, the last epoch in which the oracle has confirmed its refutation."""
     previous, last_row, cores, was_complete, read_answers = {}, {}, {}, False, defaultdict(list)
     is_sparse = checker.history["has_sparse_scans"]
     for read in checker.reads if is_sparse else ():
