@@ -118,6 +118,9 @@ class Host:
     def send_control(self, operator: str, message: AgentMessage) -> None:
         self._control.send(operator, message)
 
+    def announce_long_step(self) -> None:
+        self._control.announce_long_step()
+
     def expedite_session(self, operator: str) -> None:
         self._control.expedite_session(operator)
 

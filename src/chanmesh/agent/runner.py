@@ -19,6 +19,7 @@ from typing import Protocol
 import msgspec
 
 from chanmesh.agent.commit_pool import CommitPool
+from chanmesh.agent.document_size import DocumentSize
 from chanmesh.agent.memory import EngineLimit
 from chanmesh.agent.scheduler import Job, Scheduler
 from chanmesh.agent.store import StorageError, Store
@@ -83,6 +84,8 @@ class Transport(Protocol):
 
     def expedite_session(self, operator: str) -> None: ...
 
+    def announce_long_step(self) -> None: ...
+
     def watch_peers(self, operator: str, peers: Iterable[str]) -> None: ...
 
 
@@ -130,6 +133,7 @@ class AgentRunner:
         self._release_job = Job(self._release_messages)
         self._held_messages: list[AgentMessage] = []
         """See `READ_DELAY_S`."""
+        self._document_size = DocumentSize()
         self._last_sync: Sync | None = None
         self._is_session_expedited = False
         self._is_committing = self._is_vote_granted = self._has_tick = False
@@ -421,6 +425,8 @@ class AgentRunner:
             if core is None:
                 runtime.scheduler.set_timer(self._step_job, self._resume_at)
                 return
+            if self._document_size.is_large(core.document):
+                runtime.transport.announce_long_step()
             self._drain_inbox(core)
             core.load.inbox_delay_s = now - self.inbox[0][2] if self.inbox else 0.0
             core.load.is_cpu_busy = runtime.scheduler.is_busy(now)

@@ -557,6 +557,14 @@ class ControlClient:
         if self._connection is not None:
             self._connection.flush()
 
+    def announce_long_step(self) -> None:
+        """Ask for the longest heartbeat timeout now, because the event loop may be about to stall."""
+        self._load_meter.expect_long_step()
+        if self._connection is not None and self._extra_timeout_s < limits.MAX_EXTRA_HEARTBEAT_TIMEOUT_S:
+            self._extra_timeout_s = limits.MAX_EXTRA_HEARTBEAT_TIMEOUT_S
+            self._send_frame(wire.Load(self._extra_timeout_s))
+            self._connection.flush()
+
     def _send_frame(self, frame: wire.HostFrame) -> None:
         if self._connection is not None:
             wire.send_frame(self._connection, frame)

@@ -11,6 +11,7 @@ _BUSY_LAG_S = 0.2
 _BUSY_CPU_S = 0.3
 """A host is busy if a one-second timer fires this late, or if it used this much CPU time meanwhile."""
 _LAG_DECAY = 0.8
+_EXPECTED_LAG_S = limits.MAX_EXTRA_HEARTBEAT_TIMEOUT_S / 2
 
 
 class LoadMeter:
@@ -19,6 +20,10 @@ class LoadMeter:
 
     def restart_ticks(self, now: float) -> None:
         self._tick_due_at = now
+
+    def expect_long_step(self) -> None:
+        """Count a lag that has yet to happen. It decays like a measured one."""
+        self._lag_s = max(self._lag_s, _EXPECTED_LAG_S)
 
     def measure_extra_timeout_s(self, now: float, agent_count: int) -> int:
         """Call once a second."""
