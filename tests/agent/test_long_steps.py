@@ -10,13 +10,12 @@ from chanmesh.agent.document_size import LARGE_CHANNEL_COUNT
 from chanmesh.agent.runner import AgentRunner, Runtime
 from chanmesh.agent.store import Store
 from chanmesh.control_client.load_report import LoadMeter
-from chanmesh.core.agent.editing import Edit
 from chanmesh.core.options import AgentOptions
 from chanmesh.model.parsing import parse_document
 
 
 @pytest.mark.parametrize(("extra_cell_count", "is_announced"), [(0, False), (1, True)])
-def test_step_is_announced_only_with_a_large_document(tmp_path, extra_cell_count, is_announced):
+def test_step_is_announced_only_with_a_large_document(tmp_path, monkeypatch, extra_cell_count, is_announced):
     runtime = Runtime(Mock(), Mock(), Mock(), AgentOptions(), Counter())
     store = Store(tmp_path / "store.sqlite", "a")
     runner = AgentRunner("a", store, runtime)
@@ -24,7 +23,7 @@ def test_step_is_announced_only_with_a_large_document(tmp_path, extra_cell_count
     cells = {f"c{index}": {"channels": list(range(1000))} for index in range(cell_count)}
     runner._restart_core()
     document = parse_document({"operator": "a", "cells": cells})
-    runner.core.submit_edit(Edit(lambda _: document))
+    monkeypatch.setattr(type(runner.core), "document", document)
     runner._step()
     assert runtime.transport.announce_long_step.called == is_announced
     store.close()
