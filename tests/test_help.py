@@ -11,7 +11,7 @@ def test_help_lists_each_audience_apart():
     _, operator_section, cooperative_section, test_section = text.split("Commands for ")
     assert "\n  apply " in operator_section
     assert "\n  coordinator " in cooperative_section
-    assert "\n  simulate " in test_section
+    assert "simulate" in test_section and len(test_section.splitlines()) == 2
 
 
 def test_no_base_class_subscripts_a_click_type():

@@ -108,6 +108,7 @@ def test_stalled_connection_removes_the_verdict(browser, live):
         tunnel.is_stalled = True
         wait_for_text(browser, "#error", "No answer from the coordinator")
         assert "Verdict\nunknown" in read_text(browser, "#summary")
+        assert "Replicas up" not in read_text(browser, "#summary")
         assert live.cooperative.client.token.encode() not in tunnel.request_bytes
 
 

@@ -51,7 +51,7 @@ def test_later_save_comes_into_force_and_revert_keeps_it(live, alder):
     assert (result["status"], result["held"]) == ("unsatisfiable", {"cells.x": 1})
     assert result["in_force"] == {"revision": 3, "assignment": {"x": 1, "z": 7}}
     status = alder.run_command("status")
-    assert "3 saved, 3 covered, 3 partly in force" in status and "Held         cell x" in status
+    assert "3 saved, 3 partly in force" in status and "Held         cell x" in status
     assert "refuted, partly in force" in poll_until(lambda: read_changes(live))
 
     assert "Change cell: x" in alder.run_command("revert --wait")

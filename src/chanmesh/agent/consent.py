@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent import Link
 from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.model.connectivity import NO_CHANNELS_REASON
 from chanmesh.model.consent import ConsentState, IncomingConstraint
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.result import AgentStatus, ConsentRequest, UnboundCause
@@ -102,6 +103,7 @@ def classify_unbound(
     """Return the unbound constraints of `status` by cause. `document` is the one in force."""
     declined = set(_find_declined(document, links, status.unbound))
     excluded, unverified = set(status.excluded), set(status.unverified)
+    reasons = status.connectivity.unreachable if status.connectivity else {}
     groups: dict[UnboundCause, list[str]] = {}
     for name in status.unbound:
         entry = document.constraints.get(name)
@@ -112,7 +114,7 @@ def classify_unbound(
             cause = "refuted"
         elif name in declined:
             cause = "declined"
-        elif status.neighbours.get(peer) == "absent":
+        elif status.neighbours.get(peer) == "absent" and reasons.get(peer) != NO_CHANNELS_REASON:
             cause = "absent"
         else:
             cause = "unverified" if peer in unverified else "waiting"

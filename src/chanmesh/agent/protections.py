@@ -9,6 +9,7 @@ from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import split_reference
 
 MAX_LISTED_COUNT = 20
+MAX_NAMED_ENTRY_COUNT = 5
 
 
 def get_committed_values(core: Agent) -> dict[str, int]:
@@ -39,11 +40,16 @@ def describe_pending_locks(core: Agent) -> Iterator[str]:
 
 
 def describe_violations(plan: BandPlan, core: Agent) -> Iterator[str]:
-    """Yield a message for each channel in force, then each saved entry, that is outside `plan`."""
+    """Yield a message for each channel in force that is outside `plan`, then one for all such entries."""
     for name, channel in get_committed_values(core).items():
         if not plan.has_channel(channel):
             yield (
                 f"{name!r} still transmits on channel {channel} ({plan.format_channel(channel)}), which the "
                 "band plan has withdrawn. It moves once another of its channels fits."
             )
-    yield from find_violations(plan, core.document)
+    if keys := [message.partition(": channel ")[0] for message in find_violations(plan, core.document)]:
+        others = f" and {len(keys) - MAX_NAMED_ENTRY_COUNT} more" * (len(keys) > MAX_NAMED_ENTRY_COUNT)
+        yield (
+            "These saved entries list channels outside the band plan, which no cell moves onto: "
+            f"{', '.join(keys[:MAX_NAMED_ENTRY_COUNT])}{others}."
+        )

@@ -146,6 +146,8 @@ class AgentService:
             protections.describe_pending_acceptances(core),
         )
         relayed, unreachable = self._describe_paths()
+        # The mesh follows a name for a while after the document has dropped it.
+        unreachable = {name: reason for name, reason in unreachable.items() if name in status.neighbours}
         connectivity = replace(self._get_connectivity(), relayed=relayed, unreachable=unreachable)
         # After a lost registry, the protocol has to take a mistyped name for that of an offline member.
         neighbours = {
@@ -153,7 +155,7 @@ class AgentService:
             for name, presence in status.neighbours.items()
             if presence == "offline"
         }
-        status = replace(status, neighbours=status.neighbours | neighbours)
+        status = replace(status, neighbours=status.neighbours | neighbours, connectivity=connectivity)
         causes = consent.classify_unbound(core.document_in_force, core.links, status)
         state = "revoked" if connectivity.coordinator in _REVOKED_STATES else status.state
         status = add_durable_state(self._runner, status)
@@ -173,7 +175,7 @@ class AgentService:
             if state == "revoked" or is_removed or core.is_frozen or status.is_restored
             else status.last_known,
             first_epoch=None if (first := core.history.find_next_result(0)) is None else first.epoch,
-            connectivity=connectivity,
+            history_gaps=tuple(core.history.list_gaps()),
             band_plan=plan,
             band_plan_violations=tuple(islice(violations, protections.MAX_LISTED_COUNT)),
             pending_protections=tuple(islice(pending, protections.MAX_LISTED_COUNT)),

@@ -56,7 +56,6 @@ TEST_COMMANDS = {
 SECTIONS = {
     "Commands for an operator": OPERATOR_COMMANDS,
     "Commands for the cooperative": COOPERATIVE_COMMANDS,
-    "Commands for tests and benchmarks": TEST_COMMANDS,
 }
 COMMANDS = OPERATOR_COMMANDS | COOPERATIVE_COMMANDS | TEST_COMMANDS
 
@@ -84,6 +83,8 @@ class LazyGroup(click.Group):
                         if (command := self.get_command(ctx, name)) and not command.hidden
                     ]
                 )
+        with formatter.section("Commands for tests and benchmarks"):
+            formatter.write_text(", ".join(TEST_COMMANDS))
 
     def invoke(self, ctx: click.Context) -> object:
         try:

@@ -7,6 +7,7 @@ from msgspec import Struct
 RefusalKind = Literal["revoked", "replaced", "expired", "invalid", "outdated", "too_new", "duplicate"]
 """`revoked`: the operator is out of force. `replaced`: it stays in force, and has joined with a new key."""
 CoordinatorState = Literal["connected", "connecting", "unreachable", "no_leader", RefusalKind]
+NO_CHANNELS_REASON = "it is a member that has no channels in force"
 UNKNOWN_NAME_REASON = "no agent of that name has connected to the coordinator"
 REPLACED_AUTHORITY_HINT = (
     "if this machine's clock is right, the cooperative may have replaced its certificate "

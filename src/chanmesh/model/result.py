@@ -179,10 +179,12 @@ class AgentStatus(Struct, frozen=True):
     """The channels in force in `epoch`, which may not be the latest epoch."""
     first_epoch: int | None = None
     """The first epoch in the agent's history. Earlier channels and retunings are not known."""
+    history_gaps: tuple[tuple[int, int], ...] = ()
+    """The first and last epoch of each later range whose retunings are not known, as after a restore."""
     connectivity: Connectivity | None = None
     band_plan: BandPlan | None = None
     band_plan_violations: tuple[str, ...] = ()
-    """The first entries of the saved document that are outside `band_plan`."""
+    """A sentence for each of the first cells in force outside `band_plan`, and one for all saved entries."""
     pending_protections: tuple[str, ...] = ()
     """A sentence for each of the first saved locks, acceptances and withdrawals that are not in force."""
     pending_withdrawals: tuple[tuple[str, str, str], ...] = ()

@@ -124,6 +124,8 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
             )
         else:
             print_listing(listing, plan)
+        if resource == "retunings":
+            output.print_history_gaps((await client.get_status()).history_gaps)
         if resource == "neighbour-constraints" and (peers := (await client.get_status()).unverified):
             output.print_line(
                 f"Constraints of {output.format_names(peers)} may be missing: the link is unverified.",
@@ -211,7 +213,8 @@ async def _print_last_retuning(client: AgentClient, is_json: bool) -> None:
     retunings = [item for item in history if item.epoch == epoch]
     changes = {item.cell: (item.previous_channel, item.channel) for item in retunings}
     causes = {item.cell: item.causes for item in retunings if item.causes}
-    first_epoch = (await client.get_status()).first_epoch
+    first_epoch = (status := await client.get_status()).first_epoch
+    output.print_history_gaps(gap for gap in status.history_gaps if gap[1] >= (epoch or 0))
     if is_json:
         epochs = {"first_epoch": first_epoch, "from_epoch": None, "to_epoch": epoch}
         output.print_json({**epochs, "changes": changes, "causes": causes, "retunings": retunings})

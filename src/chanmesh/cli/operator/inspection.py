@@ -53,8 +53,7 @@ def _describe_status(
     is_partial = output.is_partial(status.solved_revision, status.held)
     yield (
         "Revision",
-        f"{status.saved_revision} saved, {status.covered_revision} covered, "
-        f"{status.solved_revision}{' partly' * is_partial} in force",
+        f"{status.saved_revision} saved, {status.solved_revision}{' partly' * is_partial} in force",
     )
     if status.held:
         advice = "a swap with a neighbour needs all of these to fit; `chanmesh revert` withdraws them"
@@ -62,7 +61,7 @@ def _describe_status(
     counts = Counter(status.neighbours.values())
     offline = sorted(name for name, state in status.neighbours.items() if state not in ("online", "unknown"))
     unknown = f", {counts['unknown']} unknown" if counts["unknown"] else ""
-    suffix = f", offline or not a member: {output.format_names(offline)}" if offline else ""
+    suffix = f", offline, without channels or not a member: {output.format_names(offline)}" if offline else ""
     yield "Neighbours", f"{counts['online']} online{unknown}{suffix}"
     if connectivity is not None and connectivity.relayed:
         yield "Relayed", output.format_names(sorted(connectivity.relayed))

@@ -198,7 +198,7 @@ def print_channel_changes(changes: ChannelChanges, plan: BandPlan | None) -> Non
 def print_cells(cells: Mapping[str, Cell], plan: BandPlan | None) -> None:
     """A column of retuning control appears only if some cell sets it."""
     optional: dict[str, list[object]] = {
-        "current": [format_channel(cell.current, plan) for cell in cells.values()],
+        "initial channel": [format_channel(cell.current, plan) for cell in cells.values()],
         "locked": [format_channel(cell.locked, plan) for cell in cells.values()],
         "retune cost": [cell.retune_cost if cell.retune_cost != 1 else None for cell in cells.values()],
         "preferred": [format_channels(cell.preferred, plan) or None for cell in cells.values()],
@@ -287,6 +287,11 @@ def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None, plan_e
             for item in retunings
         ),
     )
+
+
+def print_history_gaps(gaps: Iterable[tuple[int, int]]) -> None:
+    for first, last in gaps:
+        print_line(f"The history lacks any retunings of the epochs {first} to {last}.", is_error=True)
 
 
 def print_band_plan(plan: BandPlan | None) -> None:

@@ -145,6 +145,19 @@ class Membership:
             self.changes.directory[operator] = None
         return True
 
+    def _refuse_similar_names(self, operators: list[str], now: float) -> None:
+        """Two names that differ only in letter case would turn a typo into consent to another member."""
+        known = {*self.members, *self.get_invitation_expiries(now), *self.list_unrecorded_members()}
+        spellings = {name.lower(): name for name in known}
+        for operator in operators:
+            if (
+                operator not in known
+                and (other := spellings.setdefault(operator.lower(), operator)) != operator
+            ):
+                raise ConflictError(
+                    f"{operator!r} differs from {other!r} only in letter case; choose another name"
+                )
+
     def invite(self, request: admin.Invite, issuer_number: int, now: float) -> list[admin.InvitationSecret]:
         """Create one secret per operator. It replaces the operator's earlier invitation."""
         if not 0 < request.lifetime_s <= limits.MAX_INVITATION_LIFETIME_S:
@@ -153,6 +166,7 @@ class Membership:
                 f"and at most {limits.MAX_INVITATION_LIFETIME_S}"
             )
         operators = list(dict.fromkeys(map(validate_operator_name, request.operators)))
+        self._refuse_similar_names(operators, now)
         for operator in operators:
             if operator in self.members and not request.is_replacement:
                 raise ConflictError(f"{operator!r} is already a member; to replace its key, use --replace")

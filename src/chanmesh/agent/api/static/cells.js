@@ -89,5 +89,8 @@ export function renderRetunings(state) {
       emptyText: "No cell has been retuned.",
     }),
     firstEpoch !== null && createNote(`History starts at epoch ${firstEpoch}.`),
+    ...state.status.history_gaps.map(([first, last]) =>
+      createNote(`The history lacks any retunings of the epochs ${first} to ${last}.`, "warning"),
+    ),
   ]);
 }

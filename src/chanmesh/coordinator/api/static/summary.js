@@ -37,10 +37,26 @@ function describeSchedule({ settings, next_nightly_at: nextAt }) {
   return [`${settings.nightly_time} ${settings.timezone}`, "", `Next: ${formatTime(nextAt)}`];
 }
 
+// The counts are left out, because the outage may have changed each of them.
+function renderStaleSummary(replicas) {
+  const addresses = replicas.map(({ address }) => address).join(", ");
+  renderContent(
+    "summary",
+    createFigures([["Verdict", "unknown", "unknown"]]),
+    createNote("The rest of this page may be out of date.", "warning"),
+    replicas.length > 1 &&
+      createNote(
+        `The replicas were ${addresses}. Run \`chanmesh cooperative page\` on the machine of another one.`,
+        "warning",
+      ),
+  );
+}
+
 export function renderSummary(status, isStale) {
   const { changes, replicas, band_plan: plan } = status;
   const [unboundCount, downCount] = [countUnbound(status), Object.keys(status.down_replicas).length];
-  const verdict = isStale ? "unknown" : (status.verdict ?? "none");
+  if (isStale) return renderStaleSummary(replicas);
+  const verdict = status.verdict ?? "none";
   renderContent(
     "summary",
     createFigures([

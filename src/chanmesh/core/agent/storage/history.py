@@ -1,7 +1,7 @@
 """This operator's result for each past epoch, stored as the epochs at which it changed."""
 
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import zip_longest
 from sys import intern
 
@@ -172,6 +172,20 @@ class History:
             ):
                 return result
         return None
+
+    def list_gaps(self) -> Iterator[tuple[int, int]]:
+        """Yield the first and last epoch of each range without channels between two entries that have them.
+
+        The last epoch is that of the later entry, whose moves are relative to unknown channels.
+        """
+        start, has_values = None, False
+        for entry in self._entries:
+            if entry.values is None:
+                start = start or entry.epoch
+                continue
+            if start and has_values:
+                yield start, entry.epoch
+            start, has_values = None, True
 
     def list_retunings(self) -> list[Retuning]:
         return [
