@@ -214,3 +214,15 @@ def test_one_update_answers_the_vote_and_the_sync_of_a_change():
     cooperative.set_channels("a", [3])
     assert cooperative.wait_for_commit("a", 1)
     assert [type(each) for each in cooperative.list_messages(Sync | Vote)] == [Vote, Sync]
+
+
+def test_commit_ends_the_attempt_at_a_neighbour_that_has_only_checked_it():
+    hub = create_document("h", [1], differs_from="ab")
+    cooperative = Cooperative(hub, create_document("a", [2, 3], "h"), create_document("b", [5], "h"))
+    bystander = cooperative.agents["b"].agent
+    join_count, sequence = bystander.counters["join_count"], bystander.session.sequence
+    cooperative.set_channels("h", [cooperative.read_latest("a").assignment["x"]])
+    assert cooperative.wait_for_commit("h", 1)
+    cooperative.run_for(0.1)
+    assert bystander.counters["join_count"] == join_count + 1
+    assert not bystander.attempts.open and bystander.session.sequence == sequence

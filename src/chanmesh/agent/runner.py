@@ -63,6 +63,8 @@ MAX_LAZY_COMMIT_DELAY_S = 30.0
 """During an attempt they wait this long, because the agent cannot apply the decision while it commits."""
 UNFOLLOW_DELAY_S = 0.25
 """A client that polls again within this time saves two exchanges with the leader."""
+JOINER_DELAY_S = 2.0
+"""An agent that waits for a batch takes note of its joining neighbours within this time, in one step."""
 READ_DELAY_S = 0.01
 """A save's sync waits this long for the client's request of the verdict, which then needs no other sync."""
 COMMIT_TIMEOUT_S = 5.0
@@ -130,6 +132,7 @@ class AgentRunner:
         self._vote_job = Job(self._step_with_vote, is_background=True)
         self._unfollow_job = Job(self._update_following, is_background=True)
         self._commit_timeout_job = Job(self._report_stuck_commit)
+        self._presence_job = Job(self._step)
         self._release_job = Job(self._release_messages)
         self._held_messages: list[AgentMessage] = []
         """See `READ_DELAY_S`."""
@@ -243,6 +246,12 @@ class AgentRunner:
         self._notify_core(lambda core: core.on_key_replaced(), is_urgent=True)
 
     def set_presence(self, peer: str, presence: Presence) -> None:
+        core = self.core
+        if presence is Presence.JOINING and core and core.attempts.batches.notice and not core.is_in_attempt:
+            core.set_presence(peer, presence)
+            if self._presence_job.wake_at is None:
+                self._runtime.scheduler.set_timer(self._presence_job, time.monotonic() + JOINER_DELAY_S)
+            return
         self._notify_core(lambda core: core.set_presence(peer, presence))
         if presence is Presence.ONLINE:
             self._notify_core(lambda _: self._clearance.on_peer_reconnected(peer))
@@ -439,6 +448,7 @@ class AgentRunner:
             self._handle_failure(error)
             return
         runtime.metrics["step_count"] += 1
+        runtime.scheduler.set_timer(self._presence_job, None)
         if not (self._is_control_connected or self._is_session_expedited) and core.session.is_needed:
             self._is_session_expedited = True
             runtime.transport.expedite_session(self.operator)

@@ -138,7 +138,7 @@ class Agent:
         if isinstance(message, Datagram):
             self.receive_datagram(sender, message)
             return
-        if not isinstance(message, Frame) or message.attempt.number not in self.attempts.open:
+        if not (isinstance(message, Frame) and self.attempts.has_joined(message.attempt.number)):
             self._context.has_event = True
         if isinstance(message, CopyMessage):
             self._copy_messages[sender, type(message)] = message

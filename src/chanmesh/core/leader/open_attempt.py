@@ -49,6 +49,8 @@ class OpenAttempt:
     reserved_until: float = float("-inf")
     check_at: float = float("-inf")
     """The earliest time at which the whole set of a large attempt's votes is checked again."""
+    _awaited_voter: str | None = None
+    """One whose vote was missing at the last check, and is needed until a vote is withdrawn."""
 
     @property
     def has_owner(self) -> bool:
@@ -66,14 +68,21 @@ class OpenAttempt:
 
     def on_vote_withdrawn(self, operator: str, vote: Vote) -> None:
         self.digest_sum -= int.from_bytes(vote.digest_sum)
+        self._awaited_voter = None
 
     def find_closed_set(self) -> dict[str, Vote] | None:
         """Return the votes that the initiators need, all of a global attempt, or None if one is missing."""
         if self.missing or self.digest_sum % DIGEST_MODULUS:
             return None
-        if not all(name in self.votes for name in self._iterate_needed()):
+        if self._awaited_voter is not None and self._awaited_voter not in self.votes:
             return None
-        return {name: self.votes[name] for name in self._iterate_needed()} or self.votes
+        votes = {}
+        for name in self._iterate_needed():
+            if name not in self.votes:
+                self._awaited_voter = name
+                return None
+            votes[name] = self.votes[name]
+        return votes or self.votes
 
     @property
     def is_settled(self) -> bool:
@@ -88,7 +97,7 @@ class OpenAttempt:
             yield (operator := stack.pop())
             if operator in self.votes:
                 for peer, link in self.votes[operator].links.items():
-                    if link.needs_peer and peer not in visited:
+                    if link.digest and link.needs_peer and peer not in visited:
                         visited.add(peer)
                         stack.append(peer)
 

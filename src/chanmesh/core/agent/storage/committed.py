@@ -109,6 +109,7 @@ class CommittedState:
         """Grows with each removal of this member and with each answer to a report."""
         self._changed_peers: dict[str, None] = {}
         self._is_state_changed = False
+        self._pruned_state: object = None
         for peer in self.index.declarations | self.links:
             self._index_link(peer)
 
@@ -312,7 +313,11 @@ class CommittedState:
     def prune_revisions(self, retained: set[int]) -> None:
         """Delete the older documents, except those that a candidate or a number in `retained` refers to."""
         numbers = retained.union(candidate.revision.number for candidate in self.candidates.values())
-        self._revisions.prune(self.header.in_force.number, numbers)
+        revisions, in_force = self._revisions, self.header.in_force
+        if (numbers, in_force, revisions.saved, len(revisions.variants)) == self._pruned_state:
+            return
+        revisions.prune(in_force.number, numbers)
+        self._pruned_state = (numbers, in_force, revisions.saved, len(revisions.variants))
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
         self.restrictions.retain_revisions(self._indexes)
         self.withdrawals.retain_indexes(self._indexes.values())
