@@ -30,6 +30,14 @@ def test_only_an_unsolved_dense_region_widens_its_lanes():
     assert [len(plan_wave(planner).sources) // 4 for _ in range(30)] == [8] * 4 + [16] * 5 + [32] * 21
 
 
+def test_the_lanes_are_narrow_only_while_the_spaces_have_priority():
+    planner = LanePlanner(OPTIONS)
+    for _ in range(10):
+        plan_wave(planner)
+    total = Echo(1, 1, bytes(128), bytes(128), OPTIONS.max_count)
+    assert [len(planner.plan_lanes(total, each).sources) // 4 for each in (True, False)] == [8, 32]
+
+
 def test_a_town_restores_ever_less_and_restarts_but_a_city_does_not_restart():
     planner, city_planner = LanePlanner(OPTIONS), LanePlanner(OPTIONS)
     plans = dict(enumerate((plan_wave(planner) for _ in range(45)), 1))

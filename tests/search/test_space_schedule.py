@@ -40,13 +40,15 @@ def test_spaces_start_after_a_delay_and_stay_on(arguments, delay_s):
     assert measure_periods(**arguments) == [delay_s, 300 - delay_s]
 
 
-def test_spaces_of_a_dense_region_pause_between_growing_periods_on_a_busy_cpu():
-    assert measure_periods(load=LoadMeter(1_000, is_cpu_busy=True))[:6] == [20, 10, 10, 30, 10, 90]
+@pytest.mark.parametrize(
+    ("is_cold", "expected"), [(False, [10, 50, 30, 150, 30, 30]), (True, [40, 10, 30, 30, 30, 90, 30, 40])]
+)
+def test_spaces_of_a_dense_region_pause_between_growing_periods_on_a_busy_cpu(is_cold, expected):
+    assert measure_periods(is_cold=is_cold, load=LoadMeter(1_000, is_cpu_busy=True)) == expected
 
 
-def test_spaces_of_a_global_attempt_wait_for_a_bounded_time_while_the_ticks_are_stretched(monkeypatch):
-    monkeypatch.setattr("chanmesh.search.hard_regions.spaces.schedule._MAX_OVERLOAD_AGE_S", 50)
-    assert measure_periods(tick_s=0.4, is_cold=True) == [200, 100]
+def test_spaces_of_a_global_attempt_wait_for_a_bounded_time_while_the_ticks_are_stretched():
+    assert measure_periods(tick_s=0.4, is_cold=True) == [120, 180]
 
 
 def test_spaces_of_a_sparse_region_in_a_global_attempt_wait_while_its_waves_are_stretched():

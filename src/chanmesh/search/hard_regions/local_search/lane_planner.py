@@ -93,10 +93,12 @@ class LanePlanner:
         is_due = count < _RESTORING_WAVE_COUNT or count % _RESTORING_PERIOD == 0
         self._is_restoring = is_due and not self._is_restarted
 
-    def plan_lanes(self, total: Echo) -> LanePlan:
-        """Return the plan after `record_wave`."""
+    def plan_lanes(self, total: Echo, is_narrow: bool = False) -> LanePlan:
+        """Return the plan after `record_wave`. If `is_narrow`, the lanes leave the CPU to the spaces."""
         options = self._options
-        lane_count = min(options.count << min(self._doubling_count, 16), total.max_lane_count)
+        lane_count = min(
+            options.count << (0 if is_narrow else min(self._doubling_count, 16)), total.max_lane_count
+        )
         if self._improvement_wave == 1:
             sources = find_best_lane(total.costs, total.retunings).sources * lane_count
         else:

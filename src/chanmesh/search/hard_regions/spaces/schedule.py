@@ -12,29 +12,38 @@ _DENSE_DELAY_FACTOR = 5
 _TOWN_CELL_COUNT = 160
 """The delay of a larger region grows with the square of its size, as the lanes' CPU time does."""
 _MAX_DELAY_FACTOR = 18
-_STRETCHED_TICK_S, _STRETCHED_WAVE_S, _MAX_OVERLOAD_AGE_S = 0.25, 2.5, 120.0
+_STRETCHED_TICK_S, _STRETCHED_WAVE_S, _MAX_OVERLOAD_S = 0.25, 2.5, 120.0
 """The spaces of 70 towns lengthened their waves from 3 to 20 s (journal/decisions/coupled-regions.md)."""
 _PERIOD_FACTOR = 3
+_CHANGE_PERIOD_FACTOR = 5
+"""Of `space_period_s`, for the first period in a change. That refutes nine in ten overfull towns."""
+_PAUSE_FACTOR = 3
+"""Of `space_period_s`. Wide lanes solve half of the hard towns in such a pause."""
 _MAX_ROUND_FACTOR = 16
 
 
 class SpaceSchedule:
-    """The spaces take about as much CPU as the lanes, and only they can refute.
+    """Only the spaces can refute, but wide lanes solve a hard town with a third of their CPU time.
 
     Nothing tells an overfull town from a hard one in advance (journal/decisions/refuting-full-towns.md). So
-    the spaces of a dense region start late and then stay on. On a busy CPU they pause between periods.
+    the spaces of a dense region start late and then stay on. On a busy CPU they take turns with wide lanes,
+    and get the larger share in a change, which is more often unsatisfiable than a whole network.
     """
 
     def __init__(self, scope: AttemptScope, random: Random, now: float) -> None:
+        self.has_priority = False
+        """Whether the spaces run on a busy CPU, so that the lanes should be narrow."""
         self._scope = scope
         self._random = random
-        self._advanced_at = self._import_at = now
+        self._advanced_at = self._import_at = self._solved_at = now
         self._age_s = 0.0
         """The region's ticks so far, each as `SchedulerOptions.tick_s` if the region is dense."""
         self._solved_age_s = self._round_age_s = 0.0
         """The ages at the lanes' last solution, and at the next round."""
         self._round_number = 0
         self._period_s = scope.options.regions.space_period_s
+        if not scope.context.is_cold:
+            self._period_s *= _CHANGE_PERIOD_FACTOR
         self._period_age_s = self._pause_age_s = -inf
         """The ages at which the present period and its pause end."""
 
@@ -44,12 +53,12 @@ class SpaceSchedule:
         tick_s = max(plan.tick_s, options.lanes.min_tick_s)
         tick_factor = tick_s / options.scheduler.tick_s if is_dense else 1.0
         self._age_s += (now - self._advanced_at) / tick_factor
-        self._advanced_at = now
+        self._advanced_at, self.has_priority = now, False
         if is_solved and is_dense:
-            self._solved_age_s, self._period_age_s = self._age_s, -inf
+            self._solved_at, self._solved_age_s, self._period_age_s = now, self._age_s, -inf
         if plan.is_tentative or not options.spaces.count or self._age_s < options.regions.space_delay_s:
             return 0
-        if self._is_overloaded(plan) or (is_dense and not self._advance_period(plan.cell_count)):
+        if self._is_overloaded(plan, now) or (is_dense and not self._advance_period(plan.cell_count)):
             return 0
         if self._age_s >= self._round_age_s:
             self._round_number += 1
@@ -57,14 +66,10 @@ class SpaceSchedule:
             self._round_age_s = self._age_s + options.spaces.round_s * round_factor
         return self._round_number
 
-    def _is_overloaded(self, plan: Plan) -> bool:
+    def _is_overloaded(self, plan: Plan, now: float) -> bool:
         """Return whether the lanes of a global attempt lack CPU time, which the spaces would worsen."""
         is_stretched = plan.tick_s > _STRETCHED_TICK_S or plan.duration_s > _STRETCHED_WAVE_S
-        return (
-            is_stretched
-            and self._scope.context.is_cold
-            and self._age_s < self._solved_age_s + _MAX_OVERLOAD_AGE_S
-        )
+        return is_stretched and self._scope.context.is_cold and now < self._solved_at + _MAX_OVERLOAD_S
 
     def _advance_period(self, cell_count: int) -> bool:
         """Return whether the spaces of a dense region run."""
@@ -72,14 +77,17 @@ class SpaceSchedule:
         is_busy = context.load is not None and context.load.is_cpu_busy
         if is_first := self._period_age_s == -inf:
             # In a cold attempt, the lanes start far from a solution.
-            factor = max(1.0, cell_count / _TOWN_CELL_COUNT) ** 2 * (1 + context.is_cold) * (1 + is_busy)
+            factor = max(1.0, cell_count / _TOWN_CELL_COUNT) ** 2 * (
+                2 + 2 * is_busy if context.is_cold else 1
+            )
             delay_s = _DENSE_DELAY_FACTOR * min(factor, _MAX_DELAY_FACTOR) * options.space_delay_s
             if age_s < self._solved_age_s + delay_s:
                 return False
         if age_s >= self._period_age_s:
-            self._pause_age_s = age_s + (is_busy and not is_first) * options.space_period_s
+            self._pause_age_s = age_s + (is_busy and not is_first) * _PAUSE_FACTOR * options.space_period_s
             self._period_age_s = self._pause_age_s + self._period_s
             self._period_s *= _PERIOD_FACTOR
+        self.has_priority = is_busy and age_s >= self._pause_age_s
         return age_s >= self._pause_age_s
 
     def select_space(self, solved_spaces: bytes, now: float) -> int | None:
