@@ -125,18 +125,17 @@ def test_values_of_the_previous_wave_are_resampled_and_those_of_the_next_one_wai
     assert list_conflicts(population) == [True, False, False, False]
 
 
-def test_values_of_another_region_keep_their_lanes_and_leave_the_edge_frozen():
+def test_a_neighbour_without_lanes_is_frozen_and_is_invited_once_it_blocks():
     population, member = create_member_with_neighbour()
-    population.store_values(("neighbour", "c1"), replace(FIRST_LANE_CONFLICT, region=REGION + 1, wave=9))
-    assert list_conflicts(population) == [True, False, False, False]
-    population.set_ignored_edges(member.cell, {0})
-    population.enter_wave(2, encode_integers(np.array([1, 0, 0, 3])), {})
-    assert list_conflicts(population) == [True, False, False, False]
+    population._scope.problem.peers["neighbour"].view = {"c1": 0}
+    assert all(list_conflicts(population))
     assert member.frozen_edges == {0}
     assert ("neighbour", "c1") in [cell for _ in range(20) for cell in population.run_tick(0.5, True)]
     assert population.list_heavy_edges(member.cell, 2.0) == [0]
+    population.store_values(("neighbour", "c1"), FIRST_LANE_CONFLICT)
+    assert list_conflicts(population) == [True, False, False, False]
     population.remove_values(("neighbour", "c1"))
-    assert not any(list_conflicts(population))
+    assert all(list_conflicts(population))
 
 
 def test_a_member_at_rest_repeats_its_item_ever_more_rarely():

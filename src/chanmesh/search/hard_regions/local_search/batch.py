@@ -157,7 +157,7 @@ class Batch:
         self._waits = resample_planes(waits.reshape(-1, waits.shape[2]), sources).reshape(
             *waits.shape[:2], -1
         )
-        self.has_work |= self._ties is not None or any(entry.is_foreign for entry in self._entries)
+        self.has_work |= self._ties is not None
 
     def scale_weights(self, factor: float) -> None:
         """Multiply the excess of the weights by `factor`."""

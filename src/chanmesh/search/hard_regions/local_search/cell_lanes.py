@@ -49,8 +49,6 @@ class CellLanes:
         """The indices of the edges whose cells have joined, left, or taken a new channel."""
         self.frozen_edges: set[int] = set()
         """The indices of the edges that have a cell outside the region."""
-        self.ignored_edges: set[int] = set()
-        """The indices of the edges that the lanes ignore while they are frozen."""
         self.soft_weights: Mapping[int, float] = {}
         """By index of an edge that only biases the choices while it is frozen: its constant weight."""
         self.has_blocker_limit = True

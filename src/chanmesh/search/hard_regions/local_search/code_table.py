@@ -65,8 +65,6 @@ class Slot:
     """By code."""
     wave: int = 0
     """That of the cell's last item."""
-    is_foreign: bool = False
-    """Whether the cell is a member of another region, whose lanes are read under the same indices."""
     answers: bytes = b""
     """`LaneValues.answers` of the cell's last item: one plane for each of `channels`, or none."""
 
@@ -105,9 +103,7 @@ class CodeTable:
         self.constant_planes = _expand_code(0b10, 2, self.plane_size)
         self._resample_slots(list(own_slots := dict.fromkeys(own_slots)), previous_size, sources)
         for slot in self.slots.values():
-            if slot.is_foreign:
-                self._fit_slot(slot, previous_size)
-            elif slot not in own_slots:
+            if slot not in own_slots:
                 self._outdated[slot] = previous_size
 
     def store_item(self, slot: Slot, item: LaneValues, is_previous_wave: bool) -> None:
@@ -125,7 +121,7 @@ class CodeTable:
         if self._outdated:
             self._outdated.pop(slot, None)
         if size != self.plane_size:
-            self._fit_slot(slot, size)
+            self._resample_slots([slot], size, np.arange(8 * self.plane_size))
 
     def update_slots(self) -> None:
         """Resample the slots that have the lanes of the previous wave."""
@@ -134,11 +130,6 @@ class CodeTable:
             self._resample_slots(
                 [slot for slot, each in outdated.items() if each == size], size, self._sources
             )
-
-    def _fit_slot(self, slot: Slot, size: int) -> None:
-        """Repeat or cut the planes of `slot`, which have `size` bytes."""
-        if size != self.plane_size:
-            self._resample_slots([slot], size, np.arange(8 * self.plane_size))
 
     def _resample_slots(self, slots: Sequence[Slot], size: int, sources: Indices) -> None:
         if not slots:

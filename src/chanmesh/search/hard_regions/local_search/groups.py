@@ -52,13 +52,12 @@ def partition_members(members: Mapping[Cell, CellLanes]) -> Iterator[tuple[tuple
 
 @dataclass(slots=True, eq=False)
 class MemberEdge:
-    """An edge whose one other cell has lanes, in this region or in a coupled one."""
+    """An edge whose one other cell is a member too."""
 
     member: CellLanes
     neighbour: CellId
     slot: Slot
     is_tie: bool
-    is_foreign: bool
     channels: tuple[int | None, ...]
     """Those of `slot` for which `weights` is filled."""
     weights: Costs
@@ -102,7 +101,7 @@ class Group:
         edge_count = self.first_numbers[-1] + 1
         self.member_edges: dict[int, MemberEdge] = {}
         self.joint_edges: dict[int, JointEdge] = {}
-        """By edge number. An ignored edge is in neither."""
+        """By edge number. A soft edge is in neither."""
         self.is_blocked: Flags = np.zeros((edge_count, self.state_count), np.bool_)
         """By edge number and state: whether a fixed edge is violated."""
         self.state_weights: Costs = np.ones((edge_count, self.state_count), np.float32)
@@ -187,22 +186,22 @@ class Group:
 
     def _refresh_edge(self, position: int, member: CellLanes, index: int) -> None:
         edge, number, slots = member.edges[index], self.first_numbers[position] + index, self._table.slots
-        is_frozen = any(each not in slots or slots[each].is_foreign for each in edge.neighbours)
+        is_frozen = any(each not in slots for each in edge.neighbours)
         (member.frozen_edges.add if is_frozen else member.frozen_edges.discard)(index)
-        is_ignored = is_frozen and (index in member.ignored_edges or index in member.soft_weights)
+        is_soft = is_frozen and index in member.soft_weights
         self._soft_masks.pop(number, None)
         if len(edge.neighbours) > 1:
-            self._refresh_joint_edge(number, edge, position, is_ignored)
+            self._refresh_joint_edge(number, edge, position, is_soft)
         elif (slot := slots.get(edge.neighbours[0]) if edge.neighbours else None) is None:
             if self.member_edges.pop(number, None) is not None:
                 self.edge_weights[number], self.has_new_layout = 1, True
-            soft_weight = member.soft_weights.get(index, 0.0) if is_frozen else 0.0
+            soft_weight = member.soft_weights[index] if is_soft else 0.0
             mask = 0
-            if soft_weight or not is_ignored:
+            if soft_weight or not is_soft:
                 mask = edge.compute_mask(member.cell, list(map(self._read_candidate, edge.neighbours)))
             if soft_weight and mask:
                 self._soft_masks[number] = position, mask, soft_weight
-            self._set_mask(number, position, 0 if is_ignored else mask)
+            self._set_mask(number, position, 0 if is_soft else mask)
         elif partners := [each for each, other in enumerate(self.members) if other.slot is slot]:
             channels = map(self.members[partners[0]].cell.channels.__getitem__, self.states[partners[0]])
             self.is_blocked[number] = [
@@ -233,13 +232,11 @@ class Group:
 
     def _refresh_member_edge(self, number: int, position: int, index: int, slot: Slot) -> None:
         member, entry = self.members[position], self.member_edges.get(number)
-        edge, is_tie = member.edges[index], index in member.tie_indices and not slot.is_foreign
+        edge, is_tie = member.edges[index], index in member.tie_indices
         if entry is None or entry.slot is not slot:
             weights = np.zeros((0, self.state_count), np.float32)
-            entry = MemberEdge(member, edge.neighbours[0], slot, is_tie, slot.is_foreign, (), weights)
+            entry = MemberEdge(member, edge.neighbours[0], slot, is_tie, (), weights)
             self.member_edges[number], self.edge_weights[number] = entry, 1
-        if entry.is_foreign != slot.is_foreign:
-            entry.is_tie, entry.is_foreign, self.has_new_layout = is_tie, slot.is_foreign, True
         if len(entry.weights) < len(slot.channels):
             row_count = -(-len(slot.channels) // _ROW_BLOCK_SIZE) * _ROW_BLOCK_SIZE
             weights = np.zeros((row_count, self.state_count), np.float32)
@@ -260,12 +257,12 @@ class Group:
                     entry.weights[code] = self._convert_mask(position, mask)
                     entry.tuple_count += mask.bit_count()
 
-    def _refresh_joint_edge(self, number: int, edge: LaneEdge, position: int, is_ignored: bool) -> None:
+    def _refresh_joint_edge(self, number: int, edge: LaneEdge, position: int, is_soft: bool) -> None:
         member, entry = self.members[position], self.joint_edges.get(number)
         found = [self._table.slots.get(each) or self._read_candidate(each) for each in edge.neighbours]
         sources = [each for each in found if each is not None]
         sources.insert(edge.position, member.slot)
-        if is_ignored or len(sources) <= len(found):
+        if is_soft or len(sources) <= len(found):
             if self.joint_edges.pop(number, None) is not None:
                 self.state_weights[number], self.has_new_layout = 1, True
             return
@@ -287,9 +284,6 @@ class Group:
         """Return the indices of the frozen edges of `member` that have a tuple of over `min_weight`."""
         first = self.first_numbers[self.members.index(member)]
         weights = self.state_weights[first : first + len(member.edges)].max(axis=1)
-        for number, entry in self.member_edges.items():
-            if entry.is_foreign and entry.member is member:
-                weights[number - first] = entry.weights.max()
         return [each for each in (weights > min_weight).nonzero()[0].tolist() if each in member.frozen_edges]
 
     def sum_excess_weights(self) -> float:

@@ -9,7 +9,7 @@ import numpy as np
 from chanmesh.search.hard_regions.local_search.arrays import Costs, Indices
 from chanmesh.search.hard_regions.local_search.batch import Batch
 from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes
-from chanmesh.search.hard_regions.local_search.code_table import CodeTable, build_item
+from chanmesh.search.hard_regions.local_search.code_table import CodeTable
 from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.local_search.groups import Group, States, partition_members
 from chanmesh.search.hard_regions.local_search.selection import (
@@ -186,7 +186,6 @@ class Population:
     # Items
 
     def store_values(self, sender: CellId, item: LaneValues) -> None:
-        """`item` may be of another region. The edges to `sender` then stay in `frozen_edges`."""
         self._inbox[sender] = item
 
     def remove_values(self, sender: CellId) -> None:
@@ -200,15 +199,14 @@ class Population:
         items, self._inbox = self._inbox, {}
         wave, slots = self._wave, self._table.slots
         for sender, item in items.items():
-            is_foreign = item.region != self._region
-            age = 0 if is_foreign or not (item.codes or item.answers) else wave - item.wave
+            age = wave - item.wave if item.codes or item.answers else 0
             if age < 0:
                 self._inbox[sender] = item
             elif age <= 1:
                 slot = slots.get(sender) or self._table.add_slot(sender)
                 slot.wave = item.wave
-                if slot.channels != item.channels or slot.is_foreign != is_foreign:
-                    slot.channels, slot.is_foreign = item.channels, is_foreign
+                if slot.channels != item.channels:
+                    slot.channels = item.channels
                     self._invalidate_readers(sender)
                 self._table.store_item(slot, item, age == 1)
         self._table.update_slots()
@@ -226,11 +224,6 @@ class Population:
         for cell, member in self.cells.items():
             if peer in self._receivers.get(cell, ()):
                 self._unsent[member], self._change_waves[member] = None, self._wave
-
-    def build_item(self, cell: Cell) -> LaneValues:
-        """Return the values of the member `cell` for another region of this agent."""
-        member = self.cells[cell]
-        return build_item(self._region, cell.name, member.shown.channels, member.slot.data, self._wave)
 
     def send_values(self) -> None:
         """Send each neighbour one datagram with the members that have changed since the last call."""
@@ -353,7 +346,7 @@ class Population:
         return any(
             slots[each].wave < self._wave
             for each in member.edge_indices
-            if each in slots and each[0] != operator and not slots[each].is_foreign
+            if each in slots and each[0] != operator
         )
 
     def take_totals(self, is_exact: bool) -> tuple[bytes, bytes]:
@@ -382,12 +375,6 @@ class Population:
         return 0.0 if group is None else group.sum_excess_weights()
 
     # The boundary
-
-    def set_ignored_edges(self, cell: Cell, edge_indices: set[int]) -> None:
-        """Make `cell` ignore exactly the edges at `edge_indices`, for as long as they are frozen."""
-        member = self.cells[cell]
-        member.outdated_edges |= edge_indices ^ member.ignored_edges
-        member.ignored_edges = edge_indices
 
     def set_soft_edges(self, cell: Cell, weights: Mapping[int, float]) -> None:
         """Give exactly the edges of `cell` that `weights` lists a constant weight while they are frozen.

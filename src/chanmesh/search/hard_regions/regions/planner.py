@@ -87,7 +87,7 @@ class Planner:
         self._lanes.record_wave(total, is_solved, phase is Phase.ADOPT and self._may_improve, is_dense)
         if is_solved and self._lanes.is_improving:
             phase = Phase.SEARCH
-        lanes = self._lanes.plan_lanes(total)
+        lanes = self._lanes.plan_lanes(total, is_narrow=self._spaces.has_priority)
         sources = best_lane if phase is Phase.ADOPT else lanes.sources
         return Plan(
             plan.region,
