@@ -171,7 +171,7 @@ def test_a_solution_after_a_restart_is_adopted_without_needless_retunings(seed):
     committed = {document.operator: dict.fromkeys(document.cells, 0) for document in documents}
     options = replace(
         create_options(dense_cell_count=2, dense_degree=0),
-        lanes=LaneOptions(count=16, max_count=1_024, restart_wave_count=12, doubling_wave_count=4),
+        lanes=LaneOptions(count=16, max_count=1_024, restart_wave_count=5, doubling_wave_count=1),
     )
     network = SearchNetwork(documents, options, seed, committed)
     records = record_items(network)
