@@ -34,6 +34,7 @@ def test_nogoods_are_implied_and_give_the_central_verdict(build_instance, option
 @pytest.mark.parametrize("portion_size", [1, exchange.MAX_EVICTION_ITEM_COUNT])
 def test_eviction_bounds_the_stored_nogoods_and_keeps_completeness(monkeypatch, portion_size):
     monkeypatch.setattr(exchange, "MAX_EVICTION_ITEM_COUNT", portion_size)
+    monkeypatch.setattr(exchange, "MAX_STEP_EVICTION_COUNT", portion_size)
     options = SearchOptions(
         max_unpinned_nogoods=4, scheduler=SearchOptions.textbook().scheduler, has_counting=False
     )

@@ -22,6 +22,8 @@ from chanmesh.wire.fields import TOKEN_BYTES, Nogood, SealedTerm
 from chanmesh.wire.search.abt import Backtrack, Eviction, LiteralValues, Subscribe
 
 NOGOOD_PEER_PREFIX = "contact/"
+MAX_STEP_EVICTION_COUNT = 1_000
+"""A hub evicts ten thousand nogoods at a time, which would hold up its input for 0.2 s in one step."""
 MAX_EVICTION_ITEM_COUNT = 64
 EVICTION_ITEM_INTERVAL_S = 0.02
 """A hub tells its peers of an eviction in such portions, or their frames would hold up its own input."""
@@ -56,6 +58,8 @@ class NogoodExchange:
         """Whether cells or links have changed since the tokens about this agent were opened."""
         self._pinned_count = 0
         """The nogoods that the last eviction had to keep."""
+        self._unused: list[StoredNogood] = []
+        """Those that the running eviction has yet to remove. Its end informs the peers."""
         self._uninformed_peers: dict[Peer, None] = {}
         """The nogood peers that have yet to be told of an eviction, longest waiting first."""
         self._inform_at = -inf
@@ -172,7 +176,7 @@ class NogoodExchange:
         self._rows.write_row()
         self.refresh_store()
         self.forward_nogoods()
-        self._evict_nogoods()
+        self._evict_nogoods(now)
         if self._uninformed_peers:
             self._send_evictions(now)
         self._send_subscriptions()
@@ -201,20 +205,27 @@ class NogoodExchange:
             if owner not in self._scope.offline_peers:
                 self._outbox.send_priority(owner)
 
-    def _evict_nogoods(self) -> None:
+    def _evict_nogoods(self, now: float) -> None:
         """An eviction costs a frame for each nogood peer, so an agent with many evicts less often."""
         store = self.store
         quota = self._scope.options.max_unpinned_nogoods * (
             1 + len(self._nogood_peers) // PEERS_PER_NOGOOD_QUOTA
         )
-        if len(store.nogoods) <= self._pinned_count + quota:
-            return
-        evicted_ids = store.evict_nogoods(quota // 2)
-        self._pinned_count = max(0, len(store.nogoods) - quota // 2)
+        if not self._unused:
+            if len(store.nogoods) <= self._pinned_count + quota:
+                return
+            self._unused = store.select_unused_nogoods(quota // 2)
+            self._pinned_count = max(0, len(store.nogoods) - len(self._unused) - quota // 2)
+            if not self._unused:
+                return
+        evicted_ids = store.evict_nogoods(self._unused[-MAX_STEP_EVICTION_COUNT:])
+        del self._unused[-MAX_STEP_EVICTION_COUNT:]
         self._scope.counters["evicted_nogood_count"] += len(evicted_ids)
         self._remove_rows(evicted_ids)
-        if evicted_ids:
-            self._uninformed_peers.update(self._nogood_peers)
+        if self._unused:
+            self._outbox.request_step(now + EVICTION_ITEM_INTERVAL_S)
+            return
+        self._uninformed_peers.update(self._nogood_peers)
         for owner, literals in store.literals.items():
             if 2 * len(literals) < self._subscriber.get_count(owner):
                 self.resubscribe(owner)

@@ -6,11 +6,14 @@ if all its other agents outrank this one.
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from operator import attrgetter
 
 from chanmesh.search.local_solver.restrictions import RankedClause
 from chanmesh.search.priority import UNCONDITIONAL_RANK
 from chanmesh.search.problem import Clause, Peer
 from chanmesh.wire.fields import Nogood, SealedLiteral
+
+_get_last_use = attrgetter("last_used")
 
 
 def is_clause_violated(clause: Clause, state: int) -> bool:
@@ -146,11 +149,20 @@ class NogoodStore:
         self.violated.pop(stored, None)
         self.changed_violated.pop(stored, None)
 
-    def evict_nogoods(self, kept_count: int) -> list[bytes]:
-        """Keep the pinned, the violated and the `kept_count` last used nogoods. Return the others' ids."""
-        candidates = [each for each in self.nogoods.values() if not (each.is_pinned or each in self.violated)]
-        candidates.sort(key=lambda stored: stored.last_used, reverse=True)
-        for stored in candidates[kept_count:]:
+    def _is_evictable(self, stored: StoredNogood) -> bool:
+        return not (stored.is_pinned or stored in self.violated)
+
+    def select_unused_nogoods(self, kept_count: int) -> list[StoredNogood]:
+        """Return all but the pinned, the violated and the `kept_count` last used nogoods, the oldest last."""
+        candidates = sorted(
+            filter(self._is_evictable, self.nogoods.values()), key=_get_last_use, reverse=True
+        )
+        return candidates[kept_count:]
+
+    def evict_nogoods(self, selected: Iterable[StoredNogood]) -> list[bytes]:
+        """Remove those of `selected` that are still neither pinned nor violated. Return their ids."""
+        evicted = list(filter(self._is_evictable, selected))
+        for stored in evicted:
             self._remove_watches(stored)
             self._changed.pop(stored, None)
             del self.nogoods[stored.nogood.id]
@@ -159,4 +171,4 @@ class NogoodStore:
                 literal.nogood_count -= 1
                 if not literal.nogood_count:
                     del self.literals[literal.owner][literal.sealed[1]]
-        return [stored.nogood.id for stored in candidates[kept_count:]]
+        return [stored.nogood.id for stored in evicted]
