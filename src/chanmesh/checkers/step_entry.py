@@ -113,6 +113,12 @@ class StepEntry:
             if (other in self._list_partners(own)) == (kind == "forbidden"):
                 intervals = [each for each in self._list_conflicts(own) if each[0] <= other < each[1]]
                 yield self._build_pair_nogood(own, intervals[0])
+                if kind == "offset":  # If a step fixes the other cell, this saves a model for each batch.
+                    shifts = (shift if self._own_index else -shift for shift in list_shifts(self.definition))
+                    yield [
+                        _build_point(cells[1 - self._own_index], other),
+                        _build_complement(cells[self._own_index], [other + shift for shift in shifts]),
+                    ]
                 domain = self._domains[cells[self._own_index]]
                 start = bisect_left(domain, own) // BATCH_SIZE * BATCH_SIZE
                 for channel in dict.fromkeys([own, *domain[start : start + BATCH_SIZE]]):

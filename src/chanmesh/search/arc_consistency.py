@@ -23,6 +23,11 @@ def compute_mask(domain: Sequence[int], channels: ChannelSet) -> int:
     return mask
 
 
+def estimate_mask_cost(domain: Sequence[int]) -> int:
+    """Return the cost of an operation on a mask of `domain`, relative to that on a short one."""
+    return 1 + len(domain) // 2_048
+
+
 def prune_domains(
     domains: dict[str, list[int]],
     list_rules: Callable[[str], Iterable[BaseRule]],
@@ -42,7 +47,8 @@ def prune_domains(
                 if max_work < 0:
                     return
                 unsupported, call_count = _find_unsupported(rule, index, domains)
-                max_work -= call_count * (rule.conflict_cost if len(rule.cells) == 2 else len(rule.cells))
+                call_cost = rule.conflict_cost if len(rule.cells) == 2 else len(rule.cells)
+                max_work -= call_count * call_cost * estimate_mask_cost(domains[name])
                 if 0 < unsupported.bit_count() < len(domains[name]):
                     max_work -= len(domains[name])
                     domains[name] = [

@@ -30,6 +30,8 @@ from chanmesh.search.options import MAX_COUNTING_WORK
 from chanmesh.search.problem import Cell, LocalProblem
 from chanmesh.wire.fields import Slots
 
+_IMAGE_WORK = 4
+"""The cost of mapping one channel through a rule, in the unit of `MAX_COUNTING_WORK`."""
 _MAX_SAMPLED_CELL_COUNT = 160
 """Of a separation that the problem keeps whole, the graph has the cells with the shortest lists."""
 
@@ -233,8 +235,9 @@ def build_vertices(problem: LocalProblem) -> dict[Cell, Vertex]:
             for rule, index, other in rules[cell]:
                 if image_work > MAX_COUNTING_WORK:
                     break
-                if other not in images and (image := _find_image(rule, index, images[cell], other)):
-                    image_work += len(image)
+                image = () if other in images else _find_image(rule, index, images[cell], other)
+                image_work += _IMAGE_WORK * len(image)
+                if image and len(image) == len(images[cell]):
                     images[other] = image
                     queue.append(other)
         linked = [Vertex(cells, channels) for channels, cells in groups.items()]
@@ -262,17 +265,18 @@ def _iterate_binary_rules(problem: LocalProblem) -> Iterator[BaseRule]:
 
 
 def _find_image(rule: BaseRule, index: int, channels: Sequence[int], other: Cell) -> tuple[int, ...]:
-    """Return the channel of `other` that `rule` forces for each of `channels`, if it is one to one."""
+    """Return the channel of `other` that `rule` forces for each of `channels`, as far as it is one to one."""
     image: dict[int, None] = {}
     for channel in channels:
         allowed = complement_set(rule.get_conflicts(1 - index, (channel, channel)))
         bounds = [bisect_left(other.channels, bound) for bound in allowed]  # A mask would take linear time.
         if sum(bounds[1::2]) - sum(bounds[::2]) != 1:
-            return ()
-        image[
-            other.channels[next(start for start, stop in list_intervals(tuple(bounds)) if start < stop)]
-        ] = None
-    return tuple(image) if len(image) == len(channels) else ()
+            break
+        forced = other.channels[next(start for start, stop in list_intervals(tuple(bounds)) if start < stop)]
+        if forced in image:
+            break
+        image[forced] = None
+    return tuple(image)
 
 
 def _map_conflicts(rule: BaseRule, index: int, path: tuple[Vertex, ...], channel: int) -> ChannelSet:
