@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.model.plan_schedule import NO_SCHEDULE
-from tests.support.cooperative import LEADER, create_separation
+from tests.support.cooperative import LEADER, create_document, create_separation
 from tests.support.observation import create_observed_pair, read_conflicts, set_mode, start_observation
 from tests.support.radios import RadioCooperative, create_cell_document
 
@@ -184,4 +184,56 @@ def test_cut_over_can_move_a_neighbour_that_has_no_conflict():
     assert cooperative.get_air() == {"a": 1, "b": 2, "c": 3}
     assert count_retunings(cooperative) == {"a": 0, "b": 1, "c": 1}
     assert not any(epoch.refuted for epoch in cooperative.history.epochs)
+    cooperative.check_promises()
+
+
+def test_stopped_cell_does_not_start_into_a_conflict_with_a_corrected_neighbour():
+    documents = (create_cell_document("a", [1, 2], "b", "b"), create_cell_document("b", [2, 1], "a"))
+    cooperative = start_observation(*documents, a="absent", b="absent")
+    cooperative.get_clearance("a").confirm_channels({"x": None})
+    cooperative.get_cell("a")
+    cooperative.run_for(5)
+    assert cooperative.get_cell("a").may_transmit
+    cooperative.stop_agent("a")
+    cooperative.patch_document("b", {"cells": {"x": {"current": 1}}})
+    cooperative.run_for(10)
+    cooperative.stop_agent("b")
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    assert (cooperative.read_latest("a").conflicts, cooperative.get_cell("a").may_transmit) == (("b",), False)
+
+
+def test_retuning_from_before_the_mode_ends_and_a_reported_channel_stays():
+    documents = (create_cell_document("a", [1], "b", "b"), create_cell_document("b", [2, 1], "a"))
+    cooperative = RadioCooperative(*documents)
+    cooperative.set_client("b", "absent")
+    cooperative.move_cell("a", 2)
+    set_mode(cooperative, "observe")
+    assert cooperative.get_air() == {"a": None, "b": 2}
+    cooperative.set_client("b", "per_cell")
+    cooperative.run_for(60)
+    assert cooperative.get_air() == {"a": 2, "b": 1}
+    cooperative.check_promises()
+    cooperative.get_clearance("b").confirm_channels({"x": 5})
+    assert [each.cause for each in cooperative.get_cell("b").waiting_for] == ["observation"]
+
+
+def test_current_on_the_target_of_a_waiting_cell_confirms_it():
+    cooperative = start_observation(create_document("a", [1]))
+    assert cooperative.get_cell("a").state == "waiting"
+    cooperative.patch_document("a", {"cells": {"x": {"current": 1}}})
+    cooperative.run_for(5)
+    assert (cooperative.get_cell("a").state, cooperative.get_cell("a").is_stated) == ("on_air", True)
+
+
+@pytest.mark.parametrize("client", ["person", "per_cell"])
+def test_cell_that_has_never_started_is_not_observed(client):
+    cooperative = RadioCooperative(create_cell_document("b", [2]), a=client)
+    cooperative.add_member(create_document("a", [2], differs_from="b"))
+    cooperative.run_for(10)
+    set_mode(cooperative, "observe")
+    cooperative.patch_document("b", {"cells": {"x": {"shared_with": ["a"]}}})
+    cooperative.run_for(10)
+    assert read_conflicts(cooperative) == {"a": (), "b": ()}
+    assert cooperative.agents["a"].agent.document.cells["x"].observed is None
     cooperative.check_promises()

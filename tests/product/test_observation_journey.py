@@ -42,8 +42,9 @@ def test_conflicts_are_listed_until_the_cut_over_moves_one_cell_once(shell, brow
     wait_for_text(browser, "#conflicts", "alder/x on 1, y on 1")
 
     with radios.run_watch(cooperative.operators["alder"]):
-        radios.wait_for_event(cooperative.operators["alder"], status="incomplete", unenforced=["ky"])
-        assert radios.read_channels() == {"alder/x": 1}
+        radios.wait_for_event(
+            cooperative.operators["alder"], unenforced=["ky"], transmit={"x": 1}, changes={}
+        )
         cooperative.open_page(browser, "cooperative")
         wait_for_text(browser, "#summary", "The channels on the air violate 1 constraint.")
         press_button(browser, "mode", "Cut over")

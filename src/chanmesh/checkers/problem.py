@@ -138,6 +138,8 @@ def build_problem(documents: Iterable[JsonObject]) -> Problem:
 def _mark_conflict(relation: Relation, observed: dict[int, int]) -> Relation:
     """The rules about any number of cells are violated if their observed cells alone violate them."""
     definition = relation.definition
+    if "band plan for " in relation.entry:  # The documents of an attempt have the band plan as rules.
+        return relation
     channels = {
         name: observed[cell]
         for name, cell in zip(definition["cells"], relation.cells, strict=True)

@@ -48,6 +48,7 @@ class Gate:
         """As in `OwnCells.find_stale_claims`."""
         self.groups = Groups({}, {}, ())
         self._unready: set[str] = set()
+        self._conflicting: set[str] = set()
         self._openings: dict[str, float] = {}
         """For each cell whose window keeps it from retuning: when that window opens."""
 
@@ -62,6 +63,7 @@ class Gate:
             self.groups = Groups(targets, self.stale, couplings)
         if any(row.is_new for row in cells.rows.values()):
             self._saved_entries.compare_documents(cells.state.document, self._view.saved_document)
+        self._conflicting = self._view.collect_conflicting_cells() if cells.rows else set()
         self._openings, wall_time, boundary = {}, self._wall_clock(), inf
         for cell in self.stale:  # A cell that is off may start at any time.
             if (window := get_window(self._view, cells, cell)) is None or cells.rows[cell].is_forced:
@@ -89,10 +91,11 @@ class Gate:
         )
 
     def _awaits_cut_over(self, cell: str) -> bool:
-        """A cell that was switched off may start again."""
-        if not self._view.is_observing and self._cells.state.document.cells[cell].observed is None:
-            return False
-        return cell in self.stale or (self._view.is_observing and self._cells.rows[cell].is_new)
+        """A cell that was switched off may start again, and an earlier retuning goes on to its end."""
+        row, is_observed = self._cells.rows[cell], self._cells.state.document.cells[cell].observed is not None
+        if self._view.is_observing and (row.is_new or not is_observed):
+            return row.is_new or cell in self.stale
+        return is_observed and (cell in self._conflicting or (cell in self.stale and row.is_unplanned))
 
     def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:
         if self._has_withdrawn_target(cell):
@@ -170,8 +173,11 @@ class Gate:
         row, target = self._cells.rows.get(cell), self._cells.get_target(cell)
         if row is None:
             state: CellState = "retune_due" if has_stop else "on_air"
+            entry = self._cells.state.document.cells[cell]
+            claims: tuple[int, ...] = (self._cells.state.targets[cell],)
+            is_stated = entry.observed is not None and entry.observed == entry.current
             return CellStatus(
-                state, target, target, not has_stop, has_stop, claims=(self._cells.state.targets[cell],)
+                state, target, target, not has_stop, has_stop, claims=claims, is_stated=is_stated
             )
         if row.is_unknown:
             return CellStatus("unknown", target, None, False, has_stop, since=row.since)

@@ -20,7 +20,7 @@ from chanmesh.clearance.rows import (
     Instruction,
     Stage,
 )
-from chanmesh.core.agent.committed_view import StateView
+from chanmesh.core.agent.committed_view import CommittedView, StateView
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.clearance import ClearanceMode
 from chanmesh.model.document import Document
@@ -44,7 +44,7 @@ def _find_renamed_cells(changed: Collection[str], old: StateView, new: StateView
 
 
 def _has_corrected_current(cell: str, old: StateView, new: StateView) -> bool:
-    """Return whether `cell` has a new target because its operator has stated that it is observed there."""
+    """Return whether the operator has stated anew that `cell` is observed on its target."""
     before, after = old.document.cells.get(cell), new.document.cells.get(cell)
     if before is None or after is None:
         return False
@@ -153,8 +153,8 @@ class OwnCells:
                 previous |= set() if target is None else {target}
             self.retargeted_cells[cell] = None
             self._put_row(cell, row, previous)
-            if _has_corrected_current(cell, old, state):
-                self.confirm_channel(cell, target)
+        for cell in [cell for cell in self.rows if _has_corrected_current(cell, old, state)]:
+            self.confirm_channel(cell, state.targets[cell])
 
     def _retarget_cell(self, cell: str, old: StateView, is_renamed: bool) -> CellRow:
         row, old_target = self.rows.get(cell), old.targets.get(cell)
@@ -170,7 +170,7 @@ class OwnCells:
         elif old_target != row.confirmed and not self.is_witnessed:
             row = replace(row, unwitnessed_targets=_add_channels(row.unwitnessed_targets, old_target))
         if cell in self.state.targets:
-            return row
+            return replace(row, is_unplanned=self.state.document.cells[cell].observed is not None)
         self._removed.put(cell, True)
         couplings = tuple(each for each in list_couplings(old.document) if cell in each.cells)
         return replace(row, peers=tuple(old.peers_by_cell.get(cell, ())), couplings=couplings)
@@ -184,6 +184,22 @@ class OwnCells:
         needs_run = needs_run and self.state.document.cells[cell].observed is None
         instructions = (Instruction(current, 0, 0, Stage.LOST),) if needs_run else ()
         return CellRow(current, self._wall_clock(), is_new=current is None, instructions=instructions)
+
+    def find_unstarted_cells(self, view: CommittedView) -> set[str]:
+        """Return the new cells that nobody was allowed to start. In the mode `manual`, they lack consent."""
+        new = {
+            cell: row
+            for cell, row in self.rows.items()
+            if row.is_new and not (row.is_unknown or row.is_forced or row.instructions)
+        }
+        peers = {peer for cell in new for peer in view.list_declared_peers(cell)}
+        unbound = {
+            each.cells[0] for peer in peers for _, each in view.iterate_unbound(peer, view.get_link(peer))
+        }
+        is_manual = self.header.mode == "manual"
+        return {
+            cell for cell, row in new.items() if cell in unbound or not (is_manual or row.collect_claims())
+        }
 
     def find_stale_claims(self) -> dict[str, set[int] | None]:
         """Return the channels other than its target that each cell may be on. None stands for any."""
@@ -290,7 +306,10 @@ class OwnCells:
     ) -> None:
         is_new, peers = row.is_new and channel is None, row.peers
         confirmed = CellRow(channel, row.since, is_new, is_forced=row.is_forced, instructions=remaining)
-        self._update_row(cell, replace(confirmed, peers=peers, couplings=row.couplings))
+        is_unplanned = channel is not None and (row.is_unplanned or channel not in row.collect_claims())
+        self._update_row(
+            cell, replace(confirmed, peers=peers, couplings=row.couplings, is_unplanned=is_unplanned)
+        )
 
     def end_instruction(self, cell: str, sequence: int, stage: Stage) -> bool:
         """Return whether the last instruction of `cell` is that of run `sequence`, and has changed."""

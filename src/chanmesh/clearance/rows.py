@@ -68,6 +68,8 @@ class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
     peers: tuple[str, ...] = ()
     couplings: tuple[Coupling, ...] = ()
     """For a removed cell, `peers` are the neighbours that it was shared with, and these are its rules."""
+    is_unplanned: bool = False
+    """No search has moved the cell from its claims to its target, so the observation mode leaves it there."""
 
     @property
     def last_instruction(self) -> Instruction | None:

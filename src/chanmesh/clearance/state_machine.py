@@ -93,6 +93,7 @@ class Clearance:
         self._evaluated: object = None
         self._client_deadline = self._evaluate_at = -inf
         self._wake_at = inf
+        view.report_unstarted_cells(lambda: cells.find_unstarted_cells(view))
         if not cells.is_stored:  # Only the rows that are written with a state can say otherwise.
             cells.claim_earlier_targets(view.collect_earlier_targets(wall_clock() - MAX_UPGRADE_LAG_S))
             if not cells.rows:  # Otherwise a neighbour may have moved with them, and has to report.

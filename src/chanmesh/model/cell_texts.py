@@ -18,7 +18,7 @@ _BLOCKER_FORMATS = {
     "saved_entry": "{0.constraint} to come into force",
     "own_cell": "your cell {0.cell}",
     "band_plan": "a target inside the band plan",
-    "observation": "the cooperative's cut-over",
+    "observation": "the cooperative's cut-over or a corrected `current`",
 }
 
 

@@ -71,6 +71,8 @@ class CellStatus(Struct, frozen=True):
     """When its closed window opens, in seconds since 1970."""
     claims: tuple[int, ...] = ()
     """Every channel that the cell may be on. Empty if it is off or `unknown`."""
+    is_stated: bool = False
+    """The cell is observed on its `current`. That channel is not cleared, so no radio is told it."""
 
 
 class RetuningCounts(Struct, frozen=True):

@@ -112,11 +112,18 @@ class Delivery(NamedTuple):
         )
 
 
-def _compute_changes(state: WatchState, assignment: Mapping[str, int]) -> ChannelChanges:
-    """Include the moves that undo a failed delivery."""
-    return {
+def _compute_changes(
+    state: WatchState, assignment: Mapping[str, int], cells: Mapping[str, CellStatus]
+) -> ChannelChanges:
+    """Include the moves that undo a failed delivery, but none to a channel that the operator has stated."""
+    changes = {
         **compare_assignments(state.assignment | state.attempted, assignment),
         **compare_assignments(state.assignment, assignment),
+    }
+    return {
+        name: pair
+        for name, pair in changes.items()
+        if pair[1] is None or name in state.attempted or not (name in cells and cells[name].is_stated)
     }
 
 
@@ -167,7 +174,7 @@ def build_report(
 ) -> Delivery:
     """Return the event for the cells as they are. It leaves out `busy_cells`, whose runs are unfinished."""
     assignment = _select_channels(state, instructions, is_confirming)
-    changes = _compute_changes(state, assignment)
+    changes = _compute_changes(state, assignment, instructions.status.cells)
     report = Delivery(
         verdict,
         max(instructions.status.epoch, verdict.epoch),
@@ -236,7 +243,9 @@ def build_retuning(
     channels: dict[str, int | None] = {**_select_channels(state, instructions, is_confirming)}
     channels |= {name: channel for name, (_, channel) in run.changes.items()}
     assignment = {name: channel for name, channel in sorted(channels.items()) if channel is not None}
-    changes = dict(sorted({**_compute_changes(state, assignment), **run.changes}.items()))
+    changes = dict(
+        sorted({**_compute_changes(state, assignment, instructions.status.cells), **run.changes}.items())
+    )
     delivery = Delivery(
         verdict, run.epoch, assignment, changes, instructions.band_plan, run, tuple(run.changes)
     )

@@ -1,6 +1,6 @@
-"""All that `chanmesh.clearance` sees of an agent. Nothing here changes an epoch, a vote or a result."""
+"""All that `chanmesh.clearance` sees of an agent. Only `report_unstarted_cells` can affect an epoch."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import cached_property
 from typing import NamedTuple
 
@@ -125,6 +125,11 @@ class CommittedView:
     @property
     def is_observing(self) -> bool:
         return self._context.observation.is_observing
+
+    def collect_conflicting_cells(self) -> set[str]:
+        """Return the observed cells whose targets violate an own rule."""
+        conflicts = self._committed.find_own_conflicts().values()
+        return {cell for each in conflicts if each.terms is not None for cell in each.channels}
 
     @property
     def has_leader(self) -> bool:
@@ -257,6 +262,10 @@ class CommittedView:
         if self._session.overdue != (cell_count, since):
             self._session.overdue = (cell_count, since)
             self._session.request_sync()
+
+    def report_unstarted_cells(self, find_cells: Callable[[], Collection[str]]) -> None:
+        """The start of the observation mode does not mark the cells of `find_cells` as observed."""
+        self._context.observation.find_unstarted_cells = find_cells
 
     def record_disclosure(self, peer: str, cell: str, channel: int) -> dict[str, bytes]:
         """Return the rows that must be durable before `peer` is shown `channel`. Call it between steps."""

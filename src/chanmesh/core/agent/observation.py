@@ -4,7 +4,7 @@ The cut-over of a member without a conflict commits alone, since it enforces onl
 that needs a shared cell to move waits for the leader, so that it searches once the others' cells can move.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterator
 
 from msgspec import Struct
 
@@ -37,6 +37,9 @@ class ObservationFollower:
         self._is_released = False
         """The leader has let the cut-over start."""
         self._needs_search: tuple[object, bool] = (None, False)
+        self.find_unstarted_cells: Callable[[], Collection[str]] = tuple
+        """Returns the cells in force that are known never to have been on the air."""
+        self._unstarted: tuple[object, Collection[str]] = (None, ())
 
     @property
     def is_observing(self) -> bool:
@@ -68,7 +71,13 @@ class ObservationFollower:
             )  # A lock on the channel in force holds.
         saved = self._revisions.saved_document.cells.get(name)
         is_marked = old.observed is not None or (saved is not None and saved.observed is not None)
-        return channel if is_marked or self._is_entering else None
+        return channel if is_marked or (self._is_entering and not self._is_unstarted(name, cell)) else None
+
+    def _is_unstarted(self, name: str, cell: Cell) -> bool:
+        committed = self._committed
+        if self._unstarted[0] != (key := (committed.header.in_force, committed.restrictions.plan_version)):
+            self._unstarted = (key, self.find_unstarted_cells())
+        return cell.current is None and name in self._unstarted[1]
 
     def _select_lost_channels(self, document: Document) -> dict[str, int | None]:
         """The neighbours rely on the regained channels. For the others, `current` is the best evidence."""

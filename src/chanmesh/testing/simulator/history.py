@@ -12,8 +12,9 @@ from typing import Literal, NamedTuple
 from chanmesh.checkers.held import rebuild_document
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import SUPERSEDED, JsonObject
+from chanmesh.core.leader.archive import EpochRecord
 from chanmesh.model.explanation import Explanation
-from chanmesh.model.result import AgentStatus, Result
+from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
 from chanmesh.testing.air.log import AirLog
 from chanmesh.wire.fields import Codebook, Slots
@@ -266,6 +267,9 @@ class History:
     """The same for each agent's copy."""
     verdicts: dict[int, tuple[str, int]] = field(default_factory=dict)
     """The cooperative's verdict and number of conflicts in each epoch."""
+    epoch_records: dict[int, EpochRecord] = field(default_factory=dict)
+    retunings: dict[tuple[str, int], list[Retuning]] = field(default_factory=dict)
+    """By (operator, epoch), as the agent has listed them."""
     cancelled_announcements: list[tuple[Snapshot, Snapshot]] = field(default_factory=list)
     """The settled cooperative before an announcement, and after its cancellation."""
     disk_faults: dict[str, list[DiskFault]] = field(default_factory=dict)

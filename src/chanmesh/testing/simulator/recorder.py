@@ -5,7 +5,7 @@ decisions come from the registry's transactions, with the channels of the votes 
 """
 
 from collections.abc import Callable, Iterable, Mapping
-from itertools import takewhile
+from itertools import groupby, takewhile
 
 from msgspec import msgpack
 
@@ -14,8 +14,10 @@ from chanmesh.checkers.problem import SUPERSEDED
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.agent.storage.variants import VARIANT_PREFIX, Variant
 from chanmesh.core.io import AgentOutput, format_number
+from chanmesh.core.leader.archive import EpochArchive
 from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader
 from chanmesh.core.leader.status import EpochSummary
+from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import EpochUnavailableError, UndecidedError
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.agent_driver import AgentDriver
@@ -260,6 +262,8 @@ class Recorder(Observer):
             self.history.freezes.setdefault(operator, []).append(self._scheduler.now)
         if self._applied_epochs.get(operator) != agent.applied_epoch:
             self._applied_epochs[operator] = agent.applied_epoch
+            for epoch, retunings in groupby(agent.history.list_retunings(), lambda each: each.epoch):
+                self.history.retunings[operator, epoch] = list(retunings)
             self.read_past_epochs(driver, output.writes)
 
     def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
@@ -324,6 +328,9 @@ class Recorder(Observer):
         self._revoked &= in_force.keys()
         self._restarted &= in_force.keys()
         summary = msgpack.decode(rows[f"epoch/{format_number(number)}"], type=EpochSummary)
+        keys = (f"archive/row/{format_number(number)}", "archive/page/")
+        archived = MemoryRows(item for item in rows.items() if item[0].startswith(keys))
+        history.epoch_records[number] = EpochArchive(Transaction(archived), float).find_record(number)
         history.verdicts[number] = (summary.verdict, summary.conflict_count)
         history.epochs.append(
             Epoch(number, len(history.registry_faults), now, in_force, refuted, committed, vote_times)

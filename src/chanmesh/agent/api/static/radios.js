@@ -18,7 +18,7 @@ const BLOCKER_TEXTS = {
   saved_entry: ({ constraint }) => `${constraint} to come into force`,
   own_cell: ({ cell }) => `your cell ${cell}`,
   band_plan: () => "a target inside the band plan",
-  observation: () => "the cooperative's cut-over",
+  observation: () => "the cooperative's cut-over or a corrected `current`",
 };
 
 const formatPosition = (channel, plan) => (channel === null ? "off" : formatChannel(channel, plan));

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable
 
 from chanmesh.testing.air.check import check_air
+from chanmesh.testing.simulator.checkers.attribution import check_attribution
 from chanmesh.testing.simulator.checkers.audit import check_audits
 from chanmesh.testing.simulator.checkers.availability import check_availability
 from chanmesh.testing.simulator.checkers.completeness import check_completeness
@@ -35,6 +36,7 @@ _CHECKERS: dict[str, Callable[[History], Iterable[str]]] = {
     "P13": lambda history: check_air(history.air),
     "announcement": check_announcements,
     "observation": check_observation,
+    "attribution": check_attribution,
     "freeze": check_freezes,
     "what-if": check_what_ifs,
 }

@@ -84,8 +84,16 @@ def _check_count(history: History, epoch: Epoch) -> Iterator[str]:
         yield f"epoch {epoch.number} reads {history.verdicts[epoch.number]}; expected {expected}"
 
 
+def _list_earlier_targets(history: History, order: Order, cell: str) -> list[int | None]:
+    """Return the targets that `cell` may have had when the observation at the time of `order` began."""
+    started_at = max(time for time, _ in history.modes if time <= order.time)
+    epoch = history.find_last_epoch(started_at + MAX_TRANSACTION_S)
+    states = history.list_current_states(order.operator, epoch) if epoch else ()
+    return [each.channels.get(cell) for each in states]
+
+
 def _check_starts(history: History) -> Iterator[str]:
-    """Once an agent has heard of the mode, it retunes no radio, and starts only those that it has stopped."""
+    """Once an agent has heard of the mode, it only ends earlier retunings, and restarts stopped radios."""
     air: dict[tuple[str, str], int | None] = {}
     for event in history.air.events if history.air else ():
         if isinstance(event, Tuning):
@@ -94,5 +102,8 @@ def _check_starts(history: History) -> Iterator[str]:
             heard = [each for time, each in history.heard_modes.get(event.operator, ()) if time < event.time]
             published = [each for time, each in history.modes if time <= event.time]
             for name, channel in event.channels.items() if heard and heard[-1] and published[-1] else ():
-                if channel is not None and air.get((event.operator, name), -1) not in (None, channel):
+                if channel is None or air.get((event.operator, name), -1) in (None, channel):
+                    continue
+                is_on_air = (event.operator, name) in air
+                if not is_on_air or channel not in _list_earlier_targets(history, event, name):
                     yield f"{event.operator}/{name} is told {channel} at {event.time} in the observation mode"
