@@ -1,3 +1,80 @@
 # Soft boundaries
 
 Status: built. It replaces [coupled-regions](coupled-regions.md).
+
+## The problem
+
+No solve of 20,000 operators from nothing with hub cells or linked towns had a verdict. `hubs-sectors` (seed 105) still had 863 undecided operators after 334 s and 9,987 CPU seconds.
+Coupled regions had to end together, so solved towns kept ticking, a region around a hub's cell held its town for minutes, and a merged region never split.
+Each repair of one cause had uncovered another.
+
+## The model
+
+The rules were compared again in the synchronous C++ model of the earlier entry, with today's constants of the lanes. It has waves of 10 ticks, 15% late frames, one region for each town from
+the start, and no rural cells or spaces. The input is the 35 towns of `linked-sectors` with 5,000 operators and seed 1: 2,874 cells, and 40 to 61 constraints between each town and the others.
+CaDiCaL needs 37 s for them. A *step* is one cell's move in one tick, which is what costs CPU time in the product. Each figure is one run.
+
+### Why linked towns get stuck
+
+CaDiCaL listed the channels that each cell has in any solution of its town alone. Of 16 towns, five are *rigid*, with 1.2 to 1.4 such channels for each cell, of 7.5.
+Five are *flexible*, with 6.2 to 7.1, and the others lie between. A flexible town is solved first, and picks one of its many solutions at random. That usually excludes the only solution of a rigid neighbour.
+While the edge between them gains weight like any other, the rigid town's solution with one violated edge is no better to its lanes than thousands of near-solutions, so they never settle on it.
+
+### 256 lanes, at most 150 waves
+
+| Rule | Towns or regions open at the end | Thousands of steps |
+| --- | --- | --- |
+| Coupled, and a solved town follows the selection of the unsolved neighbour that disturbs it most | 2, 1 | 3,759, 3,839 |
+| A solved region ends, and the others grow into its cells, at five thresholds | 1 to 2 | 3,204 to 4,054 |
+| The same, but they take a whole town at once | 2, 3 | 4,164, 4,032 |
+| A town publishes its best lane without an inner conflict. Edges between towns gain weight as usual; at 0.3 of that rate | 9; 9, 8. Those never had a solution. | 1,694; 1,562, 1,516 |
+| The same with a constant weight of 2; of 8 | 13; 10. Nearly all had a solution. | 1,126; 1,288 |
+| The same with a weight of 3 that doubles while such a lane violates the edge | 4 | 1,163 |
+| The same at 0.3 of the rate, with a weight that halves every 4 waves | 2 | 1,160 |
+
+On the 21 towns of the earlier entry, following solved all six runs, in 39 to 147 waves, and isolation one of three. Restarting the two neighbours with the heaviest edges every 20 waves left 11 to 17 towns open.
+Growth into solved cells ended in one region of 2,600 cells, whose selection served one stuck town while the others waited.
+
+### 1,024 lanes, as in the product
+
+| Rule | Waves | Thousands of steps |
+| --- | --- | --- |
+| Coupled, with isolation. The model ends these regions at no cost. | 45 | 1,008 |
+| Coupled, with following | 42 | 1,152 |
+| A region ends at its first lane without an inner conflict, and the other end of a violated edge starts again. The weight is 4, and triples with each such turn. | 63 | 568 |
+| That, without the soft edges in the selection | 55, 122 | 518, 640 |
+| That, with a weight of 12 | 45, 39 | 528, 489 |
+| That, and both ends start again | 36, 44, 45 | 521 to 629 |
+| **That, with a weight that halves every 12 waves** | 59, 45, 79 | 572 to 681 |
+| A weight of 30 that halves every 8 waves | 96, 53, 48 | 598 to 659 |
+| The town waits for a lane with few violated edges, and doubles their weight meanwhile | 118, 120 | 691, 676 |
+
+Soft edges need about as many waves as coupling and half its steps. They need no lane values between regions, no common end and no change to the selection, so they were built.
+
+- **Wrong guess: the lane count matters little between towns.** The earlier comparisons used 256 and 512 lanes, with which every rule leaves one or two towns open. Those towns are probably just hard.
+- **Wrong guess: the two ends must take turns.** Letting both start is no slower, so the product needs no order of results across operators.
+- Not built: selection without regions, by costs that diffuse over the graph. It would send every neighbour the conflicts of each lane, and the spaces would still need regions.
+
+## The rules
+
+[The manual](../../docs/search.md#soft-boundaries) has them. These differ from the model.
+
+| Rule | Reason |
+| --- | --- |
+| The weight halves every 15 waves, and does not triple. | In a clique with one channel too few, the inner weights rise so slowly that two repairs with a weight of 48 had not ended after 40 waves. |
+| The second repair of an edge makes it binding, and its other cell joins. | A contradiction that spans two towns must end up in one region. In the model, the worst edge of a run had 2 to 4 turns. |
+| A repair takes no unsupported cell of another result. | Its first wave did, and the rest of that town followed: seven linked towns had repairs of 168 to 276 cells. |
+| A displaced cell runs min-conflicts, in which an edge to a solved cell outweighs all others. It then waits one tick for each neighbour that it has displaced, beyond two. | A hub's cell used to start a region after 0.4 s, or moved again before its dozen neighbours had answered. Those were the regions of hundreds of rural cells. |
+| A rule that a result violates suspends backtracking, as a constraint does. | Backtracking moved the solved cell instead, and the repair undid that, for ever. |
+| A cluster takes a sparse cell only with a support of 3 or of most of its relations. | The rural cells were 60 to 80 of a town's 200 members. |
+
+### Forming the regions
+
+In the first four simulated seconds of four towns, counting took 31% of the CPU time and backtracking 25%. At full size, counting sent 417,000 requests and derived nothing.
+These changes were measured only together.
+
+- A town's cell that has no channel to keep joins on a support of 3, without an invitation.
+- A cell with two neighbours in one region starts no tentative region.
+- On a busy CPU, a tentative region starts after 6 dead ends and suspends backtracking, and crowded cells leave counting to it.
+
+## Completions
