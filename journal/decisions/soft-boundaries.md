@@ -62,7 +62,7 @@ Soft edges need about as many waves as coupling and half its steps. They need no
 | Rule | Reason |
 | --- | --- |
 | The weight halves every 15 waves, and does not triple. | In a clique with one channel too few, the inner weights rise so slowly that two repairs with a weight of 48 had not ended after 40 waves. |
-| The second repair of an edge makes it binding, and its other cell joins. | A contradiction that spans two towns must end up in one region. In the model, the worst edge of a run had 2 to 4 turns. |
+| Two failed repairs at one end make an edge binding, and its other cell joins. | A contradiction that spans two towns must end up in one region. In the model, the worst edge of a run had 2 to 4 turns. When every join of a cell in conflict counted, five of seven linked towns merged into 468 cells. |
 | A repair takes no unsupported cell of another result. | Its first wave did, and the rest of that town followed: seven linked towns had repairs of 168 to 276 cells. |
 | A displaced cell runs min-conflicts, in which an edge to a solved cell outweighs all others. It then waits one tick for each neighbour that it has displaced, beyond two. | A hub's cell used to start a region after 0.4 s, or moved again before its dozen neighbours had answered. Those were the regions of hundreds of rural cells. |
 | A rule that a result violates suspends backtracking, as a constraint does. | Backtracking moved the solved cell instead, and the repair undid that, for ever. |
@@ -76,5 +76,7 @@ These changes were measured only together.
 - A town's cell that has no channel to keep joins on a support of 3, without an invitation.
 - A cell with two neighbours in one region starts no tentative region.
 - On a busy CPU, a tentative region starts after 6 dead ends and suspends backtracking, and crowded cells leave counting to it.
+
+Letting tied cells join without an invitation changed nothing in a port (260 against 262 members after 12 s), and was removed.
 
 ## Completions

@@ -6,12 +6,13 @@ cluster, the edge becomes *soft*: violating it has a cost that only falls, and a
 edges is a result. The cells outside then repair those edges.
 
 That makes two linked towns take turns. One of them may have a single solution, which it finds only if no
-arbitrary choice of the other binds it. Once one end has repaired an edge `_MAX_REPAIR_COUNT` times,
-it binds, and its cells are *needed*: they join without support. So the turns are finite, and a contradiction
-that spans two clusters ends up in one region.
+arbitrary choice of the other binds it. After `_MAX_FAILURE_COUNT` failed repairs at one end, an edge binds,
+and its cells are *needed*: they join without support. So the turns are finite, and a contradiction that spans
+two clusters ends up in one region.
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from chanmesh.search.hard_regions.local_search.edges import CellId, LaneEdge
@@ -27,7 +28,8 @@ _HUB_EDGE_COUNT = 48
 """A member of a growing town has fewer frozen edges."""
 _SOFT_WEIGHT = 12.0
 """Of an edge to a cell that has a channel to keep. 4 to 30 differ by less than two seeds do."""
-_MAX_REPAIR_COUNT = 2
+_MAX_FAILURE_COUNT = 2
+"""When each repair counted, and not only a failed one, five of seven linked towns ended in one region."""
 
 
 @dataclass(slots=True)
@@ -104,6 +106,22 @@ class Boundary:
             cell, {index: weight * 0.5 ** (ages[index] // half_life) for index, weight in weights.items()}
         )
 
+    def record_result(self, result: Mapping[Cell, int]) -> None:
+        """Count the soft edges that `result` violates at the cells which had a result before."""
+        for cell in filter(self._scope.solved_cells.__contains__, result):
+            edges = self._lanes.cells[cell].edges
+            for edge in (edges[index] for index in self._members[cell].refused):
+                channels = [self._read_channel(each, result) for each in edge.neighbours]
+                if edge.compute_mask(cell, channels) & result[cell]:
+                    self._locations.failure_counts.setdefault(cell, Counter()).update(edge.neighbours)
+
+    def _read_channel(self, neighbour: CellId, result: Mapping[Cell, int]) -> int | None:
+        (operator, name), scope = neighbour, self._scope
+        if operator != scope.operator:
+            return (scope.problem.peers[operator].view or {}).get(name)
+        cell = scope.problem.cells[name]
+        return cell.get_channel(result.get(cell) or scope.assignment.values[cell])
+
     def _is_pending(self, edge: LaneEdge, plan: Plan) -> bool:
         """Return whether `edge` has a member of another region, and one of the two regions is a cluster."""
         return any(
@@ -115,8 +133,8 @@ class Boundary:
         return any(map(self._locations.get_cluster, edge.neighbours))
 
     def _is_binding(self, cell: Cell, edge: LaneEdge) -> bool:
-        offline, counts = self._scope.context.offline, self._locations.repair_counts.get(cell, Counter())
-        return any(each[0] in offline or counts[each] >= _MAX_REPAIR_COUNT for each in edge.neighbours)
+        offline, counts = self._scope.context.offline, self._locations.failure_counts.get(cell, Counter())
+        return any(each[0] in offline or counts[each] >= _MAX_FAILURE_COUNT for each in edge.neighbours)
 
     def _has_channel(self, cell: Cell) -> bool:
         """Return whether `cell` has a channel to keep, and so probably its neighbours too."""

@@ -3,7 +3,7 @@
 It needs no NumPy, which most neighbours of a region never import.
 """
 
-from collections import ChainMap, Counter
+from collections import Counter
 from typing import TYPE_CHECKING
 
 from chanmesh.search.hard_regions.local_search.edges import CellId
@@ -18,14 +18,14 @@ if TYPE_CHECKING:
 class CellLocations:
     """A member sends a probe to all its neighbours when it joins, when it leaves and when its region ends."""
 
-    __slots__ = ("_plans", "_scope", "own_regions", "repair_counts", "solved_neighbours")
+    __slots__ = ("_plans", "_scope", "failure_counts", "own_regions", "solved_neighbours")
 
     def __init__(self, scope: AttemptScope) -> None:
         self.own_regions: dict[Cell, Region] = {}
         self.solved_neighbours: dict[CellId, int] = {}
         """The cells of other operators that have taken the result of a cluster, with its `Plan.cluster`."""
-        self.repair_counts: dict[Cell, Counter[CellId]] = {}
-        """By solved own cell and neighbour: the regions that it has joined for a conflict with that."""
+        self.failure_counts: dict[Cell, Counter[CellId]] = {}
+        """By solved own cell and neighbour: the repairs whose result has violated their edge."""
         self._scope = scope
         self._plans: dict[str, dict[str, Plan]] = {}
         """By operator and cell name: the plan of the last probe."""
@@ -40,16 +40,6 @@ class CellLocations:
             self.solved_neighbours.update({(sender.name, name): probe.plan.cluster for name in names})
         if plans:
             self._plans[sender.name] = plans
-
-    def record_repair(self, cell: Cell) -> None:
-        """The solved `cell` joins a region, and is in no other."""
-        scope, value = self._scope, self._scope.get_start_value(cell)
-        channels = ChainMap({cell: cell.get_channel(value)}, scope.assignment.channels)
-        rules = cell.iterate_violated_rules(channels.get)
-        neighbours = {(scope.operator, each.name) for cells in rules for each in cells if each is not cell}
-        neighbours.update(get_peer_cell(arc) for arc in cell.arcs if arc.mask & value)
-        if neighbours:
-            self.repair_counts.setdefault(cell, Counter()).update(neighbours)
 
     def remove_peer(self, peer: Peer) -> None:
         """Forget the regions of `peer`. Its solved cells keep their channels, so they stay recorded."""

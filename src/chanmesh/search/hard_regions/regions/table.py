@@ -83,8 +83,6 @@ class RegionTable:
     def _move_cell(self, cell: Cell, region: Region) -> None:
         if (owner := self._cell_regions.get(cell)) is not None and not owner.is_over:
             owner.remove_cell(cell)
-        elif cell in self._scope.solved_cells:
-            self._locations.record_repair(cell)
         self._cell_regions[cell], self._domains[cell] = region, cell.channels
         region.add_cell(cell, self._scope.get_start_value(cell))
 
@@ -153,6 +151,7 @@ class RegionTable:
         for region in ended:
             del self.regions[region.plan.region]
             if region.plan.is_cluster:
+                region.boundary.record_result(region.result)
                 solved_cells = self._scope.solved_cells
                 for cell in region.result:
                     solved_cells.pop(cell, None)
