@@ -21,6 +21,7 @@ PROTECTED_ROUTES = [
     ("POST", "/v1/solve"),
     ("POST", "/v1/audit"),
     ("DELETE", "/v1/attempts/1"),
+    ("GET", "/v1/attempts/1/participants"),
     ("GET", "/v1/members"),
     ("DELETE", "/v1/members/alder"),
     ("POST", "/v1/invitations"),

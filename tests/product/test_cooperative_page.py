@@ -207,6 +207,11 @@ def test_long_search_shows_its_progress_and_its_cancellation(browser, live, monk
     assert "120, peak 120" in read_text(browser, "#attempts")
     assert "op6 and 113 more" in read_text(browser, "#attempts")
     assert "stalled" not in read_text(browser, "#attempts")
+    press_button(browser, "attempts", "List all")
+    press_button(browser, "participants", "Show all 121")
+    wait_for_text(browser, "#participants", "op118\nop119")
+    (attempt,) = live.run_coroutine(live.cooperative.client.get_status()).attempts
+    assert len(run_command(live, f"attempts --participants {attempt.id}").splitlines()) == 121
     report_conflicts(7)
     wait_for_text(browser, "#attempts", "7, peak 120")
     monkeypatch.setattr(trends, "STALL_TIMEOUT_S", 0.5)

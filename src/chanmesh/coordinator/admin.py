@@ -64,6 +64,10 @@ class Solve(Request, frozen=True):
     kind: Literal["nightly", "cold"]
 
 
+class ListParticipants(Request, frozen=True):
+    id: str
+
+
 class CancelAttempt(Request, frozen=True):
     id: str
 
@@ -132,6 +136,7 @@ AnyRequest = (
     | Invite
     | Revoke
     | Solve
+    | ListParticipants
     | CancelAttempt
     | Audit
     | ChangeSettings

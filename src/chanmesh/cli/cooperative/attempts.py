@@ -96,10 +96,16 @@ async def changes_command(client: CooperativeClient, state: str | None, is_json:
 
 
 @click.command()
+@click.option(
+    "--participants", "attempt_id", metavar="ATTEMPT", help="List every participant of this attempt."
+)
 @add_json_option
 @pass_client
-async def attempts_command(client: CooperativeClient, is_json: bool) -> None:
+async def attempts_command(client: CooperativeClient, attempt_id: str | None, is_json: bool) -> None:
     """List the open attempts, oldest first."""
+    if attempt_id is not None:
+        names = await client.list_participants(attempt_id)
+        return print_json(names) if is_json else click.echo("\n".join(names))
     status = await client.get_status()
     if is_json:
         print_json([{**asdict(item), "trend": status.trends.get(item.id)} for item in status.attempts])

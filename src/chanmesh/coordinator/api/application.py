@@ -51,6 +51,7 @@ class CooperativeApi:
             ("GET", "/v1/epochs", self._list_epochs),
             ("GET", "/v1/epochs/{epoch}", self._get_epoch),
             ("POST", "/v1/solve", self._request_solve),
+            ("GET", "/v1/attempts/{id}/participants", self._list_participants),
             ("DELETE", "/v1/attempts/{id}", self._cancel_attempt),
             ("POST", "/v1/audit", self._request_audit),
             ("GET", "/v1/members", self._list_members),
@@ -108,6 +109,10 @@ class CooperativeApi:
         receipt = await self._call_leader(solve, admin.SolveReceipt)
         logger.info("solve requested", extra={"kind": solve.kind})
         return create_json_response(receipt)
+
+    async def _list_participants(self, request: web.Request) -> web.Response:
+        query = admin.ListParticipants(request.match_info["id"].lower())
+        return create_json_response(await self._call_leader(query, list[str]))
 
     async def _cancel_attempt(self, request: web.Request) -> web.Response:
         attempt_id = request.match_info["id"].lower()

@@ -81,12 +81,19 @@ class CooperativeClient:
         """Return once the request is durable."""
         return await self._call("POST", "solve", admin.SolveReceipt, {"kind": kind})
 
-    async def cancel_attempt(self, attempt_id: str) -> None:
+    @staticmethod
+    def _format_attempt_path(attempt_id: str) -> str:
         if not (attempt_id.isascii() and attempt_id.isalnum()):
             raise InputError(
                 f"attempt is {attempt_id!r}, expected an id from `chanmesh cooperative attempts`"
             )
-        await self._send_request("DELETE", f"attempts/{attempt_id}", None)
+        return f"attempts/{attempt_id}"
+
+    async def list_participants(self, attempt_id: str) -> list[str]:
+        return await self._call("GET", f"{self._format_attempt_path(attempt_id)}/participants", list[str])
+
+    async def cancel_attempt(self, attempt_id: str) -> None:
+        await self._send_request("DELETE", self._format_attempt_path(attempt_id), None)
 
     async def audit_refutation(self) -> AuditStatus:
         """Have the standing refutations rechecked, and wait for the outcome through any failover."""

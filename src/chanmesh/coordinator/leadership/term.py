@@ -457,6 +457,8 @@ class Leadership:
                     logger.info("registry confirmed")
                 case admin.GetEpoch():
                     result = self._core.find_epoch_record(request.epoch)
+                case admin.ListParticipants():
+                    result = self._core.list_participants(request.id)
                 case admin.CancelAttempt():
                     self._core.cancel_attempt(request.id)
                 case admin.GetStatus(lists_changes=True):

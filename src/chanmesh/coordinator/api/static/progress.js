@@ -1,6 +1,6 @@
 // The saved revisions that are not in force, and the attempts that work on them.
 
-import { createButton, createElement, createShape, createText, renderSection } from "./common/dom.js";
+import { createButton, createElement, createNote, createShape, createText, renderSection } from "./common/dom.js";
 import {
   compareNames,
   formatDuration,
@@ -8,7 +8,7 @@ import {
   formatNumber,
   formatWaitingFor,
 } from "./common/format.js";
-import { createTable } from "./common/table.js";
+import { createTable, requestRender } from "./common/table.js";
 
 function describeState({ state, is_partly_in_force: isPartlyInForce, declarers }) {
   const cause = `: no room for the constraints that it accepted from ${formatWaitingFor(declarers)}`;
@@ -70,14 +70,42 @@ function createConflicts({ conflict_count: count }, trend) {
   );
 }
 
-function createParticipants(attempt) {
+// The participants that each session has asked for: { id, names, error }.
+const listings = new WeakMap();
+
+async function listParticipants(session, id) {
+  const listing = { id };
+  try {
+    listing.names = await session.client.readResource(`attempts/${encodeURIComponent(id)}/participants`);
+  } catch (error) {
+    listing.error = error.message;
+  }
+  listings.set(session, listing);
+  requestRender();
+}
+
+function renderParticipants(attempts, session) {
+  const { id, names, error } = listings.get(session) ?? {};
+  const options = { header: ["Participant"], getKey: (name) => [name], buildRow: (name) => [name], emptyText: "None." };
+  renderSection(
+    "participants",
+    `Participants of attempt ${id}`,
+    attempts.some((attempt) => attempt.id === id) && [
+      error ? createNote(`No answer: ${error}.`, "failure") : createTable(names.toSorted(compareNames), options),
+    ],
+  );
+}
+
+function createParticipants(attempt, session) {
   const counts = `${formatNumber(attempt.searching_count)} searching, ${formatNumber(attempt.voter_count)} voted`;
   const names = formatNames(attempt.participants, attempt.participant_count);
-  return createElement("span", "", names, createElement("small", "", counts));
+  const button = attempt.participant_count > 1 && createButton("List all", () => listParticipants(session, attempt.id));
+  return createElement("span", "", names, createElement("small", "", counts), button);
 }
 
 export function renderAttempts({ attempts, trends }, session) {
   const sorted = attempts.toSorted((a, b) => b.age_s - a.age_s);
+  renderParticipants(attempts, session);
   renderSection("attempts", "Open attempts", [
     createTable(sorted, {
       header: ["Initiators", "Kind", "Age", "Participants", "In conflict", "Lacks the votes of", ""],
@@ -92,7 +120,7 @@ export function renderAttempts({ attempts, trends }, session) {
         describeOwners(attempt),
         createText(attempt.kind, "value"),
         createText(formatDuration(attempt.age_s), "value"),
-        createParticipants(attempt),
+        createParticipants(attempt, session),
         createConflicts(attempt, trends[attempt.id]),
         formatNames(attempt.waiting_for, attempt.waiting_count),
         createButton("Cancel", () => cancelAttempt(session, attempt)),
