@@ -133,6 +133,19 @@ def precedes_answer(checker, operator, gap):
     return not any(gap[0] <= each["latest"] <= gap[-1] for each in reads)
 
 
+def include_released_epochs(checker, operator, gap):
+    """Extend `gap` to its term's start, if it begins at a revocation that preceded the report's answer.
+
+    The agent then gives results for the epochs before that revocation.
+    """
+    extended = checker.list_epochs(checker.term_starts[checker.get_term(gap[0]) - 1], gap[-1])
+    is_revocation = any(
+        checker.get_min_epoch(each["invoked_s"]) < gap[0] <= checker.get_max_epoch(each["completed_s"])
+        for each in checker.revoked.values()
+    )
+    return extended if is_revocation and precedes_answer(checker, operator, extended) else gap
+
+
 def check_gaps(checker):
     """Without a loss, only the epochs between two cold starts may be 404."""
     for operator, first in checker.first_epochs.items() if not checker.has_losses else ():
@@ -142,6 +155,7 @@ def check_gaps(checker):
         for gap, following in itertools.zip_longest(runs[1::2], runs[2::2]):
             checker.counts["gaps"] += 1
             answer = checker.table[following[0]][operator] if following else {}
+            gap = include_released_epochs(checker, operator, gap)
             starts = [each for each in checker.term_starts if gap[0] <= each <= (following or gap)[0]]
             is_cold = [checker.is_cold_start(each) for each in starts]
             is_whole_term = following and {gap[0], following[0]} <= set(starts)
