@@ -33,7 +33,7 @@ def write_sites(path, pier_channels):
         ("Slot", "Name", "Frequency"),
         (1, "'=pier", pier_channels),
         (2,),
-        (3, "hill", "470-608"),
+        (3, "hill", "470-608 step 0.025"),
         (4, "rx", "500; 500.5125"),
     ]
     for row in rows:
@@ -78,6 +78,7 @@ def test_workbook_is_mapped_previewed_saved_and_exported(processes, browser, tmp
     wait_for_text(browser, "#upload-answer", "fits as things are")
     assert "Add 3 cells. Add 4 rules." in (text := read_text(browser, "#upload-answer"))
     assert "forbidden, (470 MHz\N{EN DASH}500 MHz), on hill" in text and "receivers rx" in text
+    assert "can use 470\N{EN DASH}608 MHz step 25 kHz" in text
     for width in (320, 1200):
         set_width(browser, width)
         assert not find_clipped_texts(browser)

@@ -3,23 +3,32 @@
 import { formatChannel, formatCount, formatFrequency, formatNames } from "./common/format.js";
 
 const MAX_LISTED_TUPLE_COUNT = 20;
+const MIN_STEPPED_RANGE_LENGTH = 6;
 
 // A cell may be called "constructor".
 export const getEntry = (entries, name) =>
   entries && Object.hasOwn(entries, name) ? entries[name] : undefined;
 
+// Return the text of the range that starts at `sorted[start]`, or of that channel alone, and its length.
+function formatRange(sorted, start, plan) {
+  const step = sorted[start + 1] - sorted[start];
+  let length = 1;
+  while (start + length < sorted.length && sorted[start + length] - sorted[start + length - 1] === step) length++;
+  const first = formatChannel(sorted[start], plan);
+  if (length < (step === 1 ? 3 : MIN_STEPPED_RANGE_LENGTH)) return [first, 1];
+  const suffix = step === 1 ? "" : ` step ${plan ? formatFrequency(step * plan.unit_hz) : step}`;
+  return [`${first}–${formatChannel(sorted[start + length - 1], plan)}${suffix}`, length];
+}
+
 export function formatChannels(channels, plan) {
-  const runs = [];
-  for (const channel of channels.toSorted((a, b) => a - b)) {
-    if (runs.at(-1)?.at(-1) === channel - 1) runs.at(-1).push(channel);
-    else runs.push([channel]);
+  const [sorted, parts] = [channels.toSorted((a, b) => a - b), []];
+  for (let start = 0; start < sorted.length; ) {
+    const [text, length] = formatRange(sorted, start, plan);
+    parts.push(text);
+    start += length;
   }
-  const formatRun = (run) => {
-    const ends = (run.length > 2 ? [run[0], run.at(-1)] : run).map((channel) => formatChannel(channel, plan));
-    return ends.join(run.length > 2 ? "–" : ", ");
-  };
-  const text = runs.map(formatRun).join(", ");
-  return text.replace(/\s\w?Hz(?!$)/g, ""); // Only the last frequency keeps the unit.
+  // Only the last frequency, and a step with the frequency before it, keep the unit.
+  return parts.join(", ").replace(/(?<!step [\d.]+)\s\w?Hz(?!$| step)/g, "");
 }
 
 export const describeCell = (cell, plan) =>
