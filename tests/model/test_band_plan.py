@@ -125,6 +125,9 @@ def test_interleaved_bands_agree_with_the_set_of_their_channels():
         interleaved_count += len(plan.layers) > 1
         assert {each for each in range(90) if plan.has_channel(each)} == channels
         assert list(plan.list_channels(5, 40)) == sorted(each for each in channels if 5 <= each <= 40)
+        assert list(plan.intersect_plan(previous).list_channels(0, 90)) == sorted(
+            channels & previous_channels
+        )
         assert plan.last_channel == max(channels)
         assert plan.find_withdrawn_channel(previous) == min(previous_channels - channels, default=None)
     assert interleaved_count > 100

@@ -97,6 +97,14 @@ def test_refuted_first_document_has_its_blockers(live):
     assert "1,2       k (birch/y is on 1)" in output and "no constraint blocks: 3 and above." in output
 
 
+def test_channel_whose_withdrawal_is_announced_is_not_free(live):
+    live.publish_plan([{"first": 1, "last": 9}])
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 9], "current": 1}})
+    assert live.publish_plan([{"first": 0, "last": 8}], ("--start=+1h", "--force")).exit_code == 0
+    poll_until(lambda: alder.read_json("explain x")[0]["free"] == [{"first": 1, "last": 8, "step": 1}])
+    assert "0.225 MHz  the band plan" in alder.run_command("explain --channels x")
+
+
 @pytest.mark.slow
 def test_refuted_cell_gets_a_free_channel_that_then_commits(processes, browser):
     processes.publish_plan(unit_hz=25_000, bands=[{"first": "450 MHz", "last": "450.25 MHz"}])

@@ -272,7 +272,10 @@ class AgentService:
         if is_refreshed and core.in_force is not None:
             peers = set(core.declarations.peers_by_cell.get(cell, ()))
             warning = await self._wait_for_links(core, peers, inf)
-        state = dict(core.links), get_committed_values(core), self.get_band_plan(), core.applied_epoch
+        plan = self.get_band_plan()
+        if (announcement := self._runner.band_plan.schedule.announcement) is not None:
+            plan = announcement.plan.intersect_plan(plan)  # No cell may move onto an announced channel.
+        state = dict(core.links), get_committed_values(core), plan, core.applied_epoch
         warning = _describe_stale_links(core, is_refreshed) or warning
         return await asyncio.to_thread(find_availability, cell, core.declarations, *state, warning)
 

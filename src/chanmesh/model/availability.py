@@ -28,7 +28,7 @@ class ChannelGroup(Struct, frozen=True):
     rules: tuple[str, ...]
     """Up to `MAX_LISTED_BLOCKER_COUNT` own rules."""
     is_withdrawn: bool
-    """Whether the band plan lacks `channels`."""
+    """Whether the band plan lacks `channels`, or their withdrawal is announced."""
 
 
 class ChannelAvailability(Struct, frozen=True):

@@ -107,6 +107,19 @@ class BandPlan(Struct, frozen=True, dict=True):
                     bands.append(Band(selected[0], selected[-1], band.step))
         return tuple(sorted(bands, key=attrgetter("first")))
 
+    def intersect_plan(self, other: "BandPlan | None") -> "BandPlan":
+        """Return the plan of the channels that `other` also has. It may have no band."""
+        if other is None:
+            return self
+        common = (
+            intersect_ranges(band.channels, each.channels)
+            for band in self.bands
+            for each in other.bands
+            if each.first <= band.last and band.first <= each.last
+        )
+        bands = (Band(channels[0], channels[-1], channels.step) for channels in common if channels)
+        return replace(self, bands=tuple(sorted(bands, key=attrgetter("first"))))
+
     def get_frequency(self, channel: int) -> int:
         """Return the frequency of `channel` in hertz."""
         return self.origin_hz + channel * self.unit_hz
