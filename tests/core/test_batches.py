@@ -393,15 +393,16 @@ def test_contradictions_do_not_restart_the_search_of_a_town(stalled):
     cooperative.check_promises()
 
 
-def test_member_that_was_detached_from_a_crowded_search_returns_to_it(stalled, monkeypatch):
+def test_member_that_was_paused_in_a_crowded_search_restarts_nobody_and_commits_with_it(stalled, monkeypatch):
     monkeypatch.setattr(phases, "MIN_CROWDED_COUNT", -1)
     monkeypatch.setattr(phases, "CROWDED_FRACTION", -1)
     cooperative = start_first_night(create_country("1"))
     wait_for_phase(cooperative, BatchPhase.SEARCHING)
     cooperative.agents["r0"].pause()
-    assert cooperative.run_until(lambda: cooperative.sum_counters()["detached_count"], 40)
+    cooperative.run_for(50)
     cooperative.agents["r0"].resume()
     cooperative.run_for(3)
+    assert not cooperative.sum_counters()["search_restart_count"]
     stalled.clear()
     assert wait_until_solved(cooperative, cooperative.agents, 3)
     assert len(cooperative.get_leader_status().history) == 1
@@ -411,6 +412,33 @@ def test_member_that_was_detached_from_a_crowded_search_returns_to_it(stalled, m
 def test_checkpoint_waits_for_a_majority_that_is_slow():
     checkpoint = BatchAttempt(None, 0.0, 0.0, 0.0, dict.fromkeys(map(str, range(10_000))))
     stragglers = StragglerTable(checkpoint)
-    assert stragglers.list_overdue(1.0, 0.0) == stragglers.list_overdue(1.0, 60.0) == []
+    assert stragglers.list_overdue({}, 1.0, 0.0) == stragglers.list_overdue({}, 1.0, 60.0) == []
     checkpoint.missing = {"0": None}
-    assert stragglers.list_overdue(1.0, 60.0) == ["0"]
+    assert stragglers.list_overdue({}, 1.0, 60.0) == ["0"]
+
+
+def test_checkpoint_waits_for_a_member_with_a_backlog(stalled):
+    cooperative = start_first_night(create_country("1"))
+    wait_for_phase(cooperative, BatchPhase.SEARCHING)
+    cooperative.agents["b1"].agent.load.inbox_delay_s = 2.0
+    cooperative.run_for(30)
+    assert not cooperative.sum_counters()["checkpoint_count"]
+    cooperative.agents["b1"].agent.load.inbox_delay_s = 0.0
+    assert wait_until_solved(cooperative, RURAL, 2)
+
+
+def test_search_goes_on_if_its_checkpoint_would_defer_many_links(monkeypatch, stalled):
+    options = partial(LeaderOptions, min_unsearched_count=1)
+    monkeypatch.setattr("tests.support.cooperative.LeaderOptions", options)
+    documents = create_country("1")
+    for document in documents[1:9]:
+        document["cells"]["x"]["current"] = 1
+    cooperative = start_first_night(documents)
+    wait_for_phase(cooperative, BatchPhase.SEARCHING)
+    votes = cooperative.hold_messages("hub", None, Vote)
+    cooperative.run_for(6)
+    assert (cooperative.sum_counters()["checkpoint_count"], list_attempt_kinds(cooperative)) == (1, ["batch"])
+    votes.release()
+    stalled.clear()
+    assert wait_until_solved(cooperative, cooperative.agents, 2)
+    assert len(cooperative.get_leader_status().history) == 1

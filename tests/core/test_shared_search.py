@@ -228,6 +228,20 @@ def test_member_that_goes_offline_does_not_delay_the_others_for_a_turn(create_to
     cooperative.check_promises()
 
 
+def test_paused_member_is_detached_and_takes_part_again_after_its_return(create_towns):
+    cooperative = save_until_yielded(create_towns(a1=30, a2=30, a3=30), "a1", "a2")
+    search_id = cooperative.find_search_id()
+    cooperative.agents["a3"].pause()
+    cooperative.cluster.leader.leader._attempts.open[int(search_id, 16)].detach_requests.append("a3")
+    cooperative.run_for(2)
+    cooperative.agents["a3"].resume()
+    cooperative.move_leaves("a3")
+    cooperative.run_for(8)
+    assert (cooperative.list_attempts(), cooperative.sum_counters()["reattached_count"]) == (["batch"], 1)
+    assert cooperative.wait_for_commits(["a1", "a2", "a3"], 32)
+    cooperative.check_promises()
+
+
 def test_shared_search_survives_a_change_of_leader(create_towns):
     cooperative = save_until_yielded(create_towns(**dict.fromkeys(TOWN, 25)), *TOWN)
     cooperative.replace_leader()

@@ -55,6 +55,13 @@ class AttemptContext:
     load: Load | None = None
     copied_cells: Set[str] = frozenset()
     """The cells whose `preferred` channels are those of a lost state. Any other cell moves before them."""
+    is_shared: bool = False
+    """It is the search of many changes."""
+
+    @property
+    def has_many_towns(self) -> bool:
+        """Whether the regions of many towns may compete for the CPU."""
+        return self.is_cold or self.is_shared
 
 
 class Refutation(NamedTuple):

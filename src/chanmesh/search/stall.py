@@ -55,9 +55,9 @@ class StallDetector:
 
     @property
     def is_overloaded(self) -> bool:
-        """Whether the CPU is busy in a global attempt, in which all towns stall at once."""
+        """Whether the CPU is busy in a large attempt, in which all towns stall at once."""
         context = self._scope.context
-        return context.is_cold and context.load is not None and context.load.is_cpu_busy
+        return context.has_many_towns and context.load is not None and context.load.is_cpu_busy
 
     def reset(self, now: float) -> None:
         """Discard the work so far, because a region has handed over a result."""

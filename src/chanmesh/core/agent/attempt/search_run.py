@@ -77,6 +77,7 @@ class SearchRun:
             offset_s,
             load,
             committed.collect_regained_cells(),
+            attempt.is_batch,
         )
         self.search.begin_attempt(search_context, now)
 

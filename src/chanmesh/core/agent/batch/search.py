@@ -23,6 +23,8 @@ from chanmesh.wire.peer import Frame
 
 LASTING_S = 2.0
 """Most conflicts and small regions end sooner."""
+MAX_VOTING_DELAY_S = 1.0
+"""A longer backlog of frames can look like a stall of the votes."""
 RESUME_DELAY_S = 0.5
 """After an audit, the owners of the proof withdraw their ends within this time."""
 _RESTART_BACKOFF = Backoff(0.25, 30.0)
@@ -46,6 +48,7 @@ class BatchSearch(BatchState):
         self._region_at, self._is_in_region = inf, False
         self._progress_at = min(self._progress_at, now + LASTING_S)
         self._audit_numbers: set[int] = set()
+        self._was_behind = False
         self._item_senders: set[str] = set()
         self._restart_count, self._restarted_at = 0, -inf
         self._announced_restart_at = inf
@@ -68,6 +71,12 @@ class BatchSearch(BatchState):
         if self._is_voting and is_in_region > self._is_in_region:
             self._is_in_region, self._progress_at = True, now
         super().report_progress(now)
+
+    @property
+    def _is_behind(self) -> bool:
+        return super()._is_behind or (
+            self._is_voting and self._context.load.inbox_delay_s > MAX_VOTING_DELAY_S
+        )
 
     def _build_progress(self, is_auditing: bool, waiting_for: tuple[str, ...]) -> Progress:
         has_current = all(cell.current is not None for cell in self.index.document.cells.values())
@@ -177,6 +186,9 @@ class BatchSearch(BatchState):
         return satisfies_link(build_end(link.own, values), link.end)
 
     def step(self, now: float) -> None:
+        if self._is_voting and self._is_behind != self._was_behind:
+            self._was_behind = self._is_behind
+            self._send_progress(self._is_refuted, ())
         super().step(now)
         if self.restart_at != self._announced_restart_at:  # The membership asks for a new incarnation.
             self._announced_restart_at, self.wake_at, self._context.has_event = self.restart_at, now, True

@@ -22,6 +22,8 @@ class BatchAttempt(OpenAttempt):
     """An agent has reported a region."""
     unassigned: set[str] = field(default_factory=set)
     """The agents that are still searching, and that have cells without a `current` channel."""
+    behind: set[str] = field(default_factory=set)
+    """The agents whose last report, since their last vote, says that they have a backlog of frames."""
     deferring: set[str] = field(default_factory=set)
     """The members whose votes have deferred a link."""
     unmatched: dict[str, set[str]] = field(default_factory=dict)
@@ -43,6 +45,7 @@ class BatchAttempt(OpenAttempt):
         return operator in self.members and operator not in self.detached
 
     def on_progress(self, operator: str, progress: Progress) -> None:
+        (self.behind.add if progress.is_behind else self.behind.discard)(operator)
         self.is_lasting |= progress.is_in_region
         if (progress.has_conflict or progress.is_in_region) and not progress.has_current:
             self.unassigned.add(operator)
@@ -53,6 +56,7 @@ class BatchAttempt(OpenAttempt):
         votes = self.votes
         self.awaited.pop(operator, None)
         self.unassigned.discard(operator)
+        self.behind.discard(operator)
         if vote.revision.deferred:
             self.deferring.add(operator)
         for peer, link in vote.links.items():

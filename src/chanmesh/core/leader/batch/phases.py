@@ -30,10 +30,14 @@ MIN_ON_AIR_FRACTION = 0.98
 """If this fraction of the members has `current` channels, the checkpoint comes before the search."""
 MAX_DEFERRING_FRACTION = 0.15
 """Where more members defer a link, searching first is cheaper than their completions."""
+MAX_SEARCHED_DEFERRING_FRACTION = 0.3
+"""The same after a search, which then goes on. Its candidates were far from a solution."""
+MAX_BACKLOG_DELAY_S = 40.0
+"""Until this age of the search, the votes have not stalled while an agent works through a backlog."""
 STRAGGLER_INTERVAL_S = 0.5
 """A checkpoint without progress for this long looks for stragglers, and again at this interval."""
 STRAGGLER_INTERVAL_S_PER_MISSING = 0.000_1
-"""Each search for stragglers visits every member without a vote, and asks it whom it waits for."""
+"""Each search for stragglers visits every member whose vote is missing or unmatched."""
 BURST_RATE = 200.0
 """A batch that gains this many members a second collects for up to `BURST_DELAY_FACTOR` times as long."""
 BURST_DELAY_FACTOR = 10
@@ -63,6 +67,8 @@ class Batch:
         self._voter_count = 0
         self._is_unsearched = False
         """The open checkpoint has had no search before it."""
+        self._checkpoint_at = -inf
+        """The earliest next checkpoint, after one that deferred too many links."""
         self._broadcast_at, self._needs_broadcast = -inf, False
 
     @property
@@ -224,16 +230,23 @@ class Batch:
         return count >= max(self._options.min_unsearched_count, MIN_ON_AIR_FRACTION * len(sessions))
 
     def _start_search(self, now: float) -> None:
-        checkpoint, self.checkpoint, self._stragglers, self._is_unsearched = (
-            self.checkpoint,
-            None,
-            None,
-            False,
-        )
+        """An open checkpoint ends, and an open search gets as long again as it has had."""
+        checkpoint, self.checkpoint = self.checkpoint, None
         if checkpoint is not None:
             self._attempts.close_attempt(checkpoint, Outcome.ABORTED)
+        self._stragglers, self._is_unsearched = None, False
         self.phase, self._progress_at, self._voter_count = BatchPhase.SEARCHING, now, 0
-        self.search = self._open_attempt(AttemptKind.BATCH, now)
+        self.search = self.search or self._open_attempt(AttemptKind.BATCH, now)
+        self._checkpoint_at = 2 * now - self.search.opened_at
+
+    def _defers_too_many(self, checkpoint: BatchAttempt, now: float) -> bool:
+        search, fraction = self.search, MAX_DEFERRING_FRACTION
+        if not self._is_unsearched:
+            if search is None or search.has_proof or now >= search.opened_at + CROWDED_DELAY_S / 2:
+                return False
+            fraction = MAX_SEARCHED_DEFERRING_FRACTION
+        min_count = MIN_CROWDED_COUNT if self._is_unsearched else self._options.min_unsearched_count
+        return len(checkpoint.deferring) > max(min_count, fraction * len(self.members))
 
     def _maintain_search(self, now: float) -> None:
         """Detach the agents that others wait for, and attach those that have returned."""
@@ -304,6 +317,9 @@ class Batch:
         Where much of the batch has no channels yet, a checkpoint would commit many that are soon replaced.
         """
         has_stalled = self._measure_idle_time(search, now) >= self._get_stall_timeout(search)
+        has_stalled &= not search.behind or now >= search.opened_at + MAX_BACKLOG_DELAY_S
+        if now < self._checkpoint_at:
+            return False
         if search.has_proof:
             return has_stalled or search.is_lasting
         is_crowded = len(search.unassigned) > max(MIN_CROWDED_COUNT, CROWDED_FRACTION * len(self.members))
@@ -316,34 +332,36 @@ class Batch:
             self._counters["checkpoint_count"] += 1
             self.checkpoint = self._open_attempt(AttemptKind.CHECKPOINT, now)
             return
-        max_count = max(MIN_CROWDED_COUNT, MAX_DEFERRING_FRACTION * len(self.members))
-        if self._is_unsearched and len(checkpoint.deferring) > max_count:
+        if self._defers_too_many(checkpoint, now):
             self._start_search(now)
             return
         leaving, checkpoint.detach_requests = checkpoint.detach_requests, []
         idle_s, timeout_s = self._measure_idle_time(checkpoint, now), self._get_stall_timeout(checkpoint)
-        interval_s = STRAGGLER_INTERVAL_S + STRAGGLER_INTERVAL_S_PER_MISSING * len(checkpoint.missing)
+        interval_s = STRAGGLER_INTERVAL_S + STRAGGLER_INTERVAL_S_PER_MISSING * (
+            len(checkpoint.missing) + len(checkpoint.unmatched)
+        )
         is_due = idle_s >= interval_s and now >= self._stragglers_at
+        waiters = collect_waiters(checkpoint) if is_due else {}
         if is_due:
             self._stragglers = self._stragglers or StragglerTable(checkpoint)
             self._stragglers_at = now + interval_s
-            overdue = self._stragglers.list_overdue(timeout_s, now)
+            overdue = self._stragglers.list_overdue(waiters, timeout_s, now)
             leaving += overdue if idle_s >= timeout_s else ()
         for name in leaving:
             self._counters["straggler_count"] += 1
             self._attempts.detach_voter(checkpoint, name)
             checkpoint.awaited.pop(name, None)
         if is_due or leaving:
-            self._notify_waiters(checkpoint)
+            self._notify_waiters(checkpoint, collect_waiters(checkpoint) if leaving else waiters)
         if (
             len(checkpoint.detached) >= len(self.members)
             and checkpoint.detached.keys() >= self.members.keys()
         ):
             self.release_all(Outcome.ABORTED)
 
-    def _notify_waiters(self, checkpoint: BatchAttempt) -> None:
+    def _notify_waiters(self, checkpoint: BatchAttempt, waiters: dict[str, set[str]]) -> None:
         """Ask the agents without a vote whom they wait for, and tell all waiters whom to go on without."""
-        waiters, dropped = collect_waiters(checkpoint), checkpoint.dropped
+        dropped = checkpoint.dropped
         for name in (*checkpoint.missing, *sorted(waiters)):
             if name not in dropped and name not in checkpoint.votes:
                 dropped[name] = set()

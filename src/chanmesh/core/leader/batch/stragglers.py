@@ -32,9 +32,9 @@ class StragglerTable:
         self._since: dict[str, float] = {}
         """When each straggler was first seen."""
 
-    def list_overdue(self, base_timeout_s: float, now: float) -> list[str]:
+    def list_overdue(self, waiters: dict[str, set[str]], base_timeout_s: float, now: float) -> list[str]:
         """Return the stragglers whose timeouts have passed. None of them waits for another of them."""
-        checkpoint, waiters = self._checkpoint, collect_waiters(self._checkpoint)
+        checkpoint = self._checkpoint
         link_counts = {
             name: max(
                 len(waiters.get(name, ())), len(vote.links) if (vote := checkpoint.votes.get(name)) else 0

@@ -42,7 +42,7 @@ class SpaceSchedule:
         """The ages at the lanes' last solution, and at the next round."""
         self._round_number = 0
         self._period_s = scope.options.regions.space_period_s
-        if not scope.context.is_cold:
+        if not scope.context.has_many_towns:
             self._period_s *= _CHANGE_PERIOD_FACTOR
         self._period_age_s = self._pause_age_s = -inf
         """The ages at which the present period and its pause end."""
@@ -67,18 +67,18 @@ class SpaceSchedule:
         return self._round_number
 
     def _is_overloaded(self, plan: Plan, now: float) -> bool:
-        """Return whether the lanes of a global attempt lack CPU time, which the spaces would worsen."""
+        """Return whether the lanes of many towns lack CPU time, which the spaces would worsen."""
         is_stretched = plan.tick_s > _STRETCHED_TICK_S or plan.duration_s > _STRETCHED_WAVE_S
-        return is_stretched and self._scope.context.is_cold and now < self._solved_at + _MAX_OVERLOAD_S
+        return is_stretched and self._scope.context.has_many_towns and now < self._solved_at + _MAX_OVERLOAD_S
 
     def _advance_period(self, cell_count: int) -> bool:
         """Return whether the spaces of a dense region run."""
         context, options, age_s = self._scope.context, self._scope.options.regions, self._age_s
         is_busy = context.load is not None and context.load.is_cpu_busy
         if is_first := self._period_age_s == -inf:
-            # In a cold attempt, the lanes start far from a solution.
+            # In a cold attempt or a withdrawal, the lanes start far from a solution.
             factor = max(1.0, cell_count / _TOWN_CELL_COUNT) ** 2 * (
-                2 + 2 * is_busy if context.is_cold else 1
+                2 + 2 * is_busy if context.has_many_towns else 1
             )
             delay_s = _DENSE_DELAY_FACTOR * min(factor, _MAX_DELAY_FACTOR) * options.space_delay_s
             if age_s < self._solved_age_s + delay_s:
