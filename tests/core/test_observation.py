@@ -237,3 +237,15 @@ def test_cell_that_has_never_started_is_not_observed(client):
     assert read_conflicts(cooperative) == {"a": (), "b": ()}
     assert cooperative.agents["a"].agent.document.cells["x"].observed is None
     cooperative.check_promises()
+
+
+def test_lock_outlasts_a_lost_disk_in_the_observation_mode_although_current_is_old():
+    document = create_cell_document("a", [1, 2], locked=2)
+    cooperative = RadioCooperative(document)
+    set_mode(cooperative, "observe")
+    cooperative.lose_disk("a")
+    cooperative.start_agent("a")
+    cooperative.run_for(15)
+    cooperative.confirm_document("a", document)
+    cooperative.run_for(15)
+    assert cooperative.read_latest("a").channels == {"x": 2}

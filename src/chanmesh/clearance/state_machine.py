@@ -346,7 +346,7 @@ class Clearance:
         if key != self._overdue_key or wall_time >= self._overdue.changes_at:
             self._overdue, self._overdue_key = find_overdue(self._view, self._cells, wall_time), key
             count = self._overdue.cell_count
-            self._view.report_overdue(count, int(self._overdue.since) if count else 0)
+            self._view.report_overdue(count, max(int(self._overdue.since), 0) if count else 0)
         return self._overdue.changes_at - wall_time
 
     def _hold_message(self, sender: str, message: ClaimRequest | CycleProbe) -> None:

@@ -80,12 +80,17 @@ class ObservationFollower:
         return cell.current is None and name in self._unstarted[1]
 
     def _select_lost_channels(self, document: Document) -> dict[str, int | None]:
-        """The neighbours rely on the regained channels. For the others, `current` is the best evidence."""
+        """The neighbours rely on the regained channels. A lock may have held since `current` was true."""
         values, regained = self._committed.last_known_values, self._committed.collect_regained_cells()
-        return {
-            name: values.get(name, cell.current) if name in regained or cell.current is None else cell.current
-            for name, cell in document.cells.items()
-        }
+
+        def select_channel(name: str, cell: Cell) -> int | None:
+            if name in regained and name in values:
+                return values[name]
+            if cell.locked is not None:
+                return cell.locked
+            return values.get(name) if cell.current is None else cell.current
+
+        return {name: select_channel(name, cell) for name, cell in document.cells.items()}
 
     @property
     def _is_entering(self) -> bool:

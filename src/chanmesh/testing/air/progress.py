@@ -183,6 +183,12 @@ def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> lis
         if operator in log.frozen_operators
         or any(is_shared(epoch.documents[operator], name, each) for each in log.frozen_operators)
     ]
+    # The cut-over leaves the cells of a conflict without a solution observed.
+    excused += [
+        (operator, name)
+        for operator, name in late
+        if "observed" in epoch.documents[operator]["cells"].get(name, {})
+    ]
     completed = epoch.documents | epoch.completed
     excused += [cell for cell in unsettled if epoch.targets.get(cell) in log.withdrawn_channels]
     excused += [

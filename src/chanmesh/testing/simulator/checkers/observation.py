@@ -48,14 +48,29 @@ def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[st
                 continue
             if history.was_disk_lost(operator, since, epoch.time) and (
                 cell.get("current") is None
-                or channels[name] == cell["current"]
+                or channels[name] in (cell["current"], cell.get("locked"))
                 or history.has_cold_start(0.0, epoch.time)
             ):
                 continue  # Only the operator's file knows the channel.
-            if cell.get("current") is not None or not _was_added_in_observation(
-                history, operator, name, epoch
+            if cell.get("current") is not None or not (
+                _was_added_in_observation(history, operator, name, epoch)
+                or _may_be_unstarted(history, operator, name, epoch)
             ):
                 yield f"epoch {epoch.number} retunes {operator}/{name} in the observation mode"
+
+
+def _may_be_unstarted(history: History, operator: str, cell: str, epoch: Epoch) -> bool:
+    """Without radios, only a cell that has declared a constraint can have waited for consent."""
+    if history.air is None:
+        declared = (each.revision.document.get("constraints", {}) for each in history.saves[operator])
+        return any(each["cells"][0] == cell for constraints in declared for each in constraints.values())
+    return not any(
+        isinstance(each, Tuning)
+        and each.cell == (operator, cell)
+        and each.is_cleared
+        and each.time < epoch.time
+        for each in history.air.events
+    )
 
 
 def _was_added_in_observation(history: History, operator: str, cell: str, epoch: Epoch) -> bool:

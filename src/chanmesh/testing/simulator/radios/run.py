@@ -2,7 +2,9 @@
 
 from random import Random
 
+from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.testing.simulator.attempt_recorder import convert_document
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.network import LossyNetwork
@@ -68,6 +70,11 @@ class RadioRun:
         for document in self._workload.remove_windows():
             self._clients.save_document(document)
         scheduler.run_until(scheduler.now + QUIET_PERIOD_S)
+        for operator in list(self.history.refused_files):  # The file names a withdrawn channel.
+            served = convert_document(self.cluster.agents[operator].agent.document)
+            patch = {"cells": {name: {"window": None} for name in served["cells"]}}
+            self._clients.save_document(merge_patch(served, patch))
+            scheduler.run_until(scheduler.now + QUIET_PERIOD_S)
         self._fleet.settle_radios()
         for event in self._fleet.log.events:
             self.recorder.log(f"AIR {event}")
