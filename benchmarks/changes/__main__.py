@@ -108,7 +108,8 @@ async def measure_stream(
     outcomes: list[ChangeOutcome] = []
     try:
         async with asyncio.timeout(changes[-1].at_s + timeout_s):
-            outcomes = await cluster.driver.apply_changes(changes, started_at)
+            outcomes = await cluster.driver.apply_changes(changes)
+        started_at = time.monotonic() - max(each.change.at_s + each.latency_s for each in outcomes)
         click.echo(format_latencies(outcomes))
     except TimeoutError:
         click.echo(f"TIMEOUT {timeout_s:g} s after the last change")

@@ -10,11 +10,15 @@ import signal
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
+from itertools import pairwise
 from pathlib import Path
 from types import FrameType
 
+from chanmesh.agent.commit_pool import CommitPool, Completion
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.cli.main import main
+from chanmesh.core.agent import Agent
 from chanmesh.core.io import AgentOutput
 from chanmesh.wire.control import AgentMessage, Sync, Update, Vote
 
@@ -87,6 +91,32 @@ def install_probe(recorder: Recorder) -> None:
         recorder.record_event(runner.operator, *describe_message(update))
         receive_control(runner, update)
 
+    def save_recorded_document(agent: Agent, *arguments: object) -> int:
+        recorder.record_event(agent.operator, "save", agent.saved_revision + 1)
+        return save_document(agent, *arguments)
+
+    def submit_recorded_commit(
+        pool: CommitPool, commit: Callable[[], None], on_completion: Completion
+    ) -> None:
+        times = [time.monotonic()]
+
+        def run_commit() -> None:
+            times.append(time.monotonic())
+            commit()
+            times.append(time.monotonic())
+
+        def finish_commit(error: Exception | None) -> None:
+            """The durations are those of the queue, the commit and its delivery."""
+            times.append(time.monotonic())
+            if times[-1] - times[0] >= MIN_RECORDED_PAUSE_S:
+                durations_s = [later - earlier for earlier, later in pairwise(times)]
+                recorder.record_event(commit.__self__.path.parent.name, "commit", *durations_s)
+            on_completion(error)
+
+        submit(pool, run_commit, finish_commit)
+
+    submit, CommitPool.submit = CommitPool.submit, submit_recorded_commit
+    save_document, Agent.save_document = Agent.save_document, save_recorded_document
     AgentRunner._apply_output, AgentRunner.receive_control = apply_recorded_output, receive_recorded_update
     gc.callbacks.append(recorder.record_collection)
     signal.signal(signal.SIGUSR1, recorder.write_trace)
