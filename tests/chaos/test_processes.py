@@ -26,17 +26,24 @@ async def skip_read_index(runner, timeout_s, awaits_verdict):
 establish_read.__code__ = skip_read_index.__code__
 """
 DECIDE_WITHOUT_BALANCE = """
+from msgspec.structs import replace
 from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.core.leader.commit import CommitRule
 
+def remove_needed_peers(vote, initiators):
+    links = {peer: link for peer, link in vote.links.items() if peer in initiators or not link.needs_peer}
+    return replace(vote, links=links)
+
 def select_initiators(self):
-    return None if self.missing else {name: self.votes[name] for name in self.id.initiators}
+    names = self.id.initiators
+    return None if self.missing else {name: remove_needed_peers(self.votes[name], names) for name in names}
 
 find_closed_set = OpenAttempt.find_closed_set
 OpenAttempt.find_closed_set = lambda self: (find_closed_set if self.id.is_global else select_initiators)(self)
 CommitRule.is_balanced = lambda self, votes, compared: True
 """
 REFUTE_EVERY_CHANGE = """
+from chanmesh.core.leader import Leader
 from chanmesh.core.leader.proofs import ProofTable
 
 def find_pending(self, proofs):
@@ -44,8 +51,12 @@ def find_pending(self, proofs):
     in_force = {name: self._registry.get_record(name).in_force.number for name in syncs}
     return {name: sync.saved for name, sync in syncs.items() if sync.saved.number > in_force[name] > 0}
 
+def handle_sync_and_publish(self, *arguments):
+    handle_sync(self, *arguments)
+    self._proofs.is_changed = True
+
 ProofTable.find_refuted = find_pending
-ProofTable.update_roles = lambda self, operator: setattr(self, "is_changed", True)
+handle_sync, Leader._handle_sync = Leader._handle_sync, handle_sync_and_publish
 """
 REFUTE_BYSTANDERS = """
 from chanmesh.core.leader.proofs import ProofTable
