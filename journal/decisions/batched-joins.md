@@ -1,6 +1,6 @@
 # A first night is one batch, with a checkpoint and completions
 
-Status: built. [The manual](../../docs/batches.md) describes the mechanism.
+Status: built. [The manual](../../docs/batches.md) describes the mechanism. The [shared search](shared-search.md) has replaced its restarts.
 
 ## The problem
 

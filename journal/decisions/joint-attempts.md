@@ -1,5 +1,7 @@
 # Joint attempts that do not replace a change's own
 
+Status: partly replaced. Joint attempts remain for changes that need each other. A [shared search](shared-search.md) has replaced their merges.
+
 ## Problem
 
 In 0.4.0 a [merged attempt](merged-attempts.md) replaced its initiators' attempts. That broke P8 in two ways: an undecidable change delayed the others by 480 s,

@@ -1,6 +1,6 @@
 # One joint attempt for a withdrawal, committed town by town
 
-Status: adopted. It was measured at up to 2,500 operators, and without unrelated changes beside it.
+Status: replaced by the [shared search](shared-search.md). It was measured at up to 2,500 operators, and without unrelated changes beside it.
 
 ## Problem
 
