@@ -2,6 +2,7 @@
 
 import asyncio
 
+from chanmesh.agent import runner as runner_module
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from tests.support.hosts import create_patch, run_solved_pair
@@ -37,3 +38,17 @@ async def test_backlog_that_never_ends_postpones_the_search_but_not_for_ever(tmp
             revision = await service.patch_document(create_patch("south"))
             result = await asyncio.wait_for(service.read_assignment(revision=revision), 30)
         assert result.status == "solved" and any(backlog_flags)
+
+
+@run_async
+async def test_flooded_inbox_leaves_a_co_hosted_agent_its_share_of_the_total(tmp_path, monkeypatch):
+    monkeypatch.setattr(runner_module, "MAX_TOTAL_INBOX_BYTES", 100_000)
+    async with run_solved_pair(tmp_path) as (host, _):
+        flooded, other = host.runners["a"], host.runners["b"]
+        for runner in (flooded, other):
+            for _ in range(10_000):
+                runner.receive_peer("c", bytes(50))
+        assert [len(flooded.inbox), len(other.inbox)] == [400, runner_module.URGENT_MESSAGE_COUNT]
+        while flooded.inbox or other.inbox:
+            await asyncio.sleep(0.01)
+        assert host._runtime.inbox_total.byte_count == 0

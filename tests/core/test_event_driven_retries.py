@@ -226,3 +226,17 @@ def test_commit_ends_the_attempt_at_a_neighbour_that_has_only_checked_it():
     cooperative.run_for(0.1)
     assert bystander.counters["join_count"] == join_count + 1
     assert not bystander.attempts.open and bystander.session.sequence == sequence
+
+
+@pytest.mark.parametrize(("save_count", "expected_count"), [(1, 2), (20, 1)])
+def test_queued_saves_postpone_the_attempt_that_overtakes_a_slow_one(save_count, expected_count):
+    cooperative = create_pair()
+    cooperative.hold_messages(LEADER, "a")
+    for index in range(1 + save_count):
+        cooperative.patch_document("a", {"cells": {f"n{index}": {"channels": [7]}}})
+        cooperative.run_for(0.01)
+    cooperative.run_for(1.5)
+    attempts = cooperative.agents["a"].agent.attempts.open
+    assert len(attempts) == expected_count
+    cooperative.run_for(1.5)
+    assert len(attempts) == 2

@@ -50,6 +50,9 @@ MAX_WINDOW_SLEEP_S = 60.0
 MAX_WAITING_MESSAGE_COUNT = 50_000
 MAX_UPGRADE_LAG_S = 86_400.0
 """In a store without rows of clearance, the radios count as having followed the retunings older than this."""
+_MAX_PROMPT_ROW_COUNT = 32
+_OVERDUE_INTERVAL_S = 1.0
+"""With more unconfirmed cells, the overdue ones are counted at most this often, and not in each epoch."""
 
 
 class Clearance:
@@ -87,6 +90,7 @@ class Clearance:
         """The peers whose blockers must be found again, each with whether more than a report has changed."""
         self._certainty_epoch = -1
         """The one with which all blockers were found."""
+        self._overdue_check_at = -inf
         self._overdue, self._overdue_key = Overdue(), (-1, view.settings_version)
         self._has_event = True
         self._seen: object = None
@@ -268,7 +272,7 @@ class Clearance:
         if self._has_event or now >= self._wake_at or seen != self._seen:
             self._seen, self._synced_outbox = seen, []
             self._handle_events(now)
-            self._wake_at = min(self._wake_at, now + self._report_overdue())
+            self._wake_at = min(self._wake_at, now + self._report_overdue(now))
             self._cells.save_header()
             disclosure_writes, self._exchange.disclosure_writes = self._exchange.disclosure_writes, {}
             output.disclosure_writes |= disclosure_writes
@@ -340,10 +344,13 @@ class Clearance:
             self._evaluate_at, self._exchange.get_wake_time(), self._cycles.timers.get_next_time()
         )
 
-    def _report_overdue(self) -> float:
+    def _report_overdue(self, now: float) -> float:
         """Return the delay after which the report changes without an event."""
         wall_time, key = self._wall_clock(), (self._cells.change_count, self._view.settings_version)
         if key != self._overdue_key or wall_time >= self._overdue.changes_at:
+            if len(self._cells.rows) > _MAX_PROMPT_ROW_COUNT and now < self._overdue_check_at:
+                return self._overdue_check_at - now
+            self._overdue_check_at = now + _OVERDUE_INTERVAL_S
             self._overdue, self._overdue_key = find_overdue(self._view, self._cells, wall_time), key
             count = self._overdue.cell_count
             self._view.report_overdue(count, max(int(self._overdue.since), 0) if count else 0)

@@ -20,6 +20,7 @@ INSTANCE_HEADER = "Chanmesh-Instance"
 """In a response: the instance that the MAC of the next request must cover."""
 PROOF_HEADER = "Authentication-Info"
 SIGNED_HEADERS = ("Content-Type", "Idempotency-Key", "If-Match")
+_encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
 
 
 class SignedFields(NamedTuple):
@@ -36,8 +37,8 @@ def compute_body_digest(body: bytes) -> str:
 
 def _compute_mac(token: str, *fields: object) -> str:
     """The text equals that of JavaScript's `JSON.stringify`."""
-    text = json.dumps(fields, ensure_ascii=False, separators=(",", ":"))
-    return hmac.digest(token.encode(), text.encode(errors="surrogatepass"), "sha256").hex()
+    text = _encode_json(fields).encode(errors="surrogatepass")
+    return hmac.new(token.encode(), text, "sha256").hexdigest()  # `hmac.digest` would release the GIL.
 
 
 def sign_request(token: str, instance: str, nonce: str, fields: SignedFields) -> str:

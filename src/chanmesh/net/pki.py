@@ -19,6 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from enum import StrEnum
+from functools import lru_cache
 from ipaddress import ip_address
 from pathlib import Path
 from typing import Self
@@ -107,6 +108,7 @@ def encode_identity_file(key: Ed25519PrivateKey, certificate: bytes) -> bytes:
     )
 
 
+@lru_cache(maxsize=64)  # A new connection needs it twice.
 def parse_identity(certificate: bytes) -> Identity:
     """Read a DER certificate without verifying it, as after a TLS handshake that did."""
     try:
