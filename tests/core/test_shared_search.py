@@ -6,6 +6,7 @@ from math import inf
 import pytest
 
 from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.wire.control import Contention
 from chanmesh.wire.peer import AttemptKind
 from tests.support.cooperative import CONTRADICTION, create_document, create_separation, wrap_method
 from tests.support.slow_searches import create_slow_star
@@ -240,6 +241,20 @@ def test_paused_member_is_detached_and_takes_part_again_after_its_return(create_
     assert (cooperative.list_attempts(), cooperative.sum_counters()["reattached_count"]) == (["batch"], 1)
     assert cooperative.wait_for_commits(["a1", "a2", "a3"], 32)
     cooperative.check_promises()
+
+
+def test_attempt_without_progress_times_out_although_its_contention_changes(create_towns):
+    cooperative = create_towns(is_busy=False, a1=inf)
+    cooperative.move_leaves("a1")
+    cooperative.run_for(1)
+    (attempt,) = cooperative.get_leader_status().attempts
+    (state,) = cooperative.agents["h"].agent.attempts.open.values()
+    state.begin_audit()
+    for index in range(8):
+        state.set_contention(Contention(0, bool(index % 2)))
+        cooperative.agents["h"].request_step()
+        cooperative.run_for(2)
+    assert attempt.id not in [each.id for each in cooperative.get_leader_status().attempts]
 
 
 def test_shared_search_survives_a_change_of_leader(create_towns):

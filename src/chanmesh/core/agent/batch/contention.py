@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from math import inf
 
 from chanmesh.core.agent.attempt.state import AttemptState
+from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.wire.control import Contention
 from chanmesh.wire.peer import AttemptKind
@@ -28,9 +29,14 @@ class ContentionMonitor:
             return
         delay_s, load = self._context.options.contention_delay_s, self._context.load
         self._check_at = now + delay_s / 4
-        searching = sorted((each for each in attempts if each.is_searching), key=lambda each: each.started_at)
+        searching = []
+        for state in sorted(attempts, key=lambda each: each.started_at):
+            if state.is_searching and not state.is_paused:
+                searching.append(state)
+            else:
+                state.set_contention(None)
         batch_numbers: dict[str, int] = {}
-        for state in (each for each in searching if each.id.kind is AttemptKind.BATCH):
+        for state in (each for each in searching if isinstance(each, BatchSearch) and each.is_shared):
             cells = state.list_unsettled_cells()
             older = max(map(batch_numbers.__getitem__, cells & batch_numbers.keys()), default=0)
             state.set_contention(Contention(older, False) if older else None)

@@ -37,7 +37,7 @@ CANCELLATION_S = 64.0
 """For this long after the cooperative has cancelled its search or completion, a member joins no batch."""
 MAX_AUDIT_FAILURE_COUNT = 2
 """A member leaves once its goal has been in this many audits that the leader has not accepted."""
-_DECLINE_BACKOFF = Backoff(4.0, CANCELLATION_S)
+_DECLINE_BACKOFF = Backoff(4.0, 16.0)
 
 
 class BatchMembership:

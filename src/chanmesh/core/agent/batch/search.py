@@ -53,6 +53,10 @@ class BatchSearch(BatchState):
         self._restart_count, self._restarted_at = 0, -inf
         self._announced_restart_at = inf
 
+    @property
+    def is_shared(self) -> bool:
+        return not self._is_voting
+
     def has_peer(self, peer: str) -> bool:
         """Return False if the search has never reached `peer`, or goes on without it."""
         link = self._overlay.links.get(peer)
