@@ -93,9 +93,13 @@ async def measure_latencies(cluster: LocalCluster, scenario: Scenario, options: 
         await take_offline(cluster, lost, options.is_frozen)
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
-            latencies = driver.first_night.compute_latencies()
+            night = driver.first_night
+            elapsed_s = time.monotonic() - night.started_at
+            is_quiet = -inf < night.answered_at < time.monotonic() - CHECK_INTERVAL_S / 2
+            if not is_quiet and elapsed_s < options.timeout_s:
+                continue  # Computing the latencies would delay the answers that are arriving.
+            latencies = night.compute_latencies()
             latencies = {name: latencies[name] for name in scenario.healthy}
-            elapsed_s = time.monotonic() - driver.first_night.started_at
             if max(latencies.values()) < inf or elapsed_s >= options.timeout_s:
                 saving.cancel()
                 return latencies
