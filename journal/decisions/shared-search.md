@@ -74,4 +74,5 @@ The run of 3,000 operators retuned 120 cells, and 129 with the search first. CP-
 
 - A restart drops the agent's regions with its nogoods. A hub in a contradiction leaves and rejoins all its towns, and a detached town member restarts most of its town.
 - A failed audit or a member that leaves can leave invalid nogoods elsewhere. They cost time until a restart or a turn.
-- A cold solve has no checkpoint. Keeping the committed channels of its hard towns would end it sooner, but it would no longer be a cold solve.
+- A cold solve cannot defer links that bind today. After eight minutes it detaches the members that still search, which keep their committed channels and are named in its epoch.
+  That was tested only in the simulator.

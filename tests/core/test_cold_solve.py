@@ -82,6 +82,12 @@ def test_long_search_outlasts_a_member_whose_frames_are_lost(monkeypatch):
     assert "m05" in summary.unanswered and set(summary.unanswered) <= {"m04", "m05", "m06"}
 
 
+def test_member_whose_search_does_not_end_keeps_its_channel_after_eight_minutes(monkeypatch):
+    cooperative = create_ring(monkeypatch, 10_000)
+    summary = run_cold_solve(cooperative, 485)
+    assert (summary.unanswered, summary.duration_s >= 480) == (("slow",), True)
+
+
 def test_member_aborts(monkeypatch):
     cooperative = create_ring(monkeypatch, 10)
     agent = cooperative.agents["m05"].agent
