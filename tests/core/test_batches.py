@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 
 from chanmesh.core.leader import Leader, state_machine
-from chanmesh.core.leader.batch import phases
+from chanmesh.core.leader.batch import timing
 from chanmesh.core.leader.batch.attempt import BatchAttempt
 from chanmesh.core.leader.batch.stragglers import StragglerTable
 from chanmesh.core.options import LeaderOptions
@@ -394,8 +394,8 @@ def test_contradictions_do_not_restart_the_search_of_a_town(stalled):
 
 
 def test_member_that_was_paused_in_a_crowded_search_restarts_nobody_and_commits_with_it(stalled, monkeypatch):
-    monkeypatch.setattr(phases, "MIN_CROWDED_COUNT", -1)
-    monkeypatch.setattr(phases, "CROWDED_FRACTION", -1)
+    monkeypatch.setattr(timing, "MIN_CROWDED_COUNT", -1)
+    monkeypatch.setattr(timing, "CROWDED_FRACTION", -1)
     cooperative = start_first_night(create_country("1"))
     wait_for_phase(cooperative, BatchPhase.SEARCHING)
     cooperative.agents["r0"].pause()

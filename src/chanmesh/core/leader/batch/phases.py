@@ -9,31 +9,15 @@ from math import inf
 
 from chanmesh.core.leader.batch.attempt import BatchAttempt
 from chanmesh.core.leader.batch.contention import is_contradictory
-from chanmesh.core.leader.batch.returns import ReturnSchedule
+from chanmesh.core.leader.batch.roster import SearchRoster
 from chanmesh.core.leader.batch.stragglers import StragglerTable, collect_waiters
+from chanmesh.core.leader.batch.timing import CheckpointTimer
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome, Sync
+from chanmesh.wire.control import BatchNotice, BatchPhase, Outcome
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
-STALL_S_PER_MEMBER = 0.000_075
-"""Among more members, the slowest one is later."""
-PROGRESS_FRACTION = 0.005
-"""Fewer new voters than this fraction of the members do not restart the timeout."""
-MAJORITY_FRACTION = 0.75
-MINORITY_TIMEOUT_FACTOR = 4
-"""While under `MAJORITY_FRACTION` of the members have voted, the others are more likely busy than stuck."""
-CROWDED_FRACTION = 0.15
-MIN_CROWDED_COUNT = 8
-CROWDED_DELAY_S = 120.0
-"""Replaces `checkpoint_delay_s` while more members than both of those search for first channels."""
 MIN_ON_AIR_FRACTION = 0.98
 """If this fraction of the members has `current` channels, the checkpoint comes before the search."""
-MAX_DEFERRING_FRACTION = 0.15
-"""Where more members defer a link, searching first is cheaper than their completions."""
-MAX_SEARCHED_DEFERRING_FRACTION = 0.3
-"""The same after a search, which then goes on. Its candidates were far from a solution."""
-MAX_BACKLOG_DELAY_S = 40.0
-"""Until this age of the search, the votes have not stalled while an agent works through a backlog."""
 STRAGGLER_INTERVAL_S = 0.5
 """A checkpoint without progress for this long looks for stragglers, and again at this interval."""
 STRAGGLER_INTERVAL_S_PER_MISSING = 0.000_1
@@ -41,7 +25,6 @@ STRAGGLER_INTERVAL_S_PER_MISSING = 0.000_1
 BURST_RATE = 200.0
 """A batch that gains this many members a second collects for up to `BURST_DELAY_FACTOR` times as long."""
 BURST_DELAY_FACTOR = 10
-BROADCAST_INTERVAL_S = 1.0
 
 
 class Batch:
@@ -60,16 +43,13 @@ class Batch:
         """After a change of leader: until when the members reconnect."""
         self.admitted_at = -inf
         """When a change last entered the shared search."""
-        self.returns = ReturnSchedule()
-        self._created_at = self._progress_at = now
+        self.roster = SearchRoster(tables)
+        self._timer = CheckpointTimer(tables.options, self.members, now)
+        self._created_at = now
         self._stragglers: StragglerTable | None = None
         self._stragglers_at = -inf
-        self._voter_count = 0
         self._is_unsearched = False
         """The open checkpoint has had no search before it."""
-        self._checkpoint_at = -inf
-        """The earliest next checkpoint, after one that deferred too many links."""
-        self._broadcast_at, self._needs_broadcast = -inf, False
 
     @property
     def notice(self) -> BatchNotice:
@@ -87,14 +67,15 @@ class Batch:
 
     def advance_phase(self, phase: BatchPhase, now: float) -> None:
         if phase > self.phase:
-            self.phase, self._progress_at, self._voter_count = phase, now, 0
+            self.phase = phase
+            self._timer.restart(now)
             if phase is BatchPhase.COMPLETING:
                 self._end_voting()
 
     # Members and attempts
 
     def add_member(self, operator: str, now: float) -> None:
-        self.members[operator], self._progress_at = None, now
+        self.members[operator], self._timer.progress_at = None, now
         self._sessions.add_recipients((operator,))
         self.update_member(operator)
 
@@ -192,7 +173,7 @@ class Batch:
     def step(self, has_expected_joiners: bool, may_start: bool, now: float) -> None:
         """`has_expected_joiners` says that connected members have yet to save."""
         if self._sessions.report_deadline or now < self.resumes_at:
-            self._progress_at = now
+            self._timer.progress_at = now
         elif self.phase is BatchPhase.COLLECTING:
             self._collect_members(has_expected_joiners, may_start, now)
         else:
@@ -212,7 +193,7 @@ class Batch:
         max_delay_s = options.max_batch_delay_s
         if len(self.members) >= BURST_RATE * max(now - self._created_at, max_delay_s):
             max_delay_s *= BURST_DELAY_FACTOR
-        due_at = min(self._progress_at + idle_s, self._created_at + max_delay_s)
+        due_at = min(self._timer.progress_at + idle_s, self._created_at + max_delay_s)
         if may_start and now >= max(due_at, self._created_at + options.min_batch_delay_s):
             self._counters["batch_count"] += 1
             self._counters["batch_member_count"] += len(self.members)
@@ -235,96 +216,23 @@ class Batch:
         if checkpoint is not None:
             self._attempts.close_attempt(checkpoint, Outcome.ABORTED)
         self._stragglers, self._is_unsearched = None, False
-        self.phase, self._progress_at, self._voter_count = BatchPhase.SEARCHING, now, 0
+        self.phase = BatchPhase.SEARCHING
         self.search = self.search or self._open_attempt(AttemptKind.BATCH, now)
-        self._checkpoint_at = 2 * now - self.search.opened_at
-
-    def _defers_too_many(self, checkpoint: BatchAttempt, now: float) -> bool:
-        search, fraction = self.search, MAX_DEFERRING_FRACTION
-        if not self._is_unsearched:
-            if search is None or search.has_proof or now >= search.opened_at + CROWDED_DELAY_S / 2:
-                return False
-            fraction = MAX_SEARCHED_DEFERRING_FRACTION
-        min_count = MIN_CROWDED_COUNT if self._is_unsearched else self._options.min_unsearched_count
-        return len(checkpoint.deferring) > max(min_count, fraction * len(self.members))
+        self._timer.extend_search(self.search, now)
 
     def _maintain_search(self, now: float) -> None:
-        """Detach the agents that others wait for, and attach those that have returned."""
         if (search := self.search) is None:
             return
-        for name in filter(search.detached.__contains__, self.returns.take_due(now)):
-            del search.detached[name]
-            self._counters["reattached_count"] += 1
-            self._notify_neighbours(search, name)
-            if name in self.members:
-                self.update_member(name)
-        requests, search.detach_requests = search.detach_requests, []
-        for name in requests:
-            is_known = (
-                name in self.members or name in self._registry.records or name in self._sessions.sessions
-            )
-            if is_known and name not in search.detached:
-                self._attempts.detach_voter(search, name)
-                self._counters["detached_count"] += 1
-                self._notify_neighbours(search, name)
-                if name in self.members and self.phase is BatchPhase.COMPLETING:
-                    self.release_member(name)
-        if self._needs_broadcast and now >= self._broadcast_at:
-            self._needs_broadcast, self._broadcast_at = False, now + BROADCAST_INTERVAL_S
-            self._sessions.add_recipients(search.listeners, is_broadcast=True)
-
-    def _notify_neighbours(self, search: BatchAttempt, operator: str) -> None:
-        """Any other agent is told once it waits for `operator`. The neighbours of a joiner are unknown."""
-        registry = self._registry
-        neighbours = registry.find_neighbours(operator) if registry.is_in_force(operator) else None
-        self._needs_broadcast |= neighbours is None
-        names = (
-            *(neighbours or ()),
-            *registry.list_members_naming(operator),
-            *registry.list_members_deferring(operator),
-        )
-        self._sessions.add_recipients((operator, *filter(search.listeners.__contains__, names)))
-
-    def follow_detached(self, operator: str, sync: Sync | None, now: float) -> None:
-        """`sync` is None if `operator` has disconnected."""
-        if (search := self.search) is None or operator not in search.detached:
-            return
-        can_search = operator in self.members or self._registry.is_in_force(operator)
-        if sync is not None and sync.is_available and can_search and search.id not in sync.attempts:
-            self.returns.add_operator(operator, now)
-        else:
-            self.returns.remove_operator(operator)
-
-    def _measure_idle_time(self, attempt: BatchAttempt, now: float) -> float:
-        """Return for how long `attempt` has had hardly any new voter."""
-        if len(attempt.voters) > self._voter_count + PROGRESS_FRACTION * len(self.members):
-            self._voter_count, self._progress_at = len(attempt.voters), now
-        return now - self._progress_at
-
-    def _get_stall_timeout(self, attempt: BatchAttempt) -> float:
-        timeout_s = self._options.batch_stall_timeout_s + STALL_S_PER_MEMBER * len(self.members)
-        is_minority = len(attempt.missing) > (1 - MAJORITY_FRACTION) * len(self.members)
-        return timeout_s * (MINORITY_TIMEOUT_FACTOR if is_minority else 1)
+        for name in filter(self.members.__contains__, self.roster.attach_returned(search, now)):
+            self.update_member(name)
+        for name in self.roster.detach_requested(search, now):
+            if name in self.members and self.phase is BatchPhase.COMPLETING:
+                self.release_member(name)
 
     def _watch_search(self, now: float) -> None:
-        if self.search is None or self._is_checkpoint_due(self.search, now):
+        if self.search is None or self._timer.is_checkpoint_due(self.search, now):
             self.advance_phase(BatchPhase.CHECKPOINTING, now)
             self._watch_checkpoint(now)
-
-    def _is_checkpoint_due(self, search: BatchAttempt, now: float) -> bool:
-        """A search that is solved as a whole needs no second exchange of frames and votes.
-
-        Where much of the batch has no channels yet, a checkpoint would commit many that are soon replaced.
-        """
-        has_stalled = self._measure_idle_time(search, now) >= self._get_stall_timeout(search)
-        has_stalled &= not search.behind or now >= search.opened_at + MAX_BACKLOG_DELAY_S
-        if now < self._checkpoint_at:
-            return False
-        if search.has_proof:
-            return has_stalled or search.is_lasting
-        is_crowded = len(search.unassigned) > max(MIN_CROWDED_COUNT, CROWDED_FRACTION * len(self.members))
-        delay_s = CROWDED_DELAY_S if is_crowded else self._options.checkpoint_delay_s
-        return (has_stalled or search.is_lasting) and now >= search.opened_at + delay_s
 
     def _watch_checkpoint(self, now: float) -> None:
         """A detached member stays in the batch until the commit, which its own attempt would delay."""
@@ -332,11 +240,14 @@ class Batch:
             self._counters["checkpoint_count"] += 1
             self.checkpoint = self._open_attempt(AttemptKind.CHECKPOINT, now)
             return
-        if self._defers_too_many(checkpoint, now):
+        if self._timer.defers_too_many(checkpoint, self.search, self._is_unsearched, now):
             self._start_search(now)
             return
         leaving, checkpoint.detach_requests = checkpoint.detach_requests, []
-        idle_s, timeout_s = self._measure_idle_time(checkpoint, now), self._get_stall_timeout(checkpoint)
+        idle_s, timeout_s = (
+            self._timer.measure_idle_time(checkpoint, now),
+            self._timer.get_stall_timeout(checkpoint),
+        )
         interval_s = STRAGGLER_INTERVAL_S + STRAGGLER_INTERVAL_S_PER_MISSING * (
             len(checkpoint.missing) + len(checkpoint.unmatched)
         )

@@ -42,8 +42,7 @@ class BatchTable:
         """Call it once the attempts that `sync` lists are open."""
         if is_new_session and sync.batch is not None and operator not in self._by_member:
             self._resume_member(operator, sync.batch, now)
-        for each in self._batches.values():
-            each.follow_detached(operator, sync, now)
+        self._follow_session(operator, sync, now)
         if (batch := self._by_member.get(operator)) is not None:
             if self._belongs_to(batch, operator, sync):
                 batch.update_member(operator)
@@ -51,6 +50,11 @@ class BatchTable:
                 return
             batch.release_member(operator)
         self._arrivals.on_sync(operator, sync, now)
+
+    def _follow_session(self, operator: str, sync: Sync | None, now: float) -> None:
+        for batch in self._batches.values():
+            if batch.search is not None:
+                batch.roster.follow_session(batch.search, operator, sync, now)
 
     def _belongs_to(self, batch: Batch, operator: str, sync: Sync) -> bool:
         if batch.phase is BatchPhase.COMPLETING:
@@ -134,8 +138,7 @@ class BatchTable:
             self._admit_members(larger, names, now)
 
     def on_disconnected(self, operator: str, now: float) -> None:
-        for each in self._batches.values():
-            each.follow_detached(operator, None, now)
+        self._follow_session(operator, None, now)
         if (batch := self._by_member.get(operator)) is not None:
             batch.update_member(operator)
         else:
@@ -234,7 +237,7 @@ class BatchTable:
         for batch in self._batches.values():
             if operator in batch.members:
                 announced += [each.id for each in batch.list_attempts()]
-            elif operator in batch.returns.return_counts and self._registry.is_in_force(operator):
+            elif operator in batch.roster.return_counts and self._registry.is_in_force(operator):
                 announced += [each.id for each in batch.list_attempts() if each is batch.search]
         return announced
 
