@@ -28,6 +28,8 @@ class Assignment:
         self.values = _Values({cell: cell.initial_value for cell in problem.cells.values()})
         """The mask of each cell's channel, or 0 without one."""
         self.channels = {cell: cell.initial_channel for cell in self.values}
+        self.held_masks: dict[Cell, int] = {}
+        """For each cell that has moved: the channels that it has had as its candidate value."""
         self.state = self._compute_state()
         """The wide mask of `values`."""
         self.violated_arcs = problem.initial_violated_arcs.copy()
@@ -62,6 +64,7 @@ class Assignment:
     def assign_value(self, cell: Cell, value: int) -> None:
         previous, self.values[cell], self.channels[cell] = self.values[cell], value, cell.get_channel(value)
         self.state ^= (previous ^ value) << cell.offset
+        self.held_masks[cell] = self.held_masks.get(cell, previous) | value
         for arc in cell.arcs:
             if arc.mask & value:
                 self.violated_arcs[arc] = self.changed_arcs[arc] = None
@@ -103,5 +106,6 @@ class Assignment:
         self.values = _Values({cell: cell.find_value(self.channels.get(cell)) for cell in cells})
         self.channels = {cell: cell.get_channel(value) for cell, value in self.values.items()}
         self.state, self._clause_cells = self._compute_state(), {}
+        self.held_masks = {cell: mask for cell, mask in self.held_masks.items() if cell not in changed}
         self.unchecked_cells = {cell: None for cell in self.unchecked_cells | changed if cell in self.values}
         self.update_arcs({arc: None for cell in changed for arc in cell.arcs})

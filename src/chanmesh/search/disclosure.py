@@ -16,6 +16,7 @@ class DisclosureBudget:
         self._dead_ends_per_channel = dead_ends_per_channel
         self._dead_end_counts: Counter[str] = Counter()
         self._cell_dead_end_counts: defaultdict[Cell, float] = defaultdict(float)
+        self._lane_dead_end_counts: defaultdict[Cell, float] = defaultdict(float)
         self._disclosed: dict[tuple[str, str], set[int]] = {}
         """The channels that were charged to the budget, by (peer, own cell)."""
         self._sent_values: dict[tuple[str, Cell], set[int]] = {}
@@ -37,6 +38,12 @@ class DisclosureBudget:
         They have dead ends far faster than one search, so a round earns one channel at most.
         """
         return 1 + min(round_count, int(self._cell_dead_end_counts[cell] / self._dead_ends_per_channel))
+
+    def earn_lane_channels(self, cell: Cell, dead_end_count: float) -> int:
+        """Add dead ends of `cell` in the lanes. Return how many channels it may have held in all searches."""
+        self._lane_dead_end_counts[cell] += dead_end_count
+        self.record_cell_nogoods(cell, dead_end_count)
+        return 1 + int(self._lane_dead_end_counts[cell] / self._dead_ends_per_channel)
 
     def record_peer_value(self, arc: Arc) -> set[int]:
         """Return the values that the peer's cell has had at the dead ends of `arc`, including this one."""

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from chanmesh.search.hard_regions.local_search.arrays import Codes, Flags, unpack_mask
+from chanmesh.search.hard_regions.local_search.arrays import Codes, Costs, Flags, Indices, unpack_mask
 from chanmesh.search.hard_regions.local_search.code_table import build_item, decode_planes, encode_codes
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
@@ -34,6 +34,7 @@ class ShownChannels:
         self.is_earning = True
         """Whether conflicts earn further channels."""
         self._budget = scope.disclosure
+        self._assignment = scope.assignment
         self._cell = cell
         self._sent_codes: dict[Peer, int] = {}
         """For each receiver, as bits."""
@@ -49,18 +50,22 @@ class ShownChannels:
                 self.indices.append(index)
                 self.channels += (self._cell.channels[index],)
 
-    def earn_channel(self, index: int, lane_fraction: float) -> bool:
-        """Count that `lane_fraction` of the lanes chose channels that the cell has not earned.
+    def earn_channel(self, indices: Indices, lane_fractions: Costs) -> bool:
+        """Count that `lane_fractions` of the lanes chose the channels at `indices`, which have no code.
 
-        Return whether that earned the one at `index`. Few lanes count as part of a dead end.
+        Return whether one of them got a code. A channel that the candidate has had gets one at once, because
+        the neighbours know it. It counts towards the limit, so it delays those that they do not know.
         """
-        if not self.is_earning:
+        if not self.is_earning or len(self.indices) == MAX_LANE_CHANNEL_COUNT:
             return False
-        self._budget.record_cell_nogoods(self._cell, min(1.0, lane_fraction / _DEAD_END_FRACTION))
-        if len(self.indices) >= self._budget.get_value_limit(self._cell, MAX_LANE_CHANNEL_COUNT - 1):
-            return False
-        self.show_channels([index])
-        return True
+        held_mask = self._assignment.held_masks.get(self._cell, 0)
+        dead_end_count = min(1.0, float(lane_fractions.sum()) / _DEAD_END_FRACTION)
+        limit = self._budget.earn_lane_channels(self._cell, dead_end_count)
+        known_count = held_mask.bit_count() + sum([~held_mask >> index & 1 for index in self.indices])
+        order = indices.take(lane_fractions.argsort()[::-1]).tolist()
+        earned = [index for index in order if held_mask >> index & 1] or order * (known_count < limit)
+        self.show_channels(earned[:1])
+        return bool(earned)
 
     def set_receivers(self, peers: Iterable[Peer]) -> None:
         self._sent_codes = {peer: self._sent_codes.get(peer) or self._find_sent_codes(peer) for peer in peers}

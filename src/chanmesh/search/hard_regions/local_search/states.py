@@ -146,9 +146,11 @@ class States:
         fractions = count_lanes(hidden).reshape(self.shape) / (8 * moves.shape[1])
         for index in fractions.any(axis=1).nonzero()[0].tolist():
             group = self._groups[index]
-            for member, values in zip(group.members, group.states, strict=True):
-                rates = fractions[index, : len(values)] * ~member.shown.is_shown.take(values)
-                if (total := float(rates.sum())) and member.earn_channel(int(values[rates.argmax()]), total):
+            states = fractions[index].nonzero()[0]
+            for member, values in zip(group.members, group.states.take(states, axis=1), strict=True):
+                is_hidden = ~member.shown.is_shown.take(values)
+                rates = fractions[index].take(states)[is_hidden]
+                if len(rates) and member.earn_channel(values[is_hidden], rates):
                     changed_members.append(member)
                     group.has_new_violations = True
         return moves ^ hidden

@@ -50,7 +50,7 @@ class RegionCell:
         self._frozen_mask = 0
         """The channels that conflict with frozen cells. It takes one only where no other is free."""
         self.shown_mask = 0
-        """The channels that all its neighbours in the region were sent. They need no budget."""
+        """The channels that its candidate has had, or all its neighbours were sent. They need no budget."""
         self.round_count = 0
         self.is_outdated = True
         self.stable = 0

@@ -116,6 +116,7 @@ class SpaceSearch:
         for cell, member in self._members.items():
             member.set_space_count(self._space_count)
             member.shown_mask = self._scope.disclosure.find_shown_mask(cell, self._cells.get(cell, ()))
+            member.shown_mask |= self._scope.assignment.held_masks.get(cell, 0)
             if self._is_paused:
                 member.variable.activity += options.lane_weight_activity * self._get_lane_weight(cell)
             member.begin_round(round_number)
