@@ -90,7 +90,7 @@ class Batch:
         self._waits: Planes = np.zeros((wait_count, len(groups), table.plane_size), np.uint8)
         """By coming tick and group: the lanes in which it leaves a conflict to the neighbour."""
         self._step_count = 0
-        self._has_new_weights = True
+        self.has_new_weights = True
         for group in groups:
             group.has_new_layout, group.has_new_violations = False, True
 
@@ -124,7 +124,7 @@ class Batch:
             is_tie = (numbers >= self._tuple_count) & (numbers < len(terms.states))
             self._own_side_index = self._terms.index_subset(~is_tie)
         self._states.update_codes(reader)
-        self.has_work = self._has_new_weights = True
+        self.has_work = self.has_new_weights = True
         for group in self.groups:
             group.has_new_violations = False
 
@@ -149,7 +149,7 @@ class Batch:
         self._positions = np.add.outer((0, order.size), positions.ravel())
         """By state: its two rows among the candidates of `_choose_states`."""
         self._terms.set_weights(term_weights, states.min_costs, self._ordered_states)
-        self._has_new_weights = False
+        self.has_new_weights = False
 
     def resample(self, sources: Indices) -> None:
         """Replace the lanes by copies of the lanes at `sources`, as the table has."""
@@ -162,7 +162,7 @@ class Batch:
     def scale_weights(self, factor: float) -> None:
         """Multiply the excess of the weights by `factor`."""
         self._weights.scale_excess(factor)
-        self._has_new_weights |= not factor
+        self.has_new_weights |= not factor
 
     def delay_group(self, group: Group, is_delayed: Flags | None = None) -> None:
         """Make `group` skip the next step in the lanes that `is_delayed`, by default in all."""
@@ -220,7 +220,7 @@ class Batch:
 
     def step(self, lane_costs: Costs, is_restoring: bool, min_violation_rate: float) -> Step:
         """Move in the lanes with a conflict, and add to `lane_costs` in those with any reason to move."""
-        if self._has_new_weights:
+        if self.has_new_weights:
             self._update_levels(is_restoring)
         view, states, ties = self._read_lanes(), self._states, self._ties
         is_blocked, levels = self._terms.evaluate_planes(view.planes)
@@ -318,7 +318,7 @@ class Batch:
             edge_rates[self._ties.edge_rows] *= options.tie_weight_factor
         fixed_rates = None if state_rates is None else weights.spread_fixed_rates(state_rates)
         weights.raise_edge_weights(edge_rates, fixed_rates)
-        self._has_new_weights = True
+        self.has_new_weights = True
 
     def _take_blocking_cells(self, view: _View, violations: Planes, min_rate: float) -> list[CellId]:
         """Count the edges of the chosen `violations`. Return the cells of the frozen ones at `min_rate`."""

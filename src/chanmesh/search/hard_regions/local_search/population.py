@@ -22,10 +22,12 @@ from chanmesh.search.hard_regions.local_search.ties import AddressedItem, Answer
 from chanmesh.search.options import MAX_STEP_WORK
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.wire.search.local_search import LaneValues
+from chanmesh.wire.search.local_search import LaneValues, count_code_bits
 
 _IDLE_TICK_COUNT = 2
 """A new member does not move for one round trip, in which the other members answer."""
+_EAGER_TICK_COUNT = 24
+"""A small change is solved within this many ticks, in which each new code is read at once."""
 _MAX_SMALL_SIZE = 48
 """Groups with up to this many edges and states share a batch. Larger ones have one for each power of two."""
 
@@ -59,6 +61,9 @@ class Population:
         self._readers: dict[CellId, list[tuple[CellLanes, list[int]]]] = {}
         """For each cell, the own members next to it with the indices of those edges."""
         self._inbox: dict[CellId, LaneValues] = {}
+        self._new_channels: dict[CellId, tuple[int | None, ...]] = {}
+        """The channels that the slots are about to get. Until then, their new codes count as withheld."""
+        self._tick_count = 0
         self._receivers: Mapping[Cell, Iterable[Peer]] = {}
         self._unsent: dict[CellLanes, None] = {}
         self._change_waves: dict[CellLanes, int] = {}
@@ -131,8 +136,21 @@ class Population:
                 group = Group(self._scope, self._table, members, states)
             self._groups.update(dict.fromkeys(members, group))
 
-    def _update_batches(self) -> None:
-        """Bring the groups and their arrays up to date with the members, their edges and their values."""
+    def _is_outdated(self) -> bool:
+        """Return whether the next step of a batch rebuilds any arrays, or a batch is at rest."""
+        return (
+            self._has_new_members
+            or any(batch.has_new_weights or not batch.has_work for batch in self._batch_list)
+            or any(
+                member.outdated_edges or group.has_new_layout or group.has_new_violations
+                for member, group in self._groups.items()
+            )
+        )
+
+    def _update_batches(self, is_final: bool = True) -> None:
+        """Bring the groups and their arrays up to date. Unless `is_final`, further codes may wait."""
+        if self._new_channels and (is_final or self._is_outdated()):
+            self._apply_channels()
         if has_new_layout := self._has_new_members:
             self._update_groups()
         has_new_violations = False
@@ -169,6 +187,22 @@ class Population:
         for member, indices in self._readers.get(cell, ()):
             member.outdated_edges.update(indices)
 
+    def _set_channels(self, cell: CellId, channels: tuple[int | None, ...]) -> None:
+        """Further codes may wait for the next change of the weights, which rebuilds the same arrays."""
+        previous, self._new_channels[cell] = self._table.slots[cell].channels, channels
+        is_extension = previous and channels[: len(previous)] == previous
+        has_same_planes = count_code_bits(len(channels)) == count_code_bits(len(previous))
+        if not (is_extension and has_same_planes and self._tick_count > _EAGER_TICK_COUNT):
+            self._apply_channels()
+
+    def _apply_channels(self) -> None:
+        for cell, channels in self._new_channels.items():
+            self._table.slots[cell].channels = channels
+            self._invalidate_readers(cell)
+        for member, group in self._groups.items():
+            group.has_new_violations |= (self._scope.operator, member.cell.name) in self._new_channels
+        self._new_channels = {}
+
     def _wake_batches(self) -> None:
         for batch in self._batch_list:
             batch.has_work = True
@@ -176,10 +210,7 @@ class Population:
     def _record_change(self, member: CellLanes) -> None:
         """The values or the codes of `member` have changed."""
         if member.slot.channels != member.shown.channels:
-            member.slot.channels = member.shown.channels
-            self._invalidate_readers((self._scope.operator, member.cell.name))
-            if member in self._groups:
-                self._groups[member].has_new_violations = True
+            self._set_channels((self._scope.operator, member.cell.name), member.shown.channels)
         self._unsent[member], self._change_waves[member] = None, self._wave
         self._wake_batches()
 
@@ -190,6 +221,7 @@ class Population:
 
     def remove_values(self, sender: CellId) -> None:
         self._inbox.pop(sender, None)
+        self._new_channels.pop(sender, None)
         if sender in self._table.slots:
             self._table.remove_slot(sender)
             self._invalidate_readers(sender)
@@ -205,9 +237,8 @@ class Population:
             elif age <= 1:
                 slot = slots.get(sender) or self._table.add_slot(sender)
                 slot.wave = item.wave
-                if slot.channels != item.channels:
-                    slot.channels = item.channels
-                    self._invalidate_readers(sender)
+                if self._new_channels.get(sender, slot.channels) != item.channels:
+                    self._set_channels(sender, item.channels)
                 self._table.store_item(slot, item, age == 1)
         self._table.update_slots()
         if items:
@@ -294,6 +325,7 @@ class Population:
             if value := imported.get(cell):
                 member.set_values(np.full(count_imported_lanes(self.lane_count), value.bit_length() - 1))
                 self._record_change(member)
+                self._apply_channels()
             elif previous[member] != member.slot.data:
                 self._unsent[member], self._change_waves[member] = None, wave
             # A member at rest repeats its item after 1, 2, 4 and so on waves, in case that was lost.
@@ -314,13 +346,14 @@ class Population:
     def run_tick(self, min_violation_rate: float, is_restoring: bool) -> list[CellId]:
         """Move each member in the lanes in which it has a conflict. Return the frozen cells that block."""
         self._read_inbox()
-        self._update_batches()
+        self._tick_count += 1
+        self._update_batches(is_final=False)
         if self._idle_tick_counts or self._has_imported:
             self._delay_members()
         blocking_cells = []
         for index in range(len(self._batch_list)):
             if index:  # A member of an earlier batch may have earned a code.
-                self._update_batches()
+                self._update_batches(is_final=False)
             batch = self._batch_list[index]
             if batch.has_work or is_restoring > self._is_restoring:
                 moved, cells, answers = batch.step(self._costs, is_restoring, min_violation_rate)

@@ -152,7 +152,6 @@ class States:
                 rates = fractions[index].take(states)[is_hidden]
                 if len(rates) and member.earn_channel(values[is_hidden], rates):
                     changed_members.append(member)
-                    group.has_new_violations = True
         return moves ^ hidden
 
     def store_moves(self, moves: Planes, is_moved: Planes, changed_members: list[CellLanes]) -> None:
