@@ -109,7 +109,7 @@ class Batch:
             joint_terms, count = self._joint.list_terms(reader, plane_count)
             lists, plane_count = [*lists, joint_terms], plane_count + count
         self._tuple_count = sum([len(each.states) for each in lists])
-        """The first terms. Each has a weight of its own, or shares one with those of other grades."""
+        """The terms that precede those of the ties."""
         if self._ties is not None:
             lists.append(self._ties.list_terms(reader, plane_count))
         terms = lists[0] if len(lists) == 1 else TermList(*map(np.concatenate, zip(*lists, strict=True)))
@@ -255,7 +255,7 @@ class Batch:
             if (is_counting or self._step_count <= _GROWTH_STEP_COUNT) and states.has_frozen_edges():
                 step.blocking_cells.extend(self._take_blocking_cells(view, violations, min_violation_rate))
             if is_counting:
-                self._raise_weights(view, self._select_lanes(view.states, is_idle) | moves)
+                self._raise_weights(view, self._select_lanes(view.states, is_idle) | moves, chosen)
         if ties is not None:
             step.answers.update(
                 ties.build_answers(unite_planes(view.planes.take(self._own_side_index, axis=0)))
@@ -289,42 +289,49 @@ class Batch:
             self._waits |= self._ties.find_broken_lanes(view.tie_violations, moves)
 
     def _count_violations(self, view: _View, states: Planes) -> tuple[Costs, Costs | None]:
-        """Return, by term and by state, the share of a sample of the lanes that `states` has there."""
+        """Return the share of a sample of the lanes in `states` that violate each term of no tie.
+
+        With fixed edges, also return the share that has each state.
+        """
         terms, size = self._term_list, min(states.shape[1], _MAX_SAMPLE_SIZE)
         start = self._random.randrange(states.shape[1] // size) * size
-        states = states[:, start : start + size]
-        planes = view.planes[:, start : start + size].take(terms.planes, axis=0)
-        planes &= states.take(terms.states, axis=0)
+        states = np.ascontiguousarray(states[:, start : start + size])
+        planes = view.planes[:, start : start + size].take(terms.planes[: self._tuple_count], axis=0)
+        planes &= states.take(terms.states[: self._tuple_count], axis=0)
         scale = np.float32(1 / (8 * size))
         if not self._weights.has_fixed_edges:
             return count_lanes(planes) * scale, None
-        return count_lanes(planes) * scale, count_lanes(np.ascontiguousarray(states)).reshape(
-            self._shape
-        ) * scale
+        return count_lanes(planes) * scale, count_lanes(states).reshape(self._shape) * scale
 
-    def _raise_weights(self, view: _View, states: Planes) -> None:
+    def _sum_by_edge(self, rates: Costs) -> Costs:
+        edge_rows = self._term_list.edge_rows[: self._tuple_count]
+        return np.bincount(edge_rows, rates, len(self._weights.edge_weights)).astype(np.float32)
+
+    def _raise_weights(self, view: _View, states: Planes, chosen: Planes) -> None:
         """`states` has each group's new state, and its previous one where it does not wait."""
-        weights, terms, options = self._weights, self._term_list, self._options
+        weights, options = self._weights, self._options
         rates, state_rates = self._count_violations(view, states)
-        edge_rates = np.bincount(terms.edge_rows, rates, len(weights.edge_weights)).astype(np.float32)
-        indices = terms.weight_indices
-        if self._joint is not None or self._ties is not None:  # Several terms share a weight.
-            rates[self._tuple_count :] *= options.tie_tuple_factor
+        edge_rates, indices = self._sum_by_edge(rates), self._term_list.weight_indices[: self._tuple_count]
+        if self._joint is not None:  # The grades of a penalty share a weight.
             sums = np.bincount(indices, rates)
-            indices = sums.nonzero()[0]
+            indices = (sums > 0).nonzero()[0]
             rates = sums.take(indices).astype(np.float32)
         weights.raise_tuple_weights(indices, rates)
-        if self._ties is not None:  # Every move breaks a tie, so its weight would soon freeze its cells.
-            edge_rates[self._ties.edge_rows] *= options.tie_weight_factor
+        if self._ties is not None and view.tie_violations is not None:
+            rates = self._ties.measure_refusals(view.tie_violations, view.states, chosen)
+            edge_rates[self._ties.edge_rows] = options.tie_edge_factor * rates
+            weights.raise_tuple_weights(
+                self._ties.edge_rows * self._shape[1], options.tie_tuple_factor * rates
+            )
         fixed_rates = None if state_rates is None else weights.spread_fixed_rates(state_rates)
         weights.raise_edge_weights(edge_rates, fixed_rates)
         self.has_new_weights = True
 
     def _take_blocking_cells(self, view: _View, violations: Planes, min_rate: float) -> list[CellId]:
         """Count the edges of the chosen `violations`. Return the cells of the frozen ones at `min_rate`."""
-        weights, terms, cells = self._weights, self._term_list, []
+        weights, cells = self._weights, []
         rates, state_rates = self._count_violations(view, violations)
-        edge_rates = np.bincount(terms.edge_rows, rates, len(weights.edge_weights))
+        edge_rates = self._sum_by_edge(rates)
         if state_rates is not None:
             has_limit = [[all(each.has_blocker_limit for each in group.members)] for group in self.groups]
             state_rates[(weights.blocker_counts > _MAX_BLOCKER_COUNT) & has_limit] = 0

@@ -14,8 +14,10 @@ from msgspec.structs import replace
 from chanmesh.search.hard_regions.local_search.arrays import (
     ALL_LANES_ROW,
     NO_LANE_ROW,
+    Costs,
     Indices,
     Planes,
+    count_lanes,
     unite_planes,
 )
 from chanmesh.search.hard_regions.local_search.cell_lanes import CellLanes
@@ -150,6 +152,17 @@ class Ties:
         for index, plane in zip(self._tie_groups.tolist(), planes, strict=True):
             lanes[index] |= plane
         return lanes
+
+    def measure_refusals(self, is_violated: Planes, states: Planes, chosen: Planes) -> Costs:
+        """Return, by tie, the share of the lanes in which `states` violate it and the `chosen` ones still do.
+
+        Only those raise its weights. Every move breaks a tie, so counting that would soon freeze its cells.
+        """
+        before, after = (
+            np.bitwise_or.reduce(is_violated & each.take(self._states, axis=0), axis=1)
+            for each in (states, chosen)
+        )
+        return count_lanes(before & after) / np.float32(8 * before.shape[1])
 
     def build_answers(self, is_blocked: Planes) -> dict[CellLanes, Answers]:
         """`is_blocked` has, by state, the lanes in which an edge other than a tie is violated."""
