@@ -132,12 +132,23 @@ def test_lane_values_grow_one_channel_at_a_time(monkeypatch):
     assert max(new_counts) == 1
 
 
-def test_a_link_that_has_earned_nothing_sees_one_lane_value():
+def test_a_link_that_has_earned_nothing_sees_only_earlier_candidate_values_in_the_lanes(monkeypatch):
+    held, step = defaultdict(set), SearchEngine.step
+
+    def record_values(engine, now):
+        output = step(engine, now)
+        for cell, channel in (engine.values or {}).items():
+            held[cell].add(channel)
+        return output
+
+    monkeypatch.setattr(SearchEngine, "step", record_values)
     options = replace(create_options(), dead_ends_per_channel=10**6)
     network = SearchNetwork(build_documents(*build_queen_graph()), options)
     records = record_items(network)
     network.start().run(5.0)
-    assert {len(item.channels) for *_, item in records if isinstance(item, LaneValues)} == {1}
+    items = [item for *_, item in records if isinstance(item, LaneValues)]
+    assert all(set(item.channels) - {None} <= held[item.cell] for item in items)
+    assert any(len(held[item.cell]) < CHANNEL_COUNT - 1 for item in items)
 
 
 def test_every_member_restarts_its_lanes_periodically_on_channels_that_it_has_held(monkeypatch):

@@ -9,6 +9,8 @@ from collections.abc import Iterable, Sequence
 from chanmesh.search.outbox import Outbox
 from chanmesh.search.problem import Arc, Cell, Peer
 
+_OWN_DEAD_END_COUNT = 24
+
 
 class DisclosureBudget:
     def __init__(self, outbox: Outbox, dead_ends_per_channel: int) -> None:
@@ -40,10 +42,16 @@ class DisclosureBudget:
         return 1 + min(round_count, int(self._cell_dead_end_counts[cell] / self._dead_ends_per_channel))
 
     def earn_lane_channels(self, cell: Cell, dead_end_count: float) -> int:
-        """Add dead ends of `cell` in the lanes. Return how many channels it may have held in all searches."""
+        """Add dead ends of `cell` in the lanes. Return how many channels it may have held in all searches.
+
+        The spaces' far more frequent ones count only from `_OWN_DEAD_END_COUNT` on, past a short list.
+        """
         self._lane_dead_end_counts[cell] += dead_end_count
         self.record_cell_nogoods(cell, dead_end_count)
-        return 1 + int(self._lane_dead_end_counts[cell] / self._dead_ends_per_channel)
+        count = self._lane_dead_end_counts[cell]
+        if count >= _OWN_DEAD_END_COUNT:
+            count = self._cell_dead_end_counts[cell]
+        return 1 + int(count / self._dead_ends_per_channel)
 
     def record_peer_value(self, arc: Arc) -> set[int]:
         """Return the values that the peer's cell has had at the dead ends of `arc`, including this one."""
