@@ -5,6 +5,8 @@ import pytest
 from chanmesh.clearance.withdrawals import WithdrawalTracker
 from chanmesh.core.agent import Agent
 from chanmesh.model.restrictions import Restrictions
+from chanmesh.testing.air.check import check_air
+from chanmesh.testing.air.log import AirEpoch, AirLog, Confirmation, Order, Tuning
 from chanmesh.testing.simulator.seeds import run_seed
 
 
@@ -43,3 +45,17 @@ def test_stop_by_a_wrong_clock_is_found(monkeypatch):
     monkeypatch.setattr("chanmesh.core.agent.committed_view.CommittedView.has_leader", False)
     monkeypatch.setattr("chanmesh.clearance.withdrawals.ISOLATION_TIMEOUT_S", 0.0)
     assert find_violation("off without a cycle", has_radios=True)
+
+
+@pytest.mark.parametrize(("current", "is_confirmed"), [(1, True), (1, False), (None, True), (None, False)])
+def test_deadline_excuses_a_stop_outside_the_window_only_without_a_confirmed_move(current, is_confirmed):
+    cell, documents = ("a", "x"), {"a": {"operator": "a", "cells": {"x": {"channels": [1, 2]}}}}
+    log = AirLog(expirations=[(5.0, frozenset({1}))])
+    log.epochs = [
+        AirEpoch(1, 1.0, documents, {cell: 2 if current else 1}),
+        AirEpoch(2, 2.0, documents, {cell: 2}),
+    ]
+    log.events = [Tuning(0.0, cell, current, 0, is_cleared=False), Tuning(3.0, cell, 2, 2, is_cleared=True)]
+    log.events += [Confirmation(4.0, cell, 2, 2)] if is_confirmed else []
+    log.events.append(Order(6.0, "a", "per_cell", 2, {"x": None}, closed_cells=frozenset({"x"})))
+    assert list(check_air(log)) == (["window: a/x is told None at 6.0"] if is_confirmed else [])

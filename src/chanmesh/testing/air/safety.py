@@ -5,7 +5,7 @@ from math import inf
 
 from chanmesh.checkers.problem import is_shared
 from chanmesh.testing.air.deadlines import is_past_deadline
-from chanmesh.testing.air.log import AirLog, Cell, Completion, Order, Tuning
+from chanmesh.testing.air.log import AirLog, Cell, Completion, Confirmation, Order, Tuning
 from chanmesh.testing.air.relations import Relation, Timeline, find_saved_cells
 
 
@@ -70,6 +70,22 @@ def _check_start(
             )
 
 
+def _collect_unconfirmed_channels(cell: Cell, order: Order, timeline: Timeline, log: AirLog) -> set[int]:
+    """Return the channels that `cell` may be on at `order`, given the last confirmation in its store."""
+    events = [
+        each
+        for each in log.events
+        if isinstance(each, Tuning | Confirmation) and each.cell == cell and each.time <= order.time
+    ]
+    has_loss = any(name == order.operator and time <= order.time for time, name in log.losses)
+    confirmations = [each for each in events if isinstance(each, Confirmation) and not has_loss]
+    since, epoch = (confirmations[-1].time, confirmations[-1].epoch) if confirmations else (-inf, 0)
+    channels = {each.channel for each in events if each.time >= since}
+    epochs = timeline.epochs[max(timeline.get_index(epoch), 0) : timeline.get_index(order.epoch) + 1]
+    channels.update(each.targets.get(cell) for each in epochs)
+    return {channel for channel in channels if channel is not None}
+
+
 def _check_order(order: Order, tunings: dict[Cell, Tuning], timeline: Timeline, log: AirLog) -> Iterator[str]:
     targets = timeline.epochs[timeline.get_index(order.epoch)].targets
     for name, channel in order.channels.items():
@@ -77,16 +93,10 @@ def _check_order(order: Order, tunings: dict[Cell, Tuning], timeline: Timeline, 
             yield f"mixed epochs: {order.operator}/{name} is told {channel}, which epoch {order.epoch} lacks"
     for name in order.closed_cells.intersection(order.channels):
         last, cell = tunings.get((order.operator, name)), (order.operator, name)
-        if order.channels[name] is None:
-            channels = {
-                each.targets[cell]
-                for each in timeline.epochs
-                if each.number <= order.epoch and cell in each.targets
-            }
-            if is_past_deadline(
-                log, channels.union([last.channel] if last and last.channel is not None else []), order.time
-            ):
-                continue  # A deadline does not wait for the window.
+        if order.channels[name] is None and is_past_deadline(
+            log, _collect_unconfirmed_channels(cell, order, timeline, log), order.time
+        ):
+            continue  # A deadline does not wait for the window.
         is_moved = last is not None and last.channel not in (None, order.channels[name])
         if is_moved and (order.operator, name) in timeline.epochs[timeline.get_index_at(order.time)].targets:
             yield f"window: {order.operator}/{name} is told {order.channels[name]} at {order.time}"
