@@ -57,7 +57,12 @@ A member with `current` channels took those in the checkpoint whatever the searc
 The towns start about 5 s later, but on a free CPU. The other design reused the search's votes in the checkpoint. It needs both ends of a link to agree on which search value each has
 frozen, and it still builds 20,000 engines. It was not built.
 
-The run of 3,000 operators retuned 120 cells, and 129 with the search first. CP-SAT proved in 100 s that this whole network needs at least 99, so the ratio is at most 1.21.
+## Retuned cells
+
+The first night of 3,000 operators retuned 120 cells, and 129 with the search first. CP-SAT proved in 100 s that this whole network needs at least 99, so the ratio is at most 1.21.
+
+The withdrawal of 600 operators ended with 1,083 cells on another channel. CP-SAT proved a minimum of 1,058 for its eight towns and the rural network, each solved alone, which gives
+a ratio of 1.02. The run made 1,176 moves in all, or 1.11 times the minimum, because early changes pushed cells onto channels that were withdrawn later.
 
 ## Failures and wrong guesses
 
@@ -68,6 +73,7 @@ The run of 3,000 operators retuned 120 cells, and 129 with the search first. CP-
 - Attaching agents again made an old fault worse. At 100,000 operators, the largest hub's timeouts detached 285 members that were only slow. It restarted ten times, sent 938,000 frames,
   and the night had no verdict in 170 s. A joining batch now detaches no connected member.
 - A checkpoint took 82,777 of 100,000 members for stragglers. Its timeout grew with their links, which are unknown while everybody is slow. Each now counts as at least eight.
+- A report of contention counted as progress. An audit that had lost a participant then never timed out, because the search beside it kept restarting.
 - A hub that lacked CPU time looked like a stall. The checkpoint opened before the search had converged, and half of 3,161 members deferred the hub.
 
 ## What remains
