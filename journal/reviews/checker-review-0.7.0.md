@@ -1,6 +1,6 @@
 # The checkers that changed for 0.7.0
 
-Status: current up to 532f4548.
+Status: current up to the last commit that [the fifth review](#fifth-review) names.
 
 A language model that wrote none of these changes read the diff of each, and asked which fault could now pass. Where it doubted, it seeded a bug into the
 product and ran the checkers. All other verdicts are by reading. It wrote `testing/air` and the simulated radios, which this review therefore leaves out.
@@ -149,6 +149,7 @@ modules that later commits relax. It did not compare the moved code line by line
 ### Exemptions that are too wide
 
 Each violation below was written as a small synthetic history, and was not reported as a violation. A control without the exempting condition was reported.
+93e54482 has since [narrowed all five](#repairs).
 
 | Commit | Promise | Violation that passes | Condition that the exemption lacks |
 | --- | --- | --- | --- |
@@ -179,8 +180,67 @@ Two blocked changes needed aaa5a5dc, and both waited for an offline neighbour in
 The two `KNOWN` cases of the exclusion X3 are unchanged, and each needs a lost registry. The `KNOWN` 404 of an `outdated` agent was silent before 8fe98fd3.
 It ends at the agent's first result, but no user document names an upgrade as a cause of a 404.
 
-### An open report
+### A late `is_enforced`
 
 One of the three new histories failed: `record --seed 2 --outage-s 12 --control-fault-fraction 0.6` reported `C6 is_enforced`. After an agent had returned from an
-outage, its result became `solved`, and `watch` printed that. The command got no event for 19 s, and got `is_enforced` after 23 s. The cause was not found,
-so it is unknown whether a true `is_enforced` can become outdated in the same way.
+outage, its result became `solved`, and `watch` printed that. The command got no event for 19 s, and got `is_enforced` after 23 s. The version that
+`watch` waits on did not cover the result. A true `is_enforced` could become outdated in the same way: for 30 s after a cold start. d5a80087 fixes both.
+
+## Fifth review
+
+These verdicts are model-labelled, and by reading. A fifth language model read the commits after aec78cf9 that change `tests/chaos`, `tests/simulator`,
+`models`, `checkers`, `testing/air`, `testing/history` or the simulator. It wrote the changes under [Repairs](#repairs) and
+[The reviewer's own changes](#the-reviewers-own-changes), so their verdicts are the author's.
+
+### Repairs
+
+| Earlier finding | Now |
+| --- | --- |
+| 99a331fd requires one cold epoch of a chaos run instead of two. | As strict. The other was the run's first solve, which 0a0d04fb made a first night. |
+| The five exemptions that were too wide | Narrowed by 93e54482. `tests/test_promise_check_exemptions.py` has each violation. The check of a 404 after a cold start still cannot tell whether a vote was in flight. |
+| `testing/air` did not check starts on deferred links (1a3320ae). | 9c05f0d5 checks them, and found a wrong start after an unconfirmed run (fixed in 5611b712). A late cell is exempt only if the revision in force shares it too. |
+| The check of progress believed `has_unknown_channels` (23970e20). | A frozen member needs a disk fault, and no channels in the last epoch. |
+| The test of hubs and towns was looser. | Restored, and then deleted with merged attempts (687ea95a). |
+
+### Verdicts
+
+| Verdict | Commits | Note |
+| --- | --- | --- |
+| Stricter | 1c3d7c40, 932c7cc9 | The checkers define the three new rule forms by themselves. The simulator's instances do not draw them. |
+| Stricter | 0a1b3053 | After a lost disk, only cells without a recorded channel may move onto an announced channel. |
+| Stricter | 6cae9fd4 | Radio events without any decision passed unchecked, and are now undecided. |
+| Stricter | 050c3a01, d89ab7f9 | They add the checks of the observation mode and of attribution. Documents without `observed` are judged as before. |
+| As strict | 455d014b, 687ea95a, d8d43e28 | They follow new options and a new refusal. A seed number now draws other options. Pinned seeds ignore the removed options of merges, so they may miss the path on which they once failed. |
+| As strict | efe99e63, c2ef6413 | The audit adds a nogood that an `offset` implies. |
+| As strict | 12e49680, cd3445f7 | Refactorings had disarmed seeded bugs, and their tests failed. Each again causes the violation that its test expects. |
+| Too wide, and narrowed | d3a6e773 | A deadline excused a stop outside the window if any earlier target of the cell was withdrawn. Since 5a2e6ab7 only the channels since its last confirmation count. |
+| Stricter, with a gap | The rest of d3a6e773 | It adds the checks of announcements and deadlines. P3 counts the channels of an announcement as withdrawn even after its cancellation, as it does for an ended plan. Only the final state of a run must hold without them. |
+| Looser, and justified | d89ab7f9 | In the observation mode, an agent may end a retuning that began before the mode. A swap would otherwise leave a cell off. |
+| Looser, and justified | a6b7b163 | Only with observed cells: a cell that stays observed may miss its target, and one that never started may move. The result lists each conflict. |
+| Less coverage | a6b7b163 | With radios, the observation mix no longer edits `current`. The simulated radio did not follow such an edit, so seed 31003992 reported a conflict. No seed has a radio that a person retunes in the mode. |
+
+Two tests outside these directories are looser.
+
+| Commit | Test | Change |
+| --- | --- | --- |
+| 687ea95a | `tests/core/test_shared_search.py` | On a busy CPU, a long change beside an undecidable one gets its first turn after 64 s instead of 30 s. The test of a lost member's replacement beside blocked changes was deleted. |
+| 363c2de8 | `test_linked_towns_reach_their_only_common_solution` | Its timeout rose from 30 s to 60 s, and it no longer requires one search for each town. |
+
+### The reviewer's own changes
+
+| Verdict | Commits | Note |
+| --- | --- | --- |
+| Stricter | 2e14f46c, 9fe2783f, 22a743d0 | The promise check has withdrawals by a deadline, the new rule forms and the observation mode. |
+| Stricter | 2d6eda5a, cb44cc21 | Each corrects a false report about the order of two events, which had also hidden a member or a radio from P13. |
+| Looser, and the check was wrong | 0b55bc53 | A member lost its disk between its vote and the commit. A neighbour may fit either of its two channels. The radios are still checked against the lost one. |
+| The same | e3326090 | An acceptance in a refuted save comes into force alone, and may retune a neighbour that the what-if did not name. |
+| The same | 8000e0b6 | Between two checkpoints, a confirmed refutation may outlast the band plan that caused it. |
+| The same | e88e0bc2 | The 404s after a cold start may begin at a revocation. |
+
+### Reports that remain
+
+The simulator reported four seeds with losses in which no wrong answer was found.
+
+- It dates a change by its commit. A silent rollback to a backup from between the commit and its application, with a lost registry, is therefore not recognized as E2. The neighbour's result is `incomplete`.
+- A deferred link that a frozen member blocks can be reported as never verified. The cause in the checker was not found.
+- The check of nogoods lacks the older end of an unverified link, according to the author of the shared search. The reviewer did not trace this.
