@@ -28,3 +28,16 @@ While networks that are on the air joined, each acceptance could retune a cell, 
 - Clearance assumed that two targets never conflict, so a stopped cell could start into a listed conflict. It now checks the neighbour's target too.
 - A hook was given a corrected `current` as a change, so a typing error would have retuned a radio.
 - After a lost disk, an old `current` replaced a lock (P12). The lock now wins.
+- With 412 members in conflict, each started a completion at once, and each completion reached most of the others: no verdict in 280 CPU s. The starts now double every 1.5 s.
+  While a member waits, it starts no probe, because probes had moved 11 of 611 cells twice.
+
+## Measured
+
+`medium` with 800 operators and 4,250 cells, in the simulator over the reference WAN. A fraction of the cells has a random `current`. Each row is one run.
+
+| Random `current` | Conflicts | Cut-over, simulated s | Cells moved once | Moved twice |
+| --- | --- | --- | --- | --- |
+| 10% | 184 | 15 | 225 | 0 |
+| 30% | 498 | 16 | 580 | 0 |
+
+An ordinary first night on the second input takes 2.6 s, and moves 633 cells.

@@ -249,3 +249,28 @@ def test_lock_outlasts_a_lost_disk_in_the_observation_mode_although_current_is_o
     cooperative.confirm_document("a", document)
     cooperative.run_for(15)
     assert cooperative.read_latest("a").channels == {"x": 2}
+
+
+def test_cut_over_of_connected_conflicts_needs_few_completions_and_moves_each_cell_at_most_once():
+    """The only channel in each cell's list is the one that its neighbours in the ring are observed on."""
+    names = [f"m{index}" for index in range(24)]
+    documents = [
+        create_cell_document(
+            name, [2 + index % 2], [names[index - 1]], [names[(index + 1) % 24]], current=3 - index % 2
+        )
+        for index, name in enumerate(names)
+    ]
+    cooperative = start_observation(*documents)
+    set_mode(cooperative, "enforce", 30)
+    assert (cooperative.read_statuses(), set(count_retunings(cooperative).values())) == ({"solved"}, {1})
+    assert cooperative.sum_counters()["completion_count"] <= 4
+
+
+def test_correction_that_is_taken_back_before_its_epoch_ends_on_the_stated_channel():
+    cooperative = RadioCooperative(create_cell_document("a", [1, 2, 3]), a="absent")
+    cooperative.move_cell("a", 2, 3)
+    set_mode(cooperative, "observe")
+    for patch in ({"current": 7}, {"current": 1}, {"retune_cost": 2}):
+        cooperative.patch_document("a", {"cells": {"x": patch}})
+    cooperative.run_for(10)
+    assert read_channels(cooperative) == {"a": 1}

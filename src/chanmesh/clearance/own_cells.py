@@ -188,18 +188,15 @@ class OwnCells:
     def find_unstarted_cells(self, view: CommittedView) -> set[str]:
         """Return the new cells that nobody was allowed to start. In the mode `manual`, they lack consent."""
         new = {
-            cell: row
+            cell
             for cell, row in self.rows.items()
-            if row.is_new and not (row.is_unknown or row.is_forced or row.instructions)
+            if row.is_new and not (row.is_unknown or row.is_forced or row.collect_claims())
         }
         peers = {peer for cell in new for peer in view.list_declared_peers(cell)}
         unbound = {
             each.cells[0] for peer in peers for _, each in view.iterate_unbound(peer, view.get_link(peer))
         }
-        is_manual = self.header.mode == "manual"
-        return {
-            cell for cell, row in new.items() if cell in unbound or not (is_manual or row.collect_claims())
-        }
+        return new & unbound if self.header.mode == "manual" else new
 
     def find_stale_claims(self) -> dict[str, set[int] | None]:
         """Return the channels other than its target that each cell may be on. None stands for any."""

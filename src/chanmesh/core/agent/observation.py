@@ -62,14 +62,19 @@ class ObservationFollower:
 
     def _select_channel(self, name: str, cell: Cell, base: Document) -> int | None:
         """An edit of `current` corrects the channel. A cell that is added without one is not on the air."""
-        if (old := base.cells.get(name)) is None:
+        old, saved = base.cells.get(name), self._revisions.saved_document.cells.get(name)
+        channel = None if old is None else self._committed.header.values[name]
+        # The last save may commit before this one, so its corrections are the ones to keep.
+        previous = saved if saved and saved.observed is not None and not self._is_entering else old
+        if previous is None:
             return cell.current
-        channel = self._committed.header.values[name]
-        if cell.current not in (None, old.current):
-            return (
-                channel if cell.locked == channel else cell.current
-            )  # A lock on the channel in force holds.
-        saved = self._revisions.saved_document.cells.get(name)
+        is_corrected = cell.current not in (None, previous.current)
+        if channel is not None and cell.locked == channel and (is_corrected or previous is not old):
+            return channel  # A lock on the channel in force holds.
+        if is_corrected:
+            return cell.current
+        if old is None or previous is not old:
+            return previous.observed
         is_marked = old.observed is not None or (saved is not None and saved.observed is not None)
         return channel if is_marked or (self._is_entering and not self._is_unstarted(name, cell)) else None
 

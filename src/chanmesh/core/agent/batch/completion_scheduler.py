@@ -30,6 +30,7 @@ _WAIT_EXPONENT = 5.0
 """One in e to this power of the members does not wait."""
 _BUSY_SLOWDOWN = 16
 """Of that wait on a busy CPU, which the search needs more."""
+CUT_OVER_DOUBLING_S = 1.5
 _WHOLE_GOAL = ""
 """Stands for a goal with a new document, as the name of a deferred peer stands for its link."""
 
@@ -49,6 +50,7 @@ class CompletionScheduler:
         self._wait_s: float | None = None
         """What remains of the wait before cells are moved for deferred links, or None before it is drawn."""
         self._stepped_at = -inf
+        self._cut_over_at: float | None = None
         self._foreign_number, self._foreign_count = -1, 0
         """The last completion of another member that has moved the needed cells, and how many have."""
 
@@ -57,7 +59,7 @@ class CompletionScheduler:
         if self.number in self._attempts.open:
             self._attempts.leave_attempt(self.number)
         self.stuck_since, self._failure_count, self._retry_at, self._settled = inf, 0, -inf, {}
-        self._wait_s, self._foreign_count = None, 0
+        self._wait_s, self._foreign_count, self._cut_over_at = None, 0, None
 
     def on_completion_closed(self, outcome: Outcome, now: float) -> None:
         """A completion yields where it reaches a cell that the search has yet to settle."""
@@ -106,8 +108,23 @@ class CompletionScheduler:
             link_cells = {cell for part in ready if part != _WHOLE_GOAL for cell in cells_by_part[part]}
             if link_cells and self._advance_wait(link_cells, elapsed_s):
                 ready = [part for part in ready if not cells_by_part[part]]
-            if ready:
+            if ready and self._awaits_cut_over_delay(now):
+                self.stuck_since = inf  # A probe would move cells to other channels than the search's.
+            elif ready:
                 self._start_completion(goal, batch_number, ready, now)
+
+    def _awaits_cut_over_delay(self, now: float) -> bool:
+        """One completion commits all members that conflicts connect, so the starts double each interval."""
+        if not self._context.observation.is_cutting_over:
+            return False
+        if self._cut_over_at is None:
+            notice, fraction = (
+                self._attempts.batches.notice,
+                int.from_bytes(self._context.random_bytes(4)) / 2**32,
+            )
+            rank = 1 + fraction * (notice.member_count if notice else 0)
+            self._cut_over_at = now + CUT_OVER_DOUBLING_S * log(rank, 2)
+        return now < self._cut_over_at
 
     def _advance_wait(self, cells: set[str], elapsed_s: float) -> bool:
         """Return whether the own completion that would move `cells` has to wait longer."""

@@ -8,7 +8,7 @@ from itertools import pairwise
 from math import inf
 
 from chanmesh.checkers.problem import CONFLICT, build_problem
-from chanmesh.testing.air.log import Order, Tuning
+from chanmesh.testing.air.log import Confirmation, Order, Tuning
 from chanmesh.testing.simulator.fault_model import has_undetectable_fault
 from chanmesh.testing.simulator.history import MAX_TRANSACTION_S, Epoch, History
 
@@ -64,13 +64,13 @@ def _may_be_unstarted(history: History, operator: str, cell: str, epoch: Epoch) 
     if history.air is None:
         declared = (each.revision.document.get("constraints", {}) for each in history.saves[operator])
         return any(each["cells"][0] == cell for constraints in declared for each in constraints.values())
-    return not any(
-        isinstance(each, Tuning)
-        and each.cell == (operator, cell)
-        and each.is_cleared
-        and each.time < epoch.time
-        for each in history.air.events
-    )
+    events = [each for each in history.air.events if isinstance(each, Tuning | Confirmation)]
+    events = [each for each in events if each.cell == (operator, cell) and each.time < epoch.time]
+    is_confirmed = any(isinstance(each, Confirmation) and each.channel is not None for each in events)
+    is_cleared = [
+        isinstance(each, Tuning) and each.is_cleared and each.channel is not None for each in events
+    ]
+    return not (is_confirmed or any(is_cleared[-1:]))
 
 
 def _was_added_in_observation(history: History, operator: str, cell: str, epoch: Epoch) -> bool:
