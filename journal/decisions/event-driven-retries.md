@@ -101,4 +101,4 @@ The second cost remains. The stream tightens one operator's 50 cells over 200 ti
 That search varies between runs, so the step from 73 s to 41 s cannot all be credited to this change.
 
 The next cost that grows with the backlog is `_poll_result`, with 15% of the main thread. Each save wakes every client that waits for a verdict, and each of those builds a
-`pending` result and discards it. Waking only the clients whose revision an epoch covers would remove it. That was not built.
+`pending` result and discards it. Waking only the clients whose revision an epoch covers would remove it. That was not built then. [Changes at a busy hub](busy-hubs.md) continues from here.

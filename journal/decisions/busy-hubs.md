@@ -1,0 +1,66 @@
+# Changes at a busy hub
+
+Status: built. The goals of 0.6 s at 100 changes a second and 2 s in a burst do not hold. The last section has the limit.
+
+## Problem
+
+`generate medium --change-kind mixed` gives a tenth of all changes to the largest hub, which has 3,160 neighbours. So the slowest 1% of a
+stream are that hub's. In a burst of 1,000 changes a second it gets 95 saves a second, and they took up to 41 s.
+
+`python -m benchmarks.changes SCENARIO STREAM --trace DIRECTORY` records each save, vote and update on real processes. The simulated figures
+are of the same 20,000 operators, without CPU time unless they say so. Each figure is one run.
+
+## Causes, in the order in which they showed
+
+| Cause | Evidence | Change | Gain by itself |
+| --- | --- | --- | --- |
+| A later save ended the running attempt, if it removed a cell that the attempt would show. | The stream replaces an added cell after 0.3 s. Once one attempt took longer, each later one was ended by the next save, and nothing committed until the stream was over. | A connected attempt goes on, if only own constraints had shown the cell to a reachable peer. | The hub commits during the stream. |
+| Each save woke every waiting read. | 29% of the hub's process | A waiter names its ticket and revision. | Under 2% |
+| Each save compared all pending withdrawals for each open attempt. | 16% | The comparison is kept for each index, and updated for the changed peers. | Under 1% |
+| Each read visited the hub's neighbours, and the leader listed them. | 4% | The missing links are a set. A wait for a verdict needs no list. | Gone |
+| The idempotency keys were a list. | 3.5% | An index | Gone |
+| A newer revision overtook after 0.75 s, and repeated the search. | Three attempts ran all the time, and most were dropped. | Each queued save adds 0.1 s, up to 3 s. | Simulated, with a fixed 3 s: 62 CPU seconds instead of 106, and 25,000 frames instead of 59,000. The p99 rose from 2.6 to 3.8 s. Real processes are short of CPU. |
+| A neighbour that had only checked an attempt polled for its outcome. | Three steps, a sync and a frame for each of about 100 neighbours of a moved cell | The commit's update has the closure. | Simulated: 2,200 messages a second to the leader instead of 3,400 |
+| Idle engines were discarded at once. | Building them took 6.5% of the hub. | The surplus lasts 5 s. | Not measured apart |
+| The overdue cells were counted in each epoch. | 7% | Once a second, above 32 rows | Not measured apart |
+| The client's wait sent a second `Sync`. | Three messages up and up to three down for a change. A loss of any delays those behind it by 0.3 s. | The save's `Sync` waits up to 10 ms for that request, and follows the vote. | Two messages up and one down. Not measured apart. |
+
+A wait may share only a `Sync` that leaves after the wait began. Taking the verdict's own update as the read index would need a bound on the one-way delay.
+
+## A share with a new neighbour
+
+At 100 changes a second on real processes, 63 of the 77 changes over 0.6 s shared a cell with a new neighbour, or overlapped such a change of their operator. The simulator had
+hidden that. It has no directory lookup for a frame, whereas both hosts look up the other, so the change takes up to eight trips. Separate machines also need a TLS connection.
+
+| Option | Trips | Result |
+| --- | --- | --- |
+| The coordinator sends the sharer's entry to the neighbour at once. | 6 | Not built. One loss still exceeds 0.6 s. |
+| The handshake passes through the coordinator. | 5 | Not built, for the same reason. It would also need sealing. |
+| **The change commits alone, and a repair creates the link.** | 2 | Built. It costs one more epoch. |
+
+A constraint binds only if both documents name each other. The leader has each member's list of neighbours, so it can check that the new neighbour does not name the voter. The resulting state is the one that already
+follows when a named operator joins. If the neighbour names the voter, defers it, is offline or is uncertain, the leader aborts the attempt, and the retry asks as before.
+What-ifs had assumed that naming a member creates the link at once, so the neighbour's log now has the name. `models/commit.pml` does not model this skip.
+
+## What did not help
+
+- **Knowing every neighbour's weight**, so that a moving hub avoids other hubs. An oracle saved about a tenth of the retunings (1,076 against 1,256; 983 and 1,031 against 1,079 and 1,104) and no time. An oracle of each cell's degree was no better.
+- **A reservation after the first lost race** instead of the second: a simulated p99 of 4.0 s against 2.8 s.
+- **Garbage collection** was a suspect for the tail. No pause of any process reached 0.1 s in two traced runs.
+- **Cheaper commits.** One takes 0.3 to 0.9 ms of CPU, of which 0.2 ms remain without the fsync. A preallocated log and a larger cache changed nothing beyond the noise.
+- **Sending only the changed proofs.** With 1,000 refuted neighbours, the hub and the leader list 156,000 reports and notices, for about a tenth of their 14 CPU seconds. A refutation costs the hub 8.9 ms then, against 6.0 ms with 200.
+  Differences would need state that survives losses and failovers, and were not built.
+
+## The limit
+
+When a hub loses the channel of a cell with 100 neighbours, every other channel conflicts with 4 to 30 of them. Some of those are hubs, which move in turn. Such an attempt has 25 to 150 voters,
+hundreds of necessary messages and therefore several losses, and takes 0.6 to 1.3 s. Revisions are cumulative, so the hub's later saves wait for it.
+
+| Simulated stream | p50 | p99 | Over the goal |
+| --- | --- | --- | --- |
+| 5,856 changes at 100 a second | 0.137 s | 0.88 s | 111, of which 79 are the largest hub's |
+| 14,928 at 1,000 a second | 0.144 s | 3.5 s | 1,006, of which 767 are the largest hub's |
+| The same with each agent's CPU time on a core of its own, stopped 3 s after the stream | 0.149 s | 6.1 s | 2,514 |
+
+In a burst that hub must move about twice a second, so each attempt has several such moves, 100 to 900 voters, and takes about 2 s. A save waits for one attempt and is in the next.
+Lower figures need an epoch that covers a later save without an earlier one, or a transport that does not wait 0.3 s after a loss.
