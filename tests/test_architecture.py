@@ -122,6 +122,7 @@ SEARCH_LAYERS = (
 HARD_REGION_LAYERS = (
     {"local_search", "spaces"},
     {"regions"},
+    {"conflicts"},
     {"driver"},
 )
 """The parts of `search.hard_regions`, ordered like `SEARCH_LAYERS`."""

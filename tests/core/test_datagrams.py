@@ -1,5 +1,6 @@
 """Datagrams and ticks, from the outbox of one search to another search."""
 
+import dataclasses
 from random import Random
 
 import pytest
@@ -16,15 +17,16 @@ from tests.support.mutation import Mutator
 from tests.support.regions import LANES
 
 NAMES = [f"op{index}" for index in range(9)]
+EARLY_STALL = dataclasses.replace(LANES.scheduler, stall_activity=0.01)
 
 
-def start_lanes():
+def start_lanes(options=LANES):
     """Return a cooperative whose lanes search a clique with one channel too few."""
     documents = [
         create_document(name, list(range(1, len(NAMES))), NAMES[:index], NAMES[index + 1 :])
         for index, name in enumerate(NAMES)
     ]
-    cooperative = Cooperative(*documents, agent_options=AgentOptions(search=LANES), is_solved=False)
+    cooperative = Cooperative(*documents, agent_options=AgentOptions(search=options), is_solved=False)
     cooperative.start_batch()
     assert cooperative.run_until(lambda: cooperative.agents["op0"].agent.counters["datagram_count"] > 50, 60)
     return cooperative
@@ -66,7 +68,8 @@ def test_tick_that_shows_a_new_channel_sends_it_only_in_a_step(monkeypatch):
 
     wrap_method(SearchEngine, "run_tick", record_tick)(monkeypatch)
     wrap_method(Agent, "step", record_step)(monkeypatch)
-    start_lanes().run_for(5)
+    # Otherwise backtracking shows each whole list first.
+    start_lanes(dataclasses.replace(LANES, scheduler=EARLY_STALL)).run_for(5)
     assert any(output.datagrams for output in tick_outputs if output)
     assert not any(output.disclosed or output.items for output in tick_outputs if output)
     assert any(output.datagrams and output.disclosure_writes for output in step_outputs)

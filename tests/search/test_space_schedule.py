@@ -28,6 +28,8 @@ def measure_periods(cell_count=100, tick_s=0.1, is_dense=True, solved_at=None, p
         ({"is_dense": False}, 2),
         ({}, 10),
         ({"is_cold": True}, 20),
+        ({"is_shared": True}, 80),
+        ({"is_shared": True, "cell_count": 36}, 30),
         ({"cell_count": 480}, 90),
         ({"cell_count": 2_000}, 180),
         ({"tick_s": 0.0625}, 7),
@@ -41,7 +43,7 @@ def test_spaces_start_after_a_delay_and_stay_on(arguments, delay_s):
 
 
 @pytest.mark.parametrize(
-    ("is_cold", "expected"), [(False, [10, 50, 30, 150, 30, 30]), (True, [40, 10, 30, 30, 30, 90, 30, 40])]
+    ("is_cold", "expected"), [(False, [10, 50, 30, 150, 30, 30]), (True, [40, 50, 30, 150, 30])]
 )
 def test_spaces_of_a_dense_region_pause_between_growing_periods_on_a_busy_cpu(is_cold, expected):
     assert measure_periods(is_cold=is_cold, load=LoadMeter(1_000, is_cpu_busy=True)) == expected
@@ -53,6 +55,18 @@ def test_spaces_of_a_global_attempt_wait_for_a_bounded_time_while_the_ticks_are_
 
 def test_spaces_of_a_sparse_region_in_a_global_attempt_wait_while_its_waves_are_stretched():
     assert measure_periods(is_dense=False, is_cold=True, plan_fields={"duration_s": 3}) == [120, 180]
+
+
+def test_a_period_keeps_its_priority_although_it_stretches_the_ticks_and_the_root_is_idle():
+    network, load = SearchNetwork(build_clique(["a"], 1)), LoadMeter(1_000, is_cpu_busy=True)
+    network.context_fields["a"] = {"is_cold": True, "load": load}
+    schedule = SpaceSchedule(network.start().engines["a"]._attempt.scope, Random(1), 0)
+    states = []
+    for now in range(100):
+        load.is_cpu_busy = now <= 40
+        plan = Plan(1, 1, bytes(4), cell_count=100, tick_s=0.1 if now <= 40 else 0.4)
+        states.append((schedule.advance_round(plan, True, False, now) > 0, schedule.has_priority))
+    assert states == [(False, False)] * 40 + [(True, True)] * 60
 
 
 def test_tentative_region_starts_no_spaces():

@@ -15,8 +15,12 @@ _MAX_DELAY_FACTOR = 18
 _STRETCHED_TICK_S, _STRETCHED_WAVE_S, _MAX_OVERLOAD_S = 0.25, 2.5, 120.0
 """The spaces of 70 towns lengthened their waves from 3 to 20 s (journal/decisions/coupled-regions.md)."""
 _PERIOD_FACTOR = 3
-_CHANGE_PERIOD_FACTOR = 5
-"""Of `space_period_s`, for the first period in a change. That refutes nine in ten overfull towns."""
+_FIRST_PERIOD_FACTOR = 5
+"""Of `space_period_s`. In a model, that refutes nine in ten overfull towns."""
+_MAX_ON_AIR_FACTOR, _CELLS_PER_ON_AIR_FACTOR = 8, 12
+"""Of the delay in a first night or a withdrawal, whose hardest towns need that long with wide lanes."""
+_BUSY_WAVE_COUNT = 8
+"""The CPU counts as busy for this many waves after the root's was, which is only a sample of the members'."""
 _PAUSE_FACTOR = 3
 """Of `space_period_s`. Wide lanes solve half of the hard towns in such a pause."""
 _MAX_ROUND_FACTOR = 16
@@ -26,8 +30,8 @@ class SpaceSchedule:
     """Only the spaces can refute, but wide lanes solve a hard town with a third of their CPU time.
 
     Nothing tells an overfull town from a hard one in advance (journal/decisions/refuting-full-towns.md). So
-    the spaces of a dense region start late and then stay on. On a busy CPU they take turns with wide lanes,
-    and get the larger share in a change, which is more often unsatisfiable than a whole network.
+    the spaces of a dense region start late and then stay on. On a busy CPU they take turns with wide lanes.
+    They start soonest in a change, which is more often unsatisfiable than a whole network.
     """
 
     def __init__(self, scope: AttemptScope, random: Random, now: float) -> None:
@@ -41,9 +45,9 @@ class SpaceSchedule:
         self._solved_age_s = self._round_age_s = 0.0
         """The ages at the lanes' last solution, and at the next round."""
         self._round_number = 0
-        self._period_s = scope.options.regions.space_period_s
-        if not scope.context.has_many_towns:
-            self._period_s *= _CHANGE_PERIOD_FACTOR
+        self._busy_wave_count = 0
+        """The waves for which the CPU still counts as busy."""
+        self._period_s = _FIRST_PERIOD_FACTOR * scope.options.regions.space_period_s
         self._period_age_s = self._pause_age_s = -inf
         """The ages at which the present period and its pause end."""
 
@@ -53,12 +57,17 @@ class SpaceSchedule:
         tick_s = max(plan.tick_s, options.lanes.min_tick_s)
         tick_factor = tick_s / options.scheduler.tick_s if is_dense else 1.0
         self._age_s += (now - self._advanced_at) / tick_factor
-        self._advanced_at, self.has_priority = now, False
+        self._advanced_at, had_priority, self.has_priority = now, self.has_priority, False
+        load = self._scope.context.load
+        is_busy = had_priority or (load is not None and load.is_cpu_busy)
+        self._busy_wave_count = _BUSY_WAVE_COUNT if is_busy else max(self._busy_wave_count - 1, 0)
         if is_solved and is_dense:
             self._solved_at, self._solved_age_s, self._period_age_s = now, self._age_s, -inf
         if plan.is_tentative or not options.spaces.count or self._age_s < options.regions.space_delay_s:
             return 0
-        if self._is_overloaded(plan, now) or (is_dense and not self._advance_period(plan.cell_count)):
+        # A period goes on although it stretches the ticks itself, or the lanes would change width each wave.
+        is_waiting = self._period_age_s == -inf and self._is_overloaded(plan, now)
+        if is_waiting or (is_dense and not self._advance_period(plan.cell_count)):
             return 0
         if self._age_s >= self._round_age_s:
             self._round_number += 1
@@ -71,18 +80,24 @@ class SpaceSchedule:
         is_stretched = plan.tick_s > _STRETCHED_TICK_S or plan.duration_s > _STRETCHED_WAVE_S
         return is_stretched and self._scope.context.has_many_towns and now < self._solved_at + _MAX_OVERLOAD_S
 
+    def _compute_delay_factor(self, cell_count: int) -> float:
+        """In a cold attempt or a withdrawal, the lanes start far from a solution."""
+        context, factor = self._scope.context, max(1.0, cell_count / _TOWN_CELL_COUNT) ** 2
+        if context.is_cold:
+            factor *= 4 if self._busy_wave_count else 2
+        elif context.has_many_towns:
+            factor *= min(max(2, cell_count / _CELLS_PER_ON_AIR_FACTOR), _MAX_ON_AIR_FACTOR)
+        return _DENSE_DELAY_FACTOR * min(factor, _MAX_DELAY_FACTOR)
+
     def _advance_period(self, cell_count: int) -> bool:
         """Return whether the spaces of a dense region run."""
-        context, options, age_s = self._scope.context, self._scope.options.regions, self._age_s
-        is_busy = context.load is not None and context.load.is_cpu_busy
-        if is_first := self._period_age_s == -inf:
-            # In a cold attempt or a withdrawal, the lanes start far from a solution.
-            factor = max(1.0, cell_count / _TOWN_CELL_COUNT) ** 2 * (
-                2 + 2 * is_busy if context.has_many_towns else 1
-            )
-            delay_s = _DENSE_DELAY_FACTOR * min(factor, _MAX_DELAY_FACTOR) * options.space_delay_s
-            if age_s < self._solved_age_s + delay_s:
-                return False
+        options, age_s, is_busy = self._scope.options.regions, self._age_s, self._busy_wave_count > 0
+        is_first = self._period_age_s == -inf
+        if (
+            is_first
+            and age_s < self._solved_age_s + self._compute_delay_factor(cell_count) * options.space_delay_s
+        ):
+            return False
         if age_s >= self._period_age_s:
             self._pause_age_s = age_s + (is_busy and not is_first) * _PAUSE_FACTOR * options.space_period_s
             self._period_age_s = self._pause_age_s + self._period_s
