@@ -197,10 +197,9 @@ def test_one_of_two_members_that_only_contradict_each_other_commits(create_towns
     cooperative.check_promises()
 
 
-@pytest.mark.parametrize("has_lost_disk", [False, True])
-def test_change_that_needs_an_unavailable_member_blocks_no_other(create_towns, has_lost_disk):
+def create_town_beside_unavailable_member(create_towns, has_lost_disk, **durations_s):
     """The change of a1 needs z to move."""
-    cooperative = create_towns(**dict.fromkeys(TOWN, 20))
+    cooperative = create_towns(**durations_s)
     cooperative.patch_document("h", {"cells": {"a1": {"shared_with": ["a1", "z"]}}})
     cooperative.add_member(create_document("z", [3]) | {"constraints": {"h": create_separation("x", "h/a1")}})
     assert cooperative.wait_for_commit("z", 5)
@@ -209,6 +208,32 @@ def test_change_that_needs_an_unavailable_member_blocks_no_other(create_towns, h
     (cooperative.lose_disk if has_lost_disk else cooperative.stop_agent)("z")
     if has_lost_disk:
         cooperative.start_agent("z")
+    return cooperative
+
+
+@pytest.mark.parametrize("has_lost_disk", [False, True])
+def test_blocked_change_commits_with_the_shared_search_once_its_blocker_is_back(create_towns, has_lost_disk):
+    cooperative = create_town_beside_unavailable_member(
+        create_towns, has_lost_disk, **dict.fromkeys(TOWN, 40)
+    )
+    cooperative.move_leaves(*TOWN)
+    cooperative.run_for(10)
+    assert (list_states(cooperative)["a1"], "batch" in cooperative.list_attempts()) == ("blocked", True)
+    if has_lost_disk:
+        cooperative.set_channels("z", [4])
+    else:
+        cooperative.start_agent("z")
+    assert cooperative.wait_for_commits([*TOWN, "z"], 50)
+    assert list_states(cooperative) == {}
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("has_lost_disk", [False, True])
+def test_change_that_needs_an_unavailable_member_blocks_no_other(create_towns, has_lost_disk):
+    cooperative = create_town_beside_unavailable_member(
+        create_towns, has_lost_disk, **dict.fromkeys(TOWN, 20)
+    )
+    if has_lost_disk:
         cooperative.patch_document("z", CONTRADICTION)
         cooperative.run_for(5)
     cooperative.move_leaves(*TOWN)
