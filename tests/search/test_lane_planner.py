@@ -30,6 +30,13 @@ def test_only_an_unsolved_dense_region_widens_its_lanes():
     assert [len(plan_wave(planner).sources) // 4 for _ in range(30)] == [8] * 4 + [16] * 5 + [32] * 21
 
 
+def test_the_lanes_do_not_widen_while_the_frames_are_late():
+    planner, total = LanePlanner(OPTIONS), Echo(1, 1, b"\1" * 32, bytes(32), OPTIONS.max_count, delay_s=0.3)
+    for _ in range(15):
+        planner.record_wave(total, is_solved=False, may_improve=True, is_dense=True)
+    assert len(planner.plan_lanes(total).sources) // 4 == 8
+
+
 def test_the_lanes_are_narrow_only_while_the_spaces_have_priority():
     planner = LanePlanner(OPTIONS)
     for _ in range(10):

@@ -43,17 +43,19 @@ def test_spaces_start_after_a_delay_and_stay_on(arguments, delay_s):
 
 
 @pytest.mark.parametrize(
-    ("is_cold", "expected"), [(False, [10, 50, 30, 150, 30, 30]), (True, [40, 50, 30, 150, 30])]
+    ("is_cold", "expected"), [(False, [10, 50, 30, 150, 30, 30]), (True, [40, 10, 30, 30, 30, 90, 30, 40])]
 )
 def test_spaces_of_a_dense_region_pause_between_growing_periods_on_a_busy_cpu(is_cold, expected):
     assert measure_periods(is_cold=is_cold, load=LoadMeter(1_000, is_cpu_busy=True)) == expected
 
 
-def test_spaces_of_a_global_attempt_wait_for_a_bounded_time_while_the_ticks_are_stretched():
-    assert measure_periods(tick_s=0.4, is_cold=True) == [120, 180]
+def test_spaces_of_a_global_attempt_wait_for_a_bounded_time_while_the_ticks_are_stretched(monkeypatch):
+    monkeypatch.setattr("chanmesh.search.hard_regions.spaces.schedule._MAX_OVERLOAD_S", 200)
+    assert measure_periods(tick_s=0.4, is_cold=True) == [200, 100]
 
 
-def test_spaces_of_a_sparse_region_in_a_global_attempt_wait_while_its_waves_are_stretched():
+def test_spaces_of_a_sparse_region_in_a_global_attempt_wait_while_its_waves_are_stretched(monkeypatch):
+    monkeypatch.setattr("chanmesh.search.hard_regions.spaces.schedule._MAX_OVERLOAD_S", 120)
     assert measure_periods(is_dense=False, is_cold=True, plan_fields={"duration_s": 3}) == [120, 180]
 
 
@@ -66,7 +68,7 @@ def test_a_period_keeps_its_priority_although_it_stretches_the_ticks_and_the_roo
         load.is_cpu_busy = now <= 40
         plan = Plan(1, 1, bytes(4), cell_count=100, tick_s=0.1 if now <= 40 else 0.4)
         states.append((schedule.advance_round(plan, True, False, now) > 0, schedule.has_priority))
-    assert states == [(False, False)] * 40 + [(True, True)] * 60
+    assert states == [(False, False)] * 40 + [(True, True)] * 40 + [(False, False)] * 20
 
 
 def test_tentative_region_starts_no_spaces():

@@ -14,6 +14,8 @@ _RESTORING_WAVE_COUNT = 8
 """The unsolved waves in which a dense region always restores. Most changes are solved by then."""
 _RESTORING_PERIOD = 4
 """It then restores in one of this many waves, which solves a hard town in three quarters of the time."""
+_MAX_DOUBLING_DELAY_S = 0.2
+"""With a longer delay, the CPU or the links limit the ticks, and more lanes would lengthen them."""
 _MAX_RESTART_CELL_COUNT = 320
 """The lanes of a larger region need longer than `restart_wave_count` to converge."""
 _MIN_IMPROVED_RETUNING_COUNT = 4
@@ -41,7 +43,9 @@ class LanePlanner:
 
     def __init__(self, options: LaneOptions) -> None:
         self._options = options
-        self._restart_count = self._doubling_count = 0
+        self._restart_count = 0
+        self._timely_wave_count = 0
+        """The unsolved waves of the dense region whose delay was at most `_MAX_DOUBLING_DELAY_S`."""
         self._unsolved_wave_count = 0
         """Of the dense region, since its last solution or restart."""
         self._is_restarted = False
@@ -71,7 +75,7 @@ class LanePlanner:
         else:
             self._improvement_wave = 0
             if is_dense:
-                self._record_unsolved_wave(total.cell_count)
+                self._record_unsolved_wave(total)
 
     def _should_improve(self) -> bool:
         count, previous = self._retuning_count, self._improved_count
@@ -83,10 +87,11 @@ class LanePlanner:
             return _MIN_IMPROVED_RETUNING_COUNT <= count <= (1 - _MIN_IMPROVEMENT) * previous
         return count >= previous + _MIN_IMPROVED_RETUNING_COUNT  # A coupled region has made this one move.
 
-    def _record_unsolved_wave(self, cell_count: int) -> None:
+    def _record_unsolved_wave(self, total: Echo) -> None:
         options, count = self._options, self._unsolved_wave_count + 1
-        self._doubling_count = max(self._doubling_count, count // options.doubling_wave_count)
-        if count >= options.restart_wave_count and cell_count < _MAX_RESTART_CELL_COUNT:
+        if total.delay_s <= _MAX_DOUBLING_DELAY_S:
+            self._timely_wave_count += 1
+        if count >= options.restart_wave_count and total.cell_count < _MAX_RESTART_CELL_COUNT:
             self._restart_count += 1
             self._is_restarted, count = True, 0
         self._unsolved_wave_count = count
@@ -96,9 +101,8 @@ class LanePlanner:
     def plan_lanes(self, total: Echo, is_narrow: bool = False) -> LanePlan:
         """Return the plan after `record_wave`. If `is_narrow`, the lanes leave the CPU to the spaces."""
         options = self._options
-        lane_count = min(
-            options.count << (0 if is_narrow else min(self._doubling_count, 16)), total.max_lane_count
-        )
+        doubling_count = 0 if is_narrow else min(self._timely_wave_count // options.doubling_wave_count, 16)
+        lane_count = min(options.count << doubling_count, total.max_lane_count)
         if self._improvement_wave == 1:
             sources = find_best_lane(total.costs, total.retunings).sources * lane_count
         else:

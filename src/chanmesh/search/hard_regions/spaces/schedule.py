@@ -1,6 +1,5 @@
 """The root's decisions about the spaces: when they run, when they reorder, and which one the lanes take."""
 
-from math import inf
 from random import Random
 
 from chanmesh.search.problem import iterate_bits
@@ -12,11 +11,11 @@ _DENSE_DELAY_FACTOR = 5
 _TOWN_CELL_COUNT = 160
 """The delay of a larger region grows with the square of its size, as the lanes' CPU time does."""
 _MAX_DELAY_FACTOR = 18
-_STRETCHED_TICK_S, _STRETCHED_WAVE_S, _MAX_OVERLOAD_S = 0.25, 2.5, 120.0
+_STRETCHED_TICK_S, _STRETCHED_WAVE_S, _MAX_OVERLOAD_S = 0.25, 2.5, 300.0
 """The spaces of 70 towns lengthened their waves from 3 to 20 s (journal/decisions/coupled-regions.md)."""
 _PERIOD_FACTOR = 3
-_FIRST_PERIOD_FACTOR = 5
-"""Of `space_period_s`. In a model, that refutes nine in ten overfull towns."""
+_CHANGE_PERIOD_FACTOR = 5
+"""Of `space_period_s`, for the first period in a change. That refutes nine in ten overfull towns."""
 _MAX_ON_AIR_FACTOR, _CELLS_PER_ON_AIR_FACTOR = 8, 12
 """Of the delay in a first night or a withdrawal, whose hardest towns need that long with wide lanes."""
 _BUSY_WAVE_COUNT = 8
@@ -31,7 +30,7 @@ class SpaceSchedule:
 
     Nothing tells an overfull town from a hard one in advance (journal/decisions/refuting-full-towns.md). So
     the spaces of a dense region start late and then stay on. On a busy CPU they take turns with wide lanes.
-    They start soonest in a change, which is more often unsatisfiable than a whole network.
+    They get the largest share in a change, which is more often unsatisfiable than a whole network.
     """
 
     def __init__(self, scope: AttemptScope, random: Random, now: float) -> None:
@@ -47,9 +46,13 @@ class SpaceSchedule:
         self._round_number = 0
         self._busy_wave_count = 0
         """The waves for which the CPU still counts as busy."""
-        self._period_s = _FIRST_PERIOD_FACTOR * scope.options.regions.space_period_s
-        self._period_age_s = self._pause_age_s = -inf
-        """The ages at which the present period and its pause end."""
+        self._period_s = scope.options.regions.space_period_s
+        if not scope.context.has_many_towns:
+            self._period_s *= _CHANGE_PERIOD_FACTOR
+        self._start_age_s: float | None = None
+        """The earliest age for the next period, or None until the delay has passed."""
+        self._end_age_s: float | None = None
+        """The age at which the present period ends, or None between periods."""
 
     def advance_round(self, plan: Plan, is_dense: bool, is_solved: bool, now: float) -> int:
         """Return the round of the spaces in the wave after `plan`, or 0 if the lanes run alone."""
@@ -62,12 +65,12 @@ class SpaceSchedule:
         is_busy = had_priority or (load is not None and load.is_cpu_busy)
         self._busy_wave_count = _BUSY_WAVE_COUNT if is_busy else max(self._busy_wave_count - 1, 0)
         if is_solved and is_dense:
-            self._solved_at, self._solved_age_s, self._period_age_s = now, self._age_s, -inf
+            self._solved_at, self._solved_age_s = now, self._age_s
+            self._start_age_s = self._end_age_s = None
         if plan.is_tentative or not options.spaces.count or self._age_s < options.regions.space_delay_s:
             return 0
-        # A period goes on although it stretches the ticks itself, or the lanes would change width each wave.
-        is_waiting = self._period_age_s == -inf and self._is_overloaded(plan, now)
-        if is_waiting or (is_dense and not self._advance_period(plan.cell_count)):
+        is_overloaded = self._is_overloaded(plan, now)
+        if not (self._advance_period(plan.cell_count, is_overloaded) if is_dense else not is_overloaded):
             return 0
         if self._age_s >= self._round_age_s:
             self._round_number += 1
@@ -89,21 +92,28 @@ class SpaceSchedule:
             factor *= min(max(2, cell_count / _CELLS_PER_ON_AIR_FACTOR), _MAX_ON_AIR_FACTOR)
         return _DENSE_DELAY_FACTOR * min(factor, _MAX_DELAY_FACTOR)
 
-    def _advance_period(self, cell_count: int) -> bool:
-        """Return whether the spaces of a dense region run."""
+    def _advance_period(self, cell_count: int, is_overloaded: bool) -> bool:
+        """Return whether the spaces of a dense region run.
+
+        A period goes on although it stretches the ticks, or the lanes would keep changing their width.
+        """
         options, age_s, is_busy = self._scope.options.regions, self._age_s, self._busy_wave_count > 0
-        is_first = self._period_age_s == -inf
-        if (
-            is_first
-            and age_s < self._solved_age_s + self._compute_delay_factor(cell_count) * options.space_delay_s
-        ):
-            return False
-        if age_s >= self._period_age_s:
-            self._pause_age_s = age_s + (is_busy and not is_first) * _PAUSE_FACTOR * options.space_period_s
-            self._period_age_s = self._pause_age_s + self._period_s
+        if self._start_age_s is None:
+            if age_s < self._solved_age_s + self._compute_delay_factor(cell_count) * options.space_delay_s:
+                return False
+            self._start_age_s = age_s
+        if self._end_age_s is not None and age_s >= self._end_age_s:
+            self._start_age_s, self._end_age_s = (
+                age_s + is_busy * _PAUSE_FACTOR * options.space_period_s,
+                None,
+            )
+        if self._end_age_s is None:
+            if age_s < self._start_age_s or is_overloaded:
+                return False
+            self._end_age_s = age_s + self._period_s
             self._period_s *= _PERIOD_FACTOR
-        self.has_priority = is_busy and age_s >= self._pause_age_s
-        return age_s >= self._pause_age_s
+        self.has_priority = is_busy
+        return True
 
     def select_space(self, solved_spaces: bytes, now: float) -> int | None:
         """Return the index of one of `solved_spaces` for the lanes, unless they were just given one."""
