@@ -192,7 +192,7 @@ def build_towns_with_one_common_solution(owner_count=24):
 @pytest.mark.parametrize("seed", range(2))
 def test_linked_towns_reach_their_only_common_solution(seed, owner_count):
     network = build_towns_with_one_common_solution(owner_count).start_network(seed, has_current=True)
-    assert assert_central_verdict(network, 60.0) == "solved"
+    assert assert_central_verdict(network, 30.0) == "solved"
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -240,6 +240,23 @@ def test_a_cell_that_cannot_yield_to_a_solved_town_gets_the_solved_cell_into_its
     members, plans = record_regions(network)
     assert assert_central_verdict(network, network.now + 20.0) == "solved"
     assert any({hub, town[0]} <= members[region] for region in plans)
+
+
+def test_a_hub_cell_that_two_solved_towns_block_leaves_its_conflict_to_one_of_them():
+    instance = Instance()
+    towns = instance.add_town(0, (18, 19)), instance.add_town(30, (48, 49))
+    hub = instance.add_hub_cell((70, 71), [], [(60,)] * 12)
+    instance.edges += [(hub, town[0], {"type": "forbidden", "tuples": [[70, 99]]}) for town in towns]
+    network = instance.start_network(0, has_current=True)
+    assert network.run(20.0) == "solved"
+    for index, town in enumerate(towns):
+        row = [70 + index, network.get_values()[f"op{town[0]}"][f"c{town[0]}"]]
+        instance.edges[index - 2] = (hub, town[0], {"type": "forbidden", "tuples": [row]})
+    network.rebase(next(each for each in instance.build_documents() if each.operator == f"op{hub}"))
+    _, plans = record_regions(network)
+    assert assert_central_verdict(network, network.now + 20.0) == "solved"
+    results = [(plan.cell_count, plan.is_cluster, is_repair(plan)) for plan in plans.values()]
+    assert results[-2:] == [(1, True, False), (1, True, True)]
 
 
 def start_conflict_with_solved_town(hub_domain, options=OPTIONS):

@@ -21,6 +21,7 @@ _MIN_COMPARABLE_WEIGHT, _MAX_WEIGHT_RATIO = 16, 8
 _CROWDED_LEVEL = 3
 """Of the dead ends of a crowded cell. At 2, regions start in small cities that backtracking solves, and show
 the neighbours more channels."""
+_TOWN_ARCS_PER_CHANNEL = 1.5
 _CROWDED_ARC_COUNT, _CROWDED_FRACTION = 16, 0.75
 
 
@@ -94,9 +95,17 @@ class StallDetector:
         count = sum(weights.get(arc.peer, 0) >= min_weight for arc in cell.arcs)
         return count >= max(_CROWDED_ARC_COUNT, _CROWDED_FRACTION * len(cell.arcs))
 
+    def _prefers_region(self, cell: Cell) -> bool:
+        """Return whether a busy CPU should go to a region around `cell`, before counting or backtracking.
+
+        A cell of a single overfull clique has about as many constraints as channels, and counts at once.
+        """
+        has_many_cliques = len(cell.arcs) >= _TOWN_ARCS_PER_CHANNEL * len(cell.channels)
+        return has_many_cliques and self.is_overloaded and self._is_crowded(cell)
+
     def should_count(self, cell: Cell) -> bool:
         """Return whether to count around `cell`, which costs a few frames for each of its constraints."""
-        if self.is_overloaded and self._is_crowded(cell):
+        if self._prefers_region(cell):
             return False  # Its region counts later.
         cell_level = _MIN_LEVEL * len(cell.arcs) / SPARSE_ARC_COUNT
         return self.level >= min(self._stall_level, max(_MIN_LEVEL, cell_level))
@@ -114,14 +123,17 @@ class StallDetector:
         arc_count = sum([len(cell.arcs) for cell in (*failed_cells, *moved_cells)])
         self._activity += arc_count / (scope.weight + SPARSE_ARC_COUNT)
         self.level = max(self.level, self._activity / options.stall_activity)
-        crowded_level = 1 if self.is_overloaded else _CROWDED_LEVEL
         for cell in failed_cells:
             scope.disclosure.record_cell_nogoods(cell, 1)
             counts[cell] = counts.get(cell, 0) + 1
             self.level = max(self.level, counts[cell] / options.stall_dead_end_count)
             if (
                 self._may_stall_early
-                and counts[cell] >= crowded_level * options.stall_dead_end_count
+                and counts[cell] >= options.stall_dead_end_count
+                and (
+                    counts[cell] >= _CROWDED_LEVEL * options.stall_dead_end_count
+                    or self._prefers_region(cell)
+                )
                 and self._is_crowded(cell)
             ):
                 self.crowded_cell, self._may_stall_early = cell, False

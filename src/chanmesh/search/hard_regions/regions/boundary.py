@@ -6,7 +6,7 @@ cluster, the edge becomes *soft*: violating it has a cost that only falls, and a
 edges is a result. The cells outside then repair those edges.
 
 That makes two linked towns take turns. One of them may have a single solution, which it finds only if no
-arbitrary choice of the other binds it. After `_MAX_FAILURE_COUNT` failed repairs at one end, an edge binds,
+arbitrary choice of the other binds it. After `_MAX_FAILURE_COUNT` failed repairs, an edge binds,
 and its cells are *needed*: they join without support. So the turns are finite, and a contradiction that spans
 two clusters ends up in one region.
 """
@@ -111,9 +111,13 @@ class Boundary:
         for cell in filter(self._scope.solved_cells.__contains__, result):
             edges = self._lanes.cells[cell].edges
             for edge in (edges[index] for index in self._members[cell].refused):
-                channels = [self._read_channel(each, result) for each in edge.neighbours]
-                if edge.compute_mask(cell, channels) & result[cell]:
+                if self._is_violated(cell, edge, result):
                     self._locations.failure_counts.setdefault(cell, Counter()).update(edge.neighbours)
+
+    def _is_violated(self, cell: Cell, edge: LaneEdge, result: Mapping[Cell, int]) -> bool:
+        """Return whether `edge` is violated by `result`, and by the candidate for all other cells."""
+        mask = edge.compute_mask(cell, [self._read_channel(each, result) for each in edge.neighbours])
+        return bool(mask & (result.get(cell) or self._scope.assignment.values[cell]))
 
     def _read_channel(self, neighbour: CellId, result: Mapping[Cell, int]) -> int | None:
         (operator, name), scope = neighbour, self._scope
@@ -133,8 +137,12 @@ class Boundary:
         return any(map(self._locations.get_cluster, edge.neighbours))
 
     def _is_binding(self, cell: Cell, edge: LaneEdge) -> bool:
-        offline, counts = self._scope.context.offline, self._locations.failure_counts.get(cell, Counter())
-        return any(each[0] in offline or counts[each] >= _MAX_FAILURE_COUNT for each in edge.neighbours)
+        if any(operator in self._scope.context.offline for operator, _ in edge.neighbours):
+            return True
+        counts = self._locations.failure_counts.get(cell)
+        count = max((counts[each] for each in edge.neighbours), default=0) if counts else 0
+        # If the edge is still violated after an own failure, the other end has had its turn too.
+        return count > 0 and count + self._is_violated(cell, edge, {}) >= _MAX_FAILURE_COUNT
 
     def _has_channel(self, cell: Cell) -> bool:
         """Return whether `cell` has a channel to keep, and so probably its neighbours too."""

@@ -36,10 +36,12 @@ class Planner:
         self._may_improve = bool(scope.preferred) or not scope.context.is_cold
         """False in a solve from nothing, in which a repair changes only channels that nobody uses yet."""
 
-    def plan_first_wave(self, cluster: int, is_tentative: bool) -> Plan:
-        """`cluster` is that which has solved the root's cell, or 0."""
+    def plan_first_wave(self, cluster: int | None, is_tentative: bool) -> Plan:
+        """`cluster` is that which has solved the root's cell, 0 for none, or None to start a new one."""
+        region = self._random.getrandbits(63)
+        cluster = region if cluster is None else cluster
         return Plan(
-            self._random.getrandbits(63),
+            region,
             1,
             bytes(4),
             is_dense=bool(cluster),

@@ -7,10 +7,10 @@ from random import Random
 from chanmesh.search.hard_regions.local_search.cell_lanes import estimate_lane_work
 from chanmesh.search.hard_regions.regions.admission import Admission
 from chanmesh.search.hard_regions.regions.joining import list_joining_cells
-from chanmesh.search.hard_regions.regions.locations import CellLocations
+from chanmesh.search.hard_regions.regions.locations import CellLocations, get_peer_cell
 from chanmesh.search.hard_regions.regions.planner import Planner
 from chanmesh.search.hard_regions.regions.region import Region
-from chanmesh.search.options import MAX_STEP_WORK
+from chanmesh.search.options import MAX_STEP_WORK, SPARSE_ARC_COUNT
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.fields import MAX_CODE_COUNT
@@ -48,11 +48,20 @@ class RegionTable:
         if not self._is_affordable(cell):
             return
         planner = Planner(self._scope, self._random, now)
-        plan = planner.plan_first_wave(self._scope.solved_cells.get(cell, 0), is_tentative)
+        cluster = self._scope.solved_cells.get(cell, None if self._is_between_results(cell) else 0)
+        plan = planner.plan_first_wave(cluster, is_tentative)
         region = Region(self._scope, self._locations, plan, planner, self._random, now)
         self.regions[region.plan.region] = region
         self._scope.counters["region_count"] += 1
         self._move_cell(cell, region)
+
+    def _is_between_results(self, cell: Cell) -> bool:
+        """Return whether `cell` has many constraints, and borders the results of several clusters.
+
+        An ordinary region there would grow over all those towns. A cluster leaves its conflict to one.
+        """
+        clusters = {self._locations.get_cluster(get_peer_cell(arc)) for arc in cell.arcs}
+        return len(cell.arcs) >= SPARSE_ARC_COUNT and len(clusters - {0}) > 1
 
     def offer_cells(self, cells: Iterable[Cell], plan: Plan, needed: Container[str], now: float) -> None:
         """Give the region of `plan` those of `cells` that `Admission` admits. `needed` has cell names."""
