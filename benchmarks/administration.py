@@ -141,7 +141,7 @@ class AdministrationBenchmark:
             await poll_until(has_no_withdrawal)
         await self._measure_epochs("cancellation_epochs", started_at)
         assert await self._count_moves() == before
-        start_at = time.time() + 15
+        start_at = time.time() + 45  # After the votes for the announcement.
         await cooperative.publish_band_plan(plan, start_at=start_at, deadline_at=start_at + 3_600)
         await self._measure_epochs("withdrawal_epochs", start_at)
         assert all(WITHDRAWN.isdisjoint(each.channels.values()) for each in await self._driver.read_results())

@@ -274,3 +274,17 @@ def test_correction_that_is_taken_back_before_its_epoch_ends_on_the_stated_chann
         cooperative.patch_document("a", {"cells": {"x": patch}})
     cooperative.run_for(10)
     assert read_channels(cooperative) == {"a": 1}
+
+
+def test_cell_that_is_observed_off_its_lock_stays_there_after_a_restore():
+    document = create_cell_document("a", [1, 2], locked=2)
+    cooperative = start_observation(document)
+    backup = cooperative.take_backup("a")
+    cooperative.patch_document("a", {"cells": {"x": {"retune_cost": 2}}})
+    cooperative.run_for(5)
+    cooperative.restore_backup("a", backup)
+    cooperative.start_agent("a")
+    cooperative.run_for(15)
+    cooperative.confirm_document("a", document)
+    cooperative.run_for(15)
+    assert (read_channels(cooperative), read_conflicts(cooperative)) == ({"a": 1}, {"a": ("cells.x",)})

@@ -45,7 +45,7 @@ def set_observed(document: Document, channels: Mapping[str, int | None]) -> Docu
     cells = {
         name: replace(cell, observed=channels.get(name))
         for name, cell in document.cells.items()
-        if cell.observed != channels.get(name)
+        if cell.observed != (channels.get(name) if channels else None)
     }
     return replace(document, cells=derive_dict(document.cells, cells)) if cells else document
 

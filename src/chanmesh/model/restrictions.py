@@ -37,8 +37,8 @@ def find_held_locks(document: Document, values: Mapping[str, int]) -> dict[str, 
     return {
         name: channel
         for name, channel in values.items()
-        if (cell := cells.get(name)) is not None
-        and channel == (cell.locked if cell.observed is None else cell.observed)
+        if name in cells
+        and channel == (cell.locked if (cell := cells[name]).observed is None else cell.observed)
     }
 
 

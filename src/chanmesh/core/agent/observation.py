@@ -88,10 +88,19 @@ class ObservationFollower:
         """The neighbours rely on the regained channels. A lock may have held since `current` was true."""
         values, regained = self._committed.last_known_values, self._committed.collect_regained_cells()
 
+        # An old store of the present observation shows which cells are observed off their locks.
+        is_present = (
+            self._row.first_number and self._row.plan_version == self._committed.restrictions.plan_version
+        )
+        off_lock = self._revisions.saved_document.cells.items() if is_present else ()
+        known = {name: cell for name, cell in off_lock if cell.observed != cell.locked}
+
         def select_channel(name: str, cell: Cell) -> int | None:
             if name in regained and name in values:
                 return values[name]
-            if cell.locked is not None:
+            old = known.get(name)
+            is_off_lock = old is not None and old.observed is not None and old.locked == cell.locked
+            if cell.locked is not None and not is_off_lock:
                 return cell.locked
             return values.get(name) if cell.current is None else cell.current
 
