@@ -16,6 +16,8 @@ from chanmesh.search.scope import AttemptScope
 _HUB_WEIGHT = 512
 """In a global attempt, an agent of this weight needs twice the level."""
 _MIN_LEVEL = 0.5
+_REFERENCE_MEMBER_COUNT = 20_000
+"""The age thresholds apply up to this batch size. They grow in proportion above it, as a hub's work does."""
 _MIN_COMPARABLE_WEIGHT, _MAX_WEIGHT_RATIO = 16, 8
 """A neighbour is comparable if it has at least this weight, and this agent at most this multiple of it."""
 _CROWDED_LEVEL = 3
@@ -79,11 +81,15 @@ class StallDetector:
         return (
             len(scope.assignment.violated_arcs)
             >= options.divergence_conflict_count + scope.weight // HUB_WEIGHT
-            and now >= scope.started_at + options.divergence_age_s
+            and self._compute_scaled_age(now) >= options.divergence_age_s
             and self.level >= _MIN_LEVEL
             and not (self.has_diverged or scope.preferred)
             and all(isinstance(rule, Separation) for rule in scope.problem.rules)
         )
+
+    def _compute_scaled_age(self, now: float) -> float:
+        scale = max(1, self._scope.context.get_member_count() / _REFERENCE_MEMBER_COUNT)
+        return (now - self._scope.started_at) / scale
 
     def _is_crowded(self, cell: Cell) -> bool:
         """Return whether `cell` has many constraints, mostly with operators of a comparable weight.
@@ -118,7 +124,7 @@ class StallDetector:
             has_channels = len(scope.preferred) >= len(scope.problem.cells)
             level = min(1.0, options.global_stall_level) if has_channels else options.global_stall_level
             level *= 1 + scope.weight / _HUB_WEIGHT
-            age = (now - scope.started_at) / options.global_stall_age_s
+            age = self._compute_scaled_age(now) / options.global_stall_age_s
             self._stall_level = max(_MIN_LEVEL, level / (1 + age**6))
         arc_count = sum([len(cell.arcs) for cell in (*failed_cells, *moved_cells)])
         self._activity += arc_count / (scope.weight + SPARSE_ARC_COUNT)
