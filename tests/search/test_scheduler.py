@@ -226,11 +226,11 @@ def test_every_agent_hears_of_a_divergence_once_from_each_neighbour_and_starts_n
     assert network.get_total("min_conflicts_tick_count") > 0 == network.get_total("region_count")
 
 
-def test_divergence_is_detected_later_in_a_larger_batch():
+def test_divergence_needs_lasting_conflicts_in_a_larger_batch():
     documents = generate_workload("small-operators", 100, 1).documents
     network = SearchNetwork(documents, SearchOptions(scheduler=EAGER_DIVERGENCE))
     for fields in network.context_fields.values():
-        fields["get_member_count"] = lambda: 40_000
+        fields["get_member_count"] = lambda: 60_000
     network.start().run(1.9)
     assert network.item_counts["Divergence"] == 0
     network.run(5.9)

@@ -30,6 +30,7 @@ _CROWDED_ARC_COUNT, _CROWDED_FRACTION = 16, 0.75
 class StallDetector:
     __slots__ = (
         "_activity",
+        "_conflicted_since",
         "_dead_end_counts",
         "_may_stall_early",
         "_scope",
@@ -47,7 +48,7 @@ class StallDetector:
         """The cell at which the last activity stalled a global attempt early. An agent has at most one."""
         self._may_stall_early = scope.context.is_cold
         self._scope = scope
-        self._stall_level = inf
+        self._stall_level = self._conflicted_since = inf
         self._activity = 0.0
         """The constraints on the cells of all moves and dead ends, as a multiple of the agent's own."""
         self._dead_end_counts: dict[Cell, int] = {}
@@ -78,18 +79,22 @@ class StallDetector:
         Min-conflicts retunes freely, and is slower than backtracking under any rule but a separation.
         """
         scope, options = self._scope, self._scope.options.scheduler
+        min_count = options.divergence_conflict_count + scope.weight // HUB_WEIGHT
+        if len(scope.assignment.violated_arcs) < min_count:
+            self._conflicted_since = inf
+            return False
+        self._conflicted_since = min(self._conflicted_since, now)
         return (
-            len(scope.assignment.violated_arcs)
-            >= options.divergence_conflict_count + scope.weight // HUB_WEIGHT
-            and self._compute_scaled_age(now) >= options.divergence_age_s
+            now >= scope.started_at + options.divergence_age_s
+            # A hub of a larger batch exceeds `min_count` briefly whenever several of its cells move.
+            and now >= self._conflicted_since + (self._compute_time_scale() - 1) * options.divergence_age_s
             and self.level >= _MIN_LEVEL
             and not (self.has_diverged or scope.preferred)
             and all(isinstance(rule, Separation) for rule in scope.problem.rules)
         )
 
-    def _compute_scaled_age(self, now: float) -> float:
-        scale = max(1, self._scope.context.get_member_count() / _REFERENCE_MEMBER_COUNT)
-        return (now - self._scope.started_at) / scale
+    def _compute_time_scale(self) -> float:
+        return max(1, self._scope.context.get_member_count() / _REFERENCE_MEMBER_COUNT)
 
     def _is_crowded(self, cell: Cell) -> bool:
         """Return whether `cell` has many constraints, mostly with operators of a comparable weight.
@@ -124,7 +129,7 @@ class StallDetector:
             has_channels = len(scope.preferred) >= len(scope.problem.cells)
             level = min(1.0, options.global_stall_level) if has_channels else options.global_stall_level
             level *= 1 + scope.weight / _HUB_WEIGHT
-            age = self._compute_scaled_age(now) / options.global_stall_age_s
+            age = (now - scope.started_at) / (options.global_stall_age_s * self._compute_time_scale())
             self._stall_level = max(_MIN_LEVEL, level / (1 + age**6))
         arc_count = sum([len(cell.arcs) for cell in (*failed_cells, *moved_cells)])
         self._activity += arc_count / (scope.weight + SPARSE_ARC_COUNT)
