@@ -226,15 +226,14 @@ def test_every_agent_hears_of_a_divergence_once_from_each_neighbour_and_starts_n
     assert network.get_total("min_conflicts_tick_count") > 0 == network.get_total("region_count")
 
 
-def test_divergence_needs_lasting_conflicts_in_a_larger_batch():
+@pytest.mark.parametrize(("member_count", "expected"), [(20_000, True), (100_000, False)])
+def test_divergence_needs_lasting_conflicts_in_a_larger_batch(member_count, expected):
     documents = generate_workload("small-operators", 100, 1).documents
     network = SearchNetwork(documents, SearchOptions(scheduler=EAGER_DIVERGENCE))
     for fields in network.context_fields.values():
-        fields["get_member_count"] = lambda: 60_000
-    network.start().run(1.9)
-    assert network.item_counts["Divergence"] == 0
-    network.run(5.9)
-    assert network.item_counts["Divergence"] > 0
+        fields["get_member_count"] = lambda: member_count
+    network.start().run(3.9)
+    assert bool(network.item_counts["Divergence"]) is expected
 
 
 def test_a_contradiction_is_refuted_after_a_divergence():

@@ -95,7 +95,7 @@ class FirstNight:
         """Return each operator's time from the first save to its verdict. Without one, it is infinite."""
         times = {name: self._answers.get(name, [_NO_ANSWER])[0].time for name in self._documents}
         for operator, document in self._documents.items():
-            for peer in list_neighbours(document).intersection(self._documents):
+            for peer in list_neighbours(document) & self._documents.keys():
                 own, other = self._find_answer(operator, peer), self._find_answer(peer, operator)
                 times[operator] = max(times[operator], own.time, other.time if other.epoch > own.epoch else 0)
                 times[peer] = max(times[peer], other.time, own.time if own.epoch > other.epoch else 0)
