@@ -1,6 +1,7 @@
 """The parts of the local search: moves, selection and the validation of items."""
 
 from itertools import combinations, product
+from operator import mul
 from random import Random
 
 import msgspec
@@ -111,19 +112,35 @@ def test_a_cell_leaves_and_does_not_restore_a_channel_with_a_soft_edge_which_cos
     assert run_lanes(population) == {0}
 
 
-def test_the_level_of_a_state_follows_from_its_two_heaviest_violations():
+@pytest.mark.parametrize("depth", [2, 5])
+def test_the_level_of_a_state_follows_from_its_heaviest_violations(depth):
     random, options = np.random.default_rng(0), LaneOptions(level_base=2, second_violation_factor=4)
     states, weights = random.integers(6, size=40), 2 ** random.integers(10, size=40).astype(np.float32)
-    is_violated = np.vstack(([False] * 64, [True] * 64, random.random((40, 64)) < 0.2))
+    is_violated = np.vstack(([False] * 64, [True] * 64, random.random((40, 64)) < 0.4))
     terms = Terms(states, np.arange(2, 42), (1, 6), options, Random(0))
-    terms.set_weights(weights, None, np.arange(6)[:, None])
+    terms.set_weights(weights, None, np.arange(6)[:, None], depth)
     is_blocked, levels = terms.evaluate_planes(np.packbits(is_violated, axis=1))
     levels = np.unpackbits(levels, axis=3).sum(axis=0)[:, 0]
     for state, lane in product(range(6), range(64)):
-        first, second, *_ = [*sorted(weights[(states == state) & is_violated[2:, lane]], reverse=True), 0, 0]
-        cost = max(first, 4 * second) / weights.max()
+        heaviest = sorted(weights[(states == state) & is_violated[2:, lane]], reverse=True)[:depth]
+        cost = max(map(mul, heaviest, (1, 4, 8, 16, 32)), default=0) / weights.max()
         assert levels[state, lane] == (cost and options.level_count + np.log2(cost))
         assert np.unpackbits(is_blocked[state])[lane] == (cost > 0)
+
+
+def test_a_cell_whose_channels_all_have_many_violations_takes_the_one_with_the_fewest():
+    neighbour_channels = [channel for channel, count in enumerate((7, 5, 6)) for _ in range(count)]
+    domains = [range(3), *[(channel,) for channel in neighbour_channels]]
+    edges = [(0, index, DIFFERENT) for index in range(1, len(domains))]
+    documents = build_documents(["owner", *["neighbour"] * len(edges)], domains, edges)
+    options = SearchOptions(lanes=LaneOptions(tuple_weight_increment=0, edge_weight_increment=0))
+    population = create_population(documents, 64, options)
+    show_all_channels(population)
+    for index, channel in enumerate(neighbour_channels, 1):
+        population.store_values(("neighbour", f"c{index}"), LaneValues(1, f"c{index}", (channel,)))
+    for _ in range(30):
+        population.run_tick(1.0, is_restoring=True)
+    assert {lane["c0"] for lane in list_lanes(population)} == {1}
 
 
 def get_tuple_weight(population, member, channel, other, other_channel):

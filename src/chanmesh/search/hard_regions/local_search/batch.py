@@ -31,7 +31,7 @@ from chanmesh.search.hard_regions.local_search.edges import CellId
 from chanmesh.search.hard_regions.local_search.groups import Group
 from chanmesh.search.hard_regions.local_search.joint_edges import JointEdges
 from chanmesh.search.hard_regions.local_search.states import States
-from chanmesh.search.hard_regions.local_search.terms import TermList, Terms
+from chanmesh.search.hard_regions.local_search.terms import MIN_DEPTH, TermList, Terms
 from chanmesh.search.hard_regions.local_search.ties import Answers, Ties
 from chanmesh.search.hard_regions.local_search.weights import Weights
 from chanmesh.search.options import LaneOptions
@@ -89,7 +89,7 @@ class Batch:
         wait_count = 1 if self._ties is None else _TIE_WAIT_COUNT
         self._waits: Planes = np.zeros((wait_count, len(groups), table.plane_size), np.uint8)
         """By coming tick and group: the lanes in which it leaves a conflict to the neighbour."""
-        self._step_count = 0
+        self._step_count, self._depth = 0, MIN_DEPTH
         self.has_new_weights = True
         for group in groups:
             group.has_new_layout, group.has_new_violations = False, True
@@ -148,7 +148,7 @@ class Batch:
         positions = order.argsort(axis=1) * self._shape[0] + np.arange(self._shape[0])[:, None]
         self._positions = np.add.outer((0, order.size), positions.ravel())
         """By state: its two rows among the candidates of `_choose_states`."""
-        self._terms.set_weights(term_weights, states.min_costs, self._ordered_states)
+        self._terms.set_weights(term_weights, states.min_costs, self._ordered_states, self._depth)
         self.has_new_weights = False
 
     def resample(self, sources: Indices) -> None:
@@ -255,6 +255,7 @@ class Batch:
             if (is_counting or self._step_count <= _GROWTH_STEP_COUNT) and states.has_frozen_edges():
                 step.blocking_cells.extend(self._take_blocking_cells(view, violations, min_violation_rate))
             if is_counting:
+                self._depth = self._terms.adapt_depth(chosen)
                 self._raise_weights(view, self._select_lanes(view.states, is_idle) | moves, chosen)
         if ties is not None:
             step.answers.update(
