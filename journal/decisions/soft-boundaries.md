@@ -62,7 +62,8 @@ Soft edges need about as many waves as coupling and half its steps. They need no
 | Rule | Reason |
 | --- | --- |
 | The weight halves every 15 waves, and does not triple. | In a clique with one channel too few, the inner weights rise so slowly that two repairs with a weight of 48 had not ended after 40 waves. |
-| Two failed repairs at one end make an edge binding, and its other cell joins. | A contradiction that spans two towns must end up in one region. In the model, the worst edge of a run had 2 to 4 turns. When every join of a cell in conflict counted, five of seven linked towns merged into 468 cells. |
+| Two failed repairs make an edge binding, and its other cell joins. | A contradiction that spans two towns must end up in one region. In the model, the worst edge of a run had 2 to 4 turns. When every join of a cell in conflict counted, five of seven linked towns merged into 468 cells. With two failures at each end, two towns with one common solution took up to 48 s. |
+| A region at a hub's cell between several results is a cluster from the start. | At full size, one such region grew over 702 cells, and took 51 waves. The gain of this rule was not measured. |
 | A repair takes no unsupported cell of another result. | Its first wave did, and the rest of that town followed: seven linked towns had repairs of 168 to 276 cells. |
 | A displaced cell runs min-conflicts, in which an edge to a solved cell outweighs all others. It then waits one tick for each neighbour that it has displaced, beyond two. | A hub's cell used to start a region after 0.4 s, or moved again before its dozen neighbours had answered. Those were the regions of hundreds of rural cells. |
 | A rule that a result violates suspends backtracking, as a constraint does. | Backtracking moved the solved cell instead, and the repair undid that, for ever. |
@@ -79,4 +80,44 @@ These changes were measured only together.
 
 Letting tied cells join without an invitation changed nothing in a port (260 against 262 members after 12 s), and was removed.
 
+### What it costs
+
+Two towns of 12 cells whose only common solution needs both to move take 6 to 29 simulated seconds, with two failed repairs and a merge at worst. Coupled regions solved them in one search each,
+which takes about 6 s, and as long again to end together.
+
+Simulated seconds in `tests/support/search_network.py`, one figure for each seed. Both versions have the same lanes, except in the last two rows.
+
+| Input | Coupled | Soft |
+| --- | --- | --- |
+| `celar-graph03` | 20.5, 12.7, 10.6 | 13.7, 21.9, 10.9 |
+| `celar-graph04` | 18.8, 12.9, 16.5 | 14.6, 13.8, 13.8 |
+| `celar-scen11` | 13.5, 12.1, 21.2 | 16.1, 15.5, 16.2 |
+| `le450_5a`, 5 colours | 10.1, 9.9, 11.4 | 10.5, 8.4, 7.4 |
+| `DSJC125.1`, 5 colours; 4, which is unsatisfiable | 11.9, 13.4; 18.5, 19.0, 18.5 | 10.3, 11.6; 18.5, 19.1, 17.7 |
+| `GEOM40b`, 33 colours; `queen7_7`, 7 | 12.5, 21.7; 5.0, 6.5 | 12.5, 21.8; 6.2, 5.5 |
+| `private-graph` as a change | 17.5, 14.4 | The same |
+| Three additions to a `sectors` town; retuned cells | 7.2, 9.3; 2, 4 | 7.0, 5.8; 4, 3 |
+| Four `sectors` towns on air; retuned cells | 14.4, 12.8; 80, 78 | 22.2, 14.7; 79, 82 |
+
+The channels shown were equal on the colourings. Summed over three seeds they were 8% more on `celar-graph03`, 14% more on `celar-graph04` and 12% more on `celar-scen11`, where one seed differs from another by up to a factor of 2.7.
+`benchmarks.disclosure` gave a mean of 26.6% on `geographic` over ten seeds, against 29.4% before and 25.7% in 0.6.0.
+
 ## Completions
+
+With the regions above, the first full-size runs failed for another reason. From 80 s on, a wave took 5 to 21 s although few towns were open. Every member of a solved town started a completion that
+moved the whole town, and members whose completions failed started searches of their own. Linked towns cannot be completed before their neighbours are solved, so those kept failing.
+
+A member now waits for a random time before a completion that moves a town's cell, and gives way to one that reaches its cells first. The times have an exponential density, as in the feedback suppression of
+multicast, so few members start however many are ready. On a busy CPU that time passes 16 times more slowly. After a checkpoint, the members also spread their probes as they do their turns.
+
+## Full size
+
+20,000 operators on 32 quiet cores under the reference WAN, seed 105, from nothing, timed from the first save. Each row is one run.
+
+| Version | Input | Result | Completions | CPU seconds of protocol; lanes |
+| --- | --- | --- | --- | --- |
+| Coupled regions | `hubs-sectors` | Stopped at 334 s, with 863 operators undecided | 3,812 | |
+| Soft boundaries | `hubs-sectors` | Stopped at 280 s, with three towns or more open | 4,305 | 2,550; 1,465 |
+| | `linked-sectors` | Stopped at 280 s, with about 30 regions open | 7,821 | 2,201; 2,002 |
+| With fewer completions, and the lanes on bit planes | `hubs-sectors` | Stopped at 240 s. All towns were solved by 212 s, and one conflict was left. | 1,533 | 1,331; 1,396 |
+| | `linked-sectors` | Stopped at 300 s, with 4 first searches and about 20 repairs open | 1,637 | 1,912; 2,202 |

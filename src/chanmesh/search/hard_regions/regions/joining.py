@@ -10,6 +10,8 @@ from chanmesh.wire.search.regions import Plan, Probe
 
 MIN_SUPPORT = 3
 """The support with which any cell joins. With 2, a region crossed the 8 constraints between two towns."""
+_LOCAL_REPAIR_CELL_COUNT = 8
+"""A repair that reaches this size mostly needs its whole town, which invitations gather in ten waves."""
 
 
 def list_joining_cells(
@@ -19,17 +21,24 @@ def list_joining_cells(
 
     The lanes start from the start values, so that they retune nothing that only backtracking's thrashing did.
     """
-    values, plan = scope.assignment.values, probe.plan
+    plan = probe.plan
     neighbours = {arc.cell: None for arc in sender.arcs if arc.peer_cell in probe.cells}
     return [
         cell
         for cell in neighbours
         if cell.name in probe.invited_cells
-        or (
-            (values[cell] != scope.get_start_value(cell) or _is_in_new_town(scope, locations, cell, plan))
-            and random.random() < plan.growth
-        )
+        or (_joins_uninvited(scope, locations, cell, plan) and random.random() < plan.growth)
     ]
+
+
+def _joins_uninvited(scope: AttemptScope, locations: CellLocations, cell: Cell, plan: Plan) -> bool:
+    is_in_repaired_town = (
+        scope.solved_cells.get(cell) == plan.cluster
+        and plan.cell_count >= _LOCAL_REPAIR_CELL_COUNT
+        and scope.context.has_many_towns
+    )
+    is_moved = scope.assignment.values[cell] != scope.get_start_value(cell)
+    return is_moved or is_in_repaired_town or _is_in_new_town(scope, locations, cell, plan)
 
 
 def _is_in_new_town(scope: AttemptScope, locations: CellLocations, cell: Cell, plan: Plan) -> bool:
