@@ -78,6 +78,15 @@ def test_two_own_attempts_go_on_while_the_cpu_is_idle(create_towns):
     assert cooperative.wait_for_commit("a2", 15)
 
 
+def test_later_attempt_of_a_member_yields_although_the_cpu_is_idle(create_towns):
+    cooperative = save_until_yielded(create_towns(a1=inf, a2=inf), "a1", "a2")
+    cooperative.agents["h"].agent.load.inbox_delay_s = 0.0
+    cooperative.set_channels("a2", [1])
+    cooperative.patch_document("a1", {"cells": {"y": {"channels": [1]}}})
+    cooperative.run_for(6)
+    assert not cooperative.run_until(lambda: cooperative.count_searches("a") != 1, 200)
+
+
 def test_old_attempt_keeps_its_work_when_another_change_arrives(create_towns):
     cooperative = create_towns(a1=30, a2=30)
     cooperative.move_leaves("a1")

@@ -15,6 +15,8 @@ FIRST_YIELD_COUNT = 3
 """The first turn lasts `FIRST_TURN_S * 2**FIRST_YIELD_COUNT`, which most full towns need."""
 CONCURRENT_TURN_COUNT = 2
 """The members spread their turns at random, so that about this many of them have one at a time."""
+SOLE_MEMBER_FACTOR = 4
+"""Of the wait for a turn, which only repeats the shared search if that has no other member."""
 FIRST_PROBE_DELAY_S = 8.0
 MAX_PROBE_COUNT = 4
 
@@ -45,7 +47,8 @@ class TurnSchedule:
     ) -> int | None:
         """Return that of an own attempt that may start now, which is 0 for a probe, or None."""
         spread = self._fraction * max(member_count - 1, 0) / CONCURRENT_TURN_COUNT
-        if now >= self._waiting_since + FIRST_TURN_S * 2**self._yield_count * (1 + spread):
+        factor = 1 + spread if member_count > 1 else SOLE_MEMBER_FACTOR
+        if now >= self._waiting_since + FIRST_TURN_S * 2**self._yield_count * factor:
             return self._yield_count
         # After a checkpoint, thousands of members can wait for one unsolved town, and each would search it.
         is_spread = self._has_checkpoint and stuck_since > -inf

@@ -1,7 +1,7 @@
 """Moves the changes whose searches contend for a cell into one shared search, and ends their own attempts.
 
-Agents detect the contention (`core.agent.batch.contention`). An own attempt yields only where an agent asks
-for that, and its initiator retries it in turns.
+Agents detect the contention (`core.agent.batch.contention`). The attempt with which a change entered yields
+only where an agent asks for that. A member's later attempts always do, and it retries them in turns.
 """
 
 from collections.abc import Container
@@ -34,8 +34,8 @@ class ContentionTable:
     def __init__(self, tables: LeaderTables) -> None:
         self._sessions, self._attempts, self._proofs = tables.sessions, tables.attempts, tables.proofs
         self._changes, self._counters = tables.changes, tables.counters
-        self._contended_at: dict[int, float] = {}
-        """By the number of an open attempt: the time of its first report."""
+        self._first_reports: dict[int, tuple[float, bool]] = {}
+        """By the number of an open attempt: when it first contended, and whether that was as a member's."""
         self._candidates: dict[str, float] = {}
         """The initiators that await a partner, each with the time of its last report."""
 
@@ -45,11 +45,11 @@ class ContentionTable:
         is_pending = operator in self._changes.pending
         return accepts and is_pending and not is_contradictory(self._proofs, operator, members)
 
-    def record_report(self, attempt: OpenAttempt, now: float) -> None:
-        self._contended_at.setdefault(attempt.id.number, now)
+    def record_report(self, attempt: OpenAttempt, is_member: bool, now: float) -> None:
+        self._first_reports.setdefault(attempt.id.number, (now, is_member))
 
     def on_attempt_closed(self, attempt: OpenAttempt) -> None:
-        self._contended_at.pop(attempt.id.number, None)
+        self._first_reports.pop(attempt.id.number, None)
 
     def take_group(self, operator: str, members: Container[str], now: float) -> list[str]:
         """Return at least two candidates for a new shared search, or none. `members` are in other batches."""
@@ -61,10 +61,11 @@ class ContentionTable:
         self._candidates = {} if len(group) > 1 else {name: self._candidates[name] for name in group}
         return group if len(group) > 1 else []
 
-    def yield_if_due(self, attempt: OpenAttempt, now: float) -> None:
+    def yield_if_due(self, attempt: OpenAttempt, must_yield: bool, now: float) -> None:
         """`attempt` is the own one of a member. With a yield count, it is a turn."""
         turn_s = FIRST_TURN_S * 2**attempt.id.yield_count if attempt.id.yield_count else 0.0
-        head_start_s = self._contended_at[attempt.id.number] - attempt.opened_at
-        if now >= attempt.opened_at + max(turn_s, YIELD_AGE_FACTOR * head_start_s):
+        contended_at, is_later = self._first_reports[attempt.id.number]
+        duration_s = max(turn_s, YIELD_AGE_FACTOR * (contended_at - attempt.opened_at))
+        if (must_yield or is_later) and now >= attempt.opened_at + duration_s:
             self._counters["yield_count"] += 1
             self._attempts.close_attempt(attempt, Outcome.YIELDED)

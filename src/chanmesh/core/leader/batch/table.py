@@ -95,11 +95,12 @@ class BatchTable:
         if attempt_id.kind is AttemptKind.BATCH:
             self._merge_batches(self._batches.get(attempt_id.batch_number), rival, now)
         elif attempt_id.kind is AttemptKind.CHANGE and len(attempt_id.initiators) == 1:
-            self._contention.record_report(attempt, now)
-            if (batch := self._by_member.get(initiator := attempt_id.initiators[0])) is None:
+            batch = self._by_member.get(initiator := attempt_id.initiators[0])
+            self._contention.record_report(attempt, batch is not None, now)
+            if batch is None:
                 self._admit_change(initiator, rival, now)
-            elif batch.phase is BatchPhase.COMPLETING and contention.must_yield:
-                self._contention.yield_if_due(attempt, now)
+            elif batch.phase is BatchPhase.COMPLETING:
+                self._contention.yield_if_due(attempt, contention.must_yield, now)
 
     def _admit_change(self, operator: str, rival: Batch | None, now: float) -> None:
         recent = (each for each in self._batches.values() if now < each.admitted_at + ADMISSION_WINDOW_S)
