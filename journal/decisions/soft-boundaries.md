@@ -65,6 +65,7 @@ Soft edges need about as many waves as coupling and half its steps. They need no
 | Two failed repairs make an edge binding, and its other cell joins. | A contradiction that spans two towns must end up in one region. In the model, the worst edge of a run had 2 to 4 turns. When every join of a cell in conflict counted, five of seven linked towns merged into 468 cells. With two failures at each end, two towns with one common solution took up to 48 s. |
 | A region at a hub's cell between several results is a cluster from the start. | At full size, one such region grew over 702 cells, and took 51 waves. The gain of this rule was not measured. |
 | A repair takes no unsupported cell of another result. | Its first wave did, and the rest of that town followed: seven linked towns had repairs of 168 to 276 cells. |
+| A repair of 8 cells takes the rest of its result without invitations. | Repairs spent about 10 of their 14 waves growing. They now grow from 15 cells to the whole town in one or two waves. The gain in time was not measured. |
 | A displaced cell runs min-conflicts, in which an edge to a solved cell outweighs all others. It then waits one tick for each neighbour that it has displaced, beyond two. | A hub's cell used to start a region after 0.4 s, or moved again before its dozen neighbours had answered. Those were the regions of hundreds of rural cells. |
 | A rule that a result violates suspends backtracking, as a constraint does. | Backtracking moved the solved cell instead, and the repair undid that, for ever. |
 | A cluster takes a sparse cell only with a support of 3 or of most of its relations. | The rural cells were 60 to 80 of a town's 200 members. |
@@ -79,6 +80,18 @@ These changes were measured only together.
 - On a busy CPU, a tentative region starts after 6 dead ends and suspends backtracking, and crowded cells leave counting to it.
 
 Letting tied cells join without an invitation changed nothing in a port (260 against 262 members after 12 s), and was removed.
+
+### The model is faster than the product
+
+| Town of `linked-sectors`, seed 1 | Model, alone | `benchmarks.lanes`, alone | Seven towns on real processes and busy cores |
+| --- | --- | --- | --- |
+| 1 | 7 to 11 waves | 120, 144 ticks | 30, 44, 39 waves |
+| 5 | 10 to 14 | 192, 192 | 29, 35, 60 |
+| 2 | 14 to 20 | 232, 264 | 39, 42, 32 |
+| 4 | 35 to 53 | 440, 296 | 31, 72 |
+
+A wave has about 10 ticks, and forming a region takes about six waves. The rest of the difference was not traced. Those seven towns had a verified verdict after 177 s with the earlier lanes.
+With the lanes on bit planes, three runs were stopped after 150, 220 and 230 s, with one to seven conflicts between towns left.
 
 ### What it costs
 
@@ -109,6 +122,7 @@ moved the whole town, and members whose completions failed started searches of t
 
 A member now waits for a random time before a completion that moves a town's cell, and gives way to one that reaches its cells first. The times have an exponential density, as in the feedback suppression of
 multicast, so few members start however many are ready. On a busy CPU that time passes 16 times more slowly. After a checkpoint, the members also spread their probes as they do their turns.
+In a simulated clique of 16 operators, at most 4 completions then move cells at one time, against 7, and the last verdict comes 1.9 s later.
 
 ## Full size
 
