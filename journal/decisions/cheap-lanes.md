@@ -1,6 +1,6 @@
 # The arrays of the lanes
 
-Status: built. A cell's tick takes about two thirds of the CPU time at 4,096 lanes and about as much as before at 1,024, on a busy machine. The aim of 40 µs a frame is missed by a factor of two to three.
+Status: replaced by [bit-sliced-lanes](bit-sliced-lanes.md). A cell's tick took about two thirds of the CPU time at 4,096 lanes and about as much as before at 1,024, on a busy machine. The aim of 40 µs a frame is missed by a factor of two to three.
 
 This continues [town-cost](town-cost.md). [lane-tail-and-retuning](lane-tail-and-retuning.md) has the move rule and the root's decisions.
 

@@ -1,6 +1,6 @@
 # Moving cells that are tied to each other
 
-Status: adopted.
+Status: adopted. [Bit-sliced-lanes](bit-sliced-lanes.md) has replaced the followers by groups, and changed how the weight of a tie grows.
 
 ## Problem
 
