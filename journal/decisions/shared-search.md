@@ -74,6 +74,7 @@ a ratio of 1.02. The run made 1,176 moves in all, or 1.11 times the minimum, bec
   and the night had no verdict in 170 s. A joining batch now detaches no connected member.
 - A checkpoint took 82,777 of 100,000 members for stragglers. Its timeout grew with their links, which are unknown while everybody is slow. Each now counts as at least eight.
 - Probes and turns yielded only on a busy CPU. In the simulator, one ran beside the shared search of a sole member for 250 s, which doubled the CPU time. They now always yield.
+  That textbook first night (`geographic`, 60 operators, seed 1) takes 28.7 CPU s, against 31.7 at aec78cf9. Seed 2 takes 1 to 58 CPU s at either commit, by the order of its messages.
 - A report of contention counted as progress. An audit that had lost a participant then never timed out, because the search beside it kept restarting.
 - A hub that lacked CPU time looked like a stall. The checkpoint opened before the search had converged, and half of 3,161 members deferred the hub.
 
