@@ -1,8 +1,8 @@
 """Each host's own clients: `python -m benchmarks.host_clients`, for clusters that one driver cannot load.
 
-Run `start`, `night` and `stream` on every host, in its bundle from `chanmesh cluster prepare`. The last two
-begin at the Unix time --at, so the hosts' clocks must agree. Each writes a file, and the `report` commands
-merge the files of all hosts.
+Run `start`, `night`, `stream` and `results` on every host, in its bundle from `chanmesh cluster prepare`.
+`night` and `stream` begin at the Unix time --at, so the hosts' clocks must agree. Each writes a file, and the
+`report` commands merge the files of all hosts.
 """
 
 import asyncio
@@ -30,7 +30,7 @@ from chanmesh.testing.launcher.machine import Machine
 from chanmesh.testing.launcher.manifests import DOCUMENTS_FILE
 from chanmesh.testing.launcher.polling import Poll, poll_agents
 from chanmesh.testing.launcher.report import summarize_distribution
-from chanmesh.testing.workloads.files import Change, read_changes, read_scenario
+from chanmesh.testing.workloads.files import Change, read_changes, read_scenario, write_results
 
 BUSIEST_COUNT = 10
 
@@ -155,6 +155,19 @@ def run_stream(
     latencies = (outcomes[index].latency_s if index in outcomes else None for index in range(len(changes)))
     records = (ChangeLatency(a.operator, a.at_s, b) for a, b in zip(changes, latencies, strict=True))
     write_records(output_path, records)
+
+
+@main.command("results")
+@add_directory_option
+@add_output_option
+def save_results(directory: Path, output_path: Path) -> None:
+    """Write the host's lines of a result file. Run it while no change is open, so that the epochs agree."""
+
+    async def read_results() -> list[Result]:
+        async with ClusterDriver(Machine(directory).read_access()) as driver:
+            return await driver.read_results()
+
+    write_results(output_path, uvloop.run(read_results()))
 
 
 @main.command("report-night")
