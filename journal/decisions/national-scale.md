@@ -32,7 +32,15 @@ control messages, two thirds of them retries. A tenth had a verdict after 200 s.
 | A replica without a copy of the registry won the election, and lost its lease while it loaded. | Standbys compete first. |
 | A full garbage collection followed any doubling of the heap. | Growth that the members explain causes none. |
 
-One leader sustains 2,000 changes a second, so it was not sharded. Threads did not speed up the verification of members' keys. Huge pages halved the time of random
+| Members, one run each | Night: time, leader's CPU time | Leader's memory | 2,000 changes a second, p99 | Leader killed, p99 |
+| --- | --- | --- | --- | --- |
+| 20,000 | 8.6 s, 8.4 s | 388 MiB | 2.8 s | 1.6 s |
+| 100,000 | 61 s, 59 s | 1,668 MiB | 1.5 s | 9.6 s |
+| 200,000 | 120 s, 112 s | 3,401 MiB | 6.8 s, and it fell behind | 15.3 s |
+
+Memory is linear, and CPU time for each member grows by a third. The machine's load differed between the rows, and the changes above were not measured one by one.
+
+One leader just sustains 2,000 changes a second up to 100,000 members, so it was not sharded. Threads did not speed up the verification of members' keys. Huge pages halved the time of random
 dictionary lookups in a microbenchmark, and were not adopted.
 
 ## The question for separate machines
@@ -54,6 +62,9 @@ did not read 100,000 results in the 120 s that it was given. A rehearsal with 60
 | The leader killed | 10 s | 7.8 s | 22.4 s |
 | The leader paused | 10 s | 1.0 s | 14.2 s, and 7.5 s without the ten busiest operators |
 
+**A repetition of the night with channels failed.** It had later code, no trace, another type of CPU, and 138 cores, of which each replica had two. No batch had committed after 230 s.
+From 102 s on, the members joined in ordinary changes of 100 to 400, and the leader did not change. The cause is unknown. It may be the mass detachment of stragglers that the first local run showed.
+
 The leader's core limits the night with channels. Saves took 17 s, the checkpoint's notices 6 s, votes 16 s, the commit step 8 s, and its write and the answers 25 s.
 
 The killed leader's replica also served 22,318 members. Its successor first stepped after 6 s, was saturated, and decided changes again after 16 s. A profile of the pause shows
@@ -66,7 +77,7 @@ The killed leader's replica also served 22,318 members. Its successor first step
 | 1 | A hub's timeouts detached 285 slow members, and each detachment restarted it. | A joining batch detaches no connected member. |
 | 2 | At an age of exactly 10 s, all hubs began min-conflicts. The largest had made 54 moves and met no dead end. The members in conflict rose from 2,400 to 12,000. | The ages of [divergence](divergence.md) and stalls grew with the batch. |
 | 3 | The same at 50 s, when 99% had voted. | The conflicts must last: 10 s for each further 20,000 members. |
-| 4 | No divergence. The checkpoint left 263 members open after 106 s, but its commit step took 12.6 s. Two standbys then deposed the leader before the write, and the batch's second round did not end by 190 s. | None yet. |
+| 4 | No divergence. The checkpoint left 263 members open after 106 s, but its commit step took 12.6 s. Two standbys then deposed the leader before the write, and the batch's second round did not end by 190 s. | None. A probe at 60,000 members found no thread that held the interpreter lock for over 0.25 s, so the late renewal is unexplained. |
 
 ## Wrong guesses
 
