@@ -64,3 +64,25 @@ hundreds of necessary messages and therefore several losses, and takes 0.6 to 1.
 
 In a burst that hub must move about twice a second, so each attempt has several such moves, 100 to 900 voters, and takes about 2 s. A save waits for one attempt and is in the next.
 Lower figures need an epoch that covers a later save without an earlier one, or a transport that does not wait 0.3 s after a loss.
+
+## Real processes
+
+All runs have 20,000 operators on 32 cores. The host was quiet for the first column, and short of CPU for the second, so they compare only roughly.
+
+| Measure | With the first five changes and the shared `Sync` | With all, and with the shared search |
+| --- | --- | --- |
+| 2,000 changes at 100 a second: p50; p99 | 0.15; 0.83 s, and 0.15; 1.24 s | 0.15; 1.88 s, verified |
+| 15,000 at 1,000 a second: p99 | 23 and 26 s | **Unfinished 30 s after the stream**, in three runs. One gave four hubs their own processes. |
+| The agents' CPU seconds in that burst | 558 and 702 | 858 to 952 |
+| A hub at 50,000 messages a second: p99 of the staleness | 1.03 s | 1.12 s |
+
+So no gain of the later changes is shown at full size, and the burst has become slower. In the one profile of the later runs, the largest hub is a member of the shared search, which
+opens all its links. That search probably takes the overlapping attempts of busy hubs for a full town. This was not isolated.
+
+**The saves themselves queue.** A client sends each save after the reply to the last, and each takes about six iterations of the event loop and a turn in the run queue. In the first burst, the hub's
+busy process acknowledged 25 saves a second instead of 95, which explains most of the 23 s. Commit c8b04fa4, on the branch `save-priority`, runs such a save first and shortens the time slices.
+At 1,500 operators on four busy cores, the p99 was 1.1, 1.2 and 6.3 s with it, and 2.0, 2.0 and 3.6 s without. A saturated process gained nothing, and its other agents lost. It was not merged.
+
+**Evicting nogoods in portions** of 1,000 removes a step that was estimated at 0.2 s. Its gain was not shown either. The hub's core is saturated, and its profile is flat.
+
+**A hub's restart** with 3,000 neighbours takes 0.7 s until it is ready, and 6.8 s until it has voted on all links. At 1,000 neighbours, the TLS handshakes were half of the CPU time after the imports.
