@@ -39,6 +39,7 @@ One run each, under the reference WAN. The small ones had four or five cores of 
 | --- | --- | --- |
 | The promise check with seed 301 | No verdict in 90 s | Every verdict 30 s after the load had ended |
 | `withdrawal-sectors`, 600 operators, 8 towns: the slowest change | 143 s, 702 CPU s | 95 s and 528 CPU s; 75 s and 423 CPU s with later lanes and the spaces' rule below |
+| `withdrawal-sectors`, 20,000 operators (f9148daf, with an unmerged priority for saves) | Not measured | Median 1.9 s, 99% 43.3 s, slowest 156 s |
 | `benchmarks.first_night`, 2,000 operators: the last of 20 refutations | 32 s | 23 s; 18.9 s with quiet restarts |
 | `additions-sectors`, 20,000 operators: the slowest of 36 | Not measured | 35.9 s, median 4.9 s |
 | Five changes that need 100 CPU s at one hub (`test_shared_cpu.py`) | Over 120 s | Under 120 s |
