@@ -112,6 +112,21 @@ def test_whole_revision_commits_once_the_neighbour_makes_room():
     cooperative.check_promises()
 
 
+def test_lock_ends_the_attempt_at_the_whole_revision_of_the_variant_in_force():
+    cooperative = create_pair()
+    save_patches(cooperative, "a", {"cells": {"x": {"channels": [2]}}}, NEW_CELL)
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.set_channels("b", [2, 3])
+    assert cooperative.run_until(lambda: votes.deliveries, 3)
+    cooperative.patch_document("a", {"cells": {"x": {"channels": [1, 2], "locked": 1}}})
+    cooperative.run_for(0.05)
+    votes.release()
+    cooperative.run_for(30)
+    assert {each.committed["a"]["x"] for each in cooperative.history.epochs if "a" in each.committed} == {1}
+    assert cooperative.read_latest("a").assignment == {"x": 1, "y": 7}
+    cooperative.check_promises()
+
+
 def test_whole_revision_after_a_variant_defers_an_offline_member():
     cooperative = create_pair(create_document("c", [9]))
     cooperative.stop_agent("c")
