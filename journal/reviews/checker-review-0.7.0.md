@@ -216,15 +216,17 @@ These verdicts are model-labelled, and by reading. A fifth language model read t
 | Too wide, and narrowed | d3a6e773 | A deadline excused a stop outside the window if any earlier target of the cell was withdrawn. Since 5a2e6ab7 only the channels since its last confirmation count. |
 | Stricter, with a gap | The rest of d3a6e773 | It adds the checks of announcements and deadlines. P3 counts the channels of an announcement as withdrawn even after its cancellation, as it does for an ended plan. Only the final state of a run must hold without them. |
 | Looser, and justified | d89ab7f9 | In the observation mode, an agent may end a retuning that began before the mode. A swap would otherwise leave a cell off. |
-| Looser, and justified | a6b7b163 | Only with observed cells: a cell that stays observed may miss its target, and one that never started may move. The result lists each conflict. |
+| Looser, and justified | a6b7b163, d1a84f62 | Only with observed cells: a cell that stays observed may miss its target, and one that is off and was never confirmed may move. The result lists each conflict. |
 | Less coverage | a6b7b163 | With radios, the observation mix no longer edits `current`. The simulated radio did not follow such an edit, so seed 31003992 reported a conflict. No seed has a radio that a person retunes in the mode. |
 
-Two tests outside these directories are looser.
+These tests outside those directories were looser.
 
-| Commit | Test | Change |
+| Commit | Change | Now |
 | --- | --- | --- |
-| 687ea95a | `tests/core/test_shared_search.py` | On a busy CPU, a long change beside an undecidable one gets its first turn after 64 s instead of 30 s. The test of a lost member's replacement beside blocked changes was deleted. |
-| 363c2de8 | `test_linked_towns_reach_their_only_common_solution` | Its timeout rose from 30 s to 60 s, and it no longer requires one search for each town. |
+| 687ea95a | The test of a lost member's replacement beside blocked changes was deleted. | Restored by f9148daf |
+| 687ea95a | On a busy CPU, a long change beside an undecidable one gets its first turn after 64 s instead of 30 s. | The product is slower there, and `docs/known-issues.md` says so. |
+| 363c2de8 | The timeout for two linked towns rose from 30 s to 60 s. The test no longer requires one search for each town. | 493ce9a6 restores the timeout. |
+| In `tests/search/test_regions.py` | A link without dead ends could see one lane value. It may now see each channel that the cell's candidate has had. | It follows [a new rule of the lanes](../decisions/bit-sliced-lanes.md). The reviewer did not measure the disclosure. |
 
 ### The reviewer's own changes
 
@@ -239,8 +241,9 @@ Two tests outside these directories are looser.
 
 ### Reports that remain
 
-The simulator reported four seeds with losses in which no wrong answer was found.
+The simulator reported five seeds with losses in which no wrong answer was found.
 
 - It dates a change by its commit. A silent rollback to a backup from between the commit and its application, with a lost registry, is therefore not recognized as E2. The neighbour's result is `incomplete`.
 - A deferred link that a frozen member blocks can be reported as never verified. The cause in the checker was not found.
 - The check of nogoods lacks the older end of an unverified link, according to the author of the shared search. The reviewer did not trace this.
+- The check of progress reports a cell that keeps its claim after an operator has retuned it without an order or a confirmation. The author of withdrawals traced this one.
