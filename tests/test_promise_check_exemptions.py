@@ -7,6 +7,8 @@ import pytest
 from scripts.promise_check.checks.air import check_starts
 from scripts.promise_check.checks.checker import HistoryChecker
 from scripts.promise_check.checks.checkpoints import check_outages
+from scripts.promise_check.checks.epochs import find_refutation_core
+from scripts.promise_check.checks.protections import check_protections
 from scripts.promise_check.checks.reads import check_gaps
 from scripts.promise_check.checks.watches import check_events
 from scripts.promise_check.model.documents import normalize_document
@@ -132,3 +134,85 @@ def test_is_enforced_needs_a_decided_epoch(status_epoch):
     event = create_event(1, {}, status="solved", is_enforced=True, status_epoch=status_epoch)
     check_events(checker, "a", [event])
     assert list(checker.violations) == ["C6 is_enforced"] * (status_epoch == 3)
+
+
+@pytest.mark.parametrize(
+    ("revocation_s", "read_epoch", "is_known"), [(6, 1, True), (20, 1, False), (6, COLD_START, False)]
+)
+def test_gap_after_a_cold_start_may_begin_at_a_revocation_only_before_the_first_answer(
+    revocation_s, read_epoch, is_known
+):
+    row = dict.fromkeys([1, COLD_START, COLD_START + 1, COLD_START + 2], create_answer(1))
+    reads = [create_read("a", read_epoch, 4), create_read("b", COLD_START + 2, 9)]
+    revocations = [{"operator": "c", "invoked_s": revocation_s, "completed_s": revocation_s}]
+    answers = {"a": row | {COLD_START + 1: None}, "b": row}
+    check_gaps(checker := create_checker(answers, reads=reads, revocations=revocations))
+    assert list(checker.violations) == ["A7 epoch is 404"] * (not is_known)
+
+
+def create_refutation(revision):
+    return {"revision": revision, "status": "unsatisfiable", "in_force": create_answer(1), "refuted_count": 1}
+
+
+def create_plans(replaced_s):
+    """The first plan lacks channel 2, and the second has it."""
+    plans = ((0, [2]), (replaced_s, []))
+    return [{"withdrawn": each, "invoked_s": time_s, "completed_s": time_s} for time_s, each in plans]
+
+
+@pytest.mark.parametrize(
+    ("decided_s", "faults", "is_excused"),
+    [
+        (12, [], True),
+        (30, [], False),
+        (30, [{"start_s": 9, "end_s": 28}], True),
+        (30, [{"start_s": 20, "end_s": 28}], False),
+    ],
+)
+def test_refutation_outlasts_its_band_plan_only_until_its_participants_can_report(
+    decided_s, faults, is_excused
+):
+    writes = [create_write("a", 1, [1]), create_write("a", 2, [2])]
+    answers = {"a": {epoch: create_refutation(2) for epoch in (1, 2)}}
+    reads = [create_read("a", 1, decided_s - 1), create_read("a", 2, decided_s)]
+    checker = create_checker(answers, writes=writes, reads=reads, plans=create_plans(10), faults=faults)
+    checker.confirmed_refutations = {}
+    assert find_refutation_core(checker, "a", 1, {})
+    find_refutation_core(checker, "a", 2, create_refutation(2))
+    assert list(checker.violations) == ["P3 refutation outlives its proof"] * (not is_excused)
+
+
+def test_replaced_band_plan_does_not_excuse_the_refutation_of_a_later_revision():
+    """Revision 3 is first refuted in epoch 2, which is not checked if a member's revision is unknown."""
+    writes = [create_write("a", 1, [1]), create_write("a", 2, [2]), create_write("a", 3, [2])]
+    answers = {"a": {1: create_refutation(2), 2: create_refutation(3), 3: create_refutation(3)}}
+    reads = [create_read("a", 1, 11), create_read("a", 3, 12)]
+    checker = create_checker(answers, writes=writes, reads=reads, plans=create_plans(10))
+    checker.confirmed_refutations = {}
+    assert find_refutation_core(checker, "a", 1, {})
+    find_refutation_core(checker, "a", 3, create_refutation(3))
+    assert list(checker.violations) == ["P3 refutation outlives its proof"]
+
+
+@pytest.mark.parametrize(
+    ("move_epoch", "voter_count", "is_excused"), [(2, 2, True), (2, 1, False), (3, 2, False)]
+)
+def test_neighbour_may_take_a_lost_channel_only_after_an_epoch_in_which_the_member_may_have_voted(
+    move_epoch, voter_count, is_excused
+):
+    """The disk of a is lost after epoch 2. Its neighbour takes channel 1, and a returns on channel 3."""
+    writes = [create_write("a", 1, [1, 3], constraints=CONSTRAINTS), create_write("b", 1, [2, 1])]
+    answers = {
+        "a": {1: create_answer(1), 2: None, 3: None, 4: create_answer(3)},
+        "b": {epoch: create_answer(1 if epoch >= move_epoch else 2) for epoch in range(1, 5)},
+    }
+    checker = create_checker(
+        answers,
+        writes=writes,
+        losses=[{"operator": "a", "kind": "empty-disk", "time_s": 5}],
+        reads=[create_read("b", 1, 4), create_read("b", 2, 6)],
+        epochs={"2": {"kind": "change", "voter_count": voter_count}},
+    )
+    checker.moves = defaultdict(list)
+    check_protections(checker)
+    assert list(checker.violations) == ["P12 lost member unprotected"] * (not is_excused)

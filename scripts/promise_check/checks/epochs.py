@@ -7,6 +7,9 @@ from scripts.promise_check.checks.results import check_exclusions, check_result
 from scripts.promise_check.model.answers import get_state, is_refuted
 from scripts.promise_check.model.documents import fix_channels
 
+REPORT_TIMEOUT_S = 5.0
+"""The time without a fault after which each participant of a proof has reported on a new band plan."""
+
 
 def list_moves(epoch, previous, answer):
     """Return (epoch, cell, old channel, new channel) for each retuned or added cell."""
@@ -49,18 +52,33 @@ def check_refuted_count(checker, epoch, answers, refuted, previous):
         checker.report("A9 refuted_count", f"epoch {epoch}: counts {counts}, unsatisfiable at {refuted}")
 
 
+def may_await_reports(checker, epoch):
+    """Return whether `epoch` may precede the participants' reports on the last plan or announcement."""
+    events = [*checker.history["plans"], *checker.history["announcements"]]
+    times = [each["completed_s"] for each in events if checker.get_min_epoch(each["invoked_s"]) <= epoch]
+    deadline_s = max(times, default=-inf) + REPORT_TIMEOUT_S
+    for fault in sorted(checker.history["faults"], key=lambda each: each["start_s"]):
+        if fault["start_s"] <= deadline_s:
+            deadline_s = max(deadline_s, fault.get("end_s", inf) + REPORT_TIMEOUT_S)
+    is_settled = any(each["status"].get("epoch") == epoch for each in checker.history["checkpoints"])
+    return not is_settled and epoch <= checker.get_max_epoch(deadline_s)
+
+
 def find_refutation_core(checker, operator, epoch, previous):
     """Return the operators of a contradiction with the saved revision of `operator`, or report none."""
     answer = checker.table[epoch][operator]
     checker.counts["refutation_checks"] += 1
     if core := checker.solve_epoch(epoch, saved := {operator: checker.get_document(operator, epoch, True)}):
-        checker.refutation_epochs[operator] = epoch
+        checker.confirmed_refutations[operator, answer["revision"]] = epoch
         return core | {operator}
     is_new = (previous.get("status"), previous.get("revision")) != ("unsatisfiable", answer["revision"])
     # The leader ends a refutation under a replaced band plan once its participants have reported again.
-    plan_epoch = None if is_new else checker.refutation_epochs.get(operator)
-    is_settled = any(each["status"].get("epoch") == epoch for each in checker.history["checkpoints"])
-    if plan_epoch and not is_settled and checker.solve_epoch(epoch, saved, plan_epoch=plan_epoch):
+    plan_epoch = None if is_new else checker.confirmed_refutations.get((operator, answer["revision"]))
+    if (
+        plan_epoch
+        and may_await_reports(checker, epoch)
+        and checker.solve_epoch(epoch, saved, plan_epoch=plan_epoch)
+    ):
         checker.counts["refutations_under_a_replaced_plan"] += 1
         return None
     kind = "P3 false refutation" if is_new else "P3 refutation outlives its proof"
@@ -69,8 +87,8 @@ def find_refutation_core(checker, operator, epoch, previous):
 
 def check_epochs(checker):
     checker.moves, checker.additions = defaultdict(list), defaultdict(list)
-    checker.refutation_epochs = {}
-    """For each operator, the last epoch in which the oracle has confirmed its refutation."""
+    checker.confirmed_refutations = {}
+    """For each operator and revision, the last epoch in which the oracle has confirmed its refutation."""
     previous, last_row, cores, was_complete, read_answers = {}, {}, {}, False, defaultdict(list)
     is_sparse = checker.history["has_sparse_scans"]
     for read in checker.reads if is_sparse else ():

@@ -65,17 +65,37 @@ def check_protections(checker):
                 check_lost_member(checker, operator, told_epoch, epoch)
 
 
+def may_have_voted(checker, operator, told_epoch, epoch, loss_s):
+    """Return whether the joint `epoch` may have retuned `operator`.
+
+    The epoch of a change does so only for its own pending save, a band plan, or a neighbour that changes.
+    """
+    summary = checker.history["epochs"].get(str(epoch), {})
+    if summary.get("voter_count", 2) < 2:
+        return False
+    answer, previous = checker.table[told_epoch][operator], checker.list_epochs(0, epoch)[-2]
+    has_pending_save = answer.get("held") or any(
+        each["invoked_s"] < loss_s
+        for each in checker.writes[operator][checker.get_write(operator, told_epoch)["index"] + 1 :]
+    )
+    has_plan = any(each["withdrawn"] and each["invoked_s"] < loss_s for each in checker.history["plans"])
+    if summary.get("kind") != "change" or has_pending_save or has_plan:
+        return True
+    answers = (
+        [checker.table[each].get(peer) for each in (previous, epoch)]
+        for peer in checker.neighbours[operator] & checker.writes.keys()
+    )
+    return any(not old or not new or get_state(old) != get_state(new) for old, new in answers)
+
+
 def find_voted_channels(checker, operator, told_epoch):
     """Return the channels that a vote which the lost store never heard of may have committed, or none.
 
     That needs a joint epoch before the loss. The record then gives the member's shared cells those channels.
     """
     loss_s = min(each for each in checker.loss_times[operator] if checker.get_max_epoch(each) >= told_epoch)
-    summaries = (
-        checker.history["epochs"].get(str(each), {})
-        for each in checker.list_epochs(told_epoch + 1, checker.get_max_epoch(loss_s))
-    )
-    if all(each.get("voter_count", 2) < 2 for each in summaries):
+    epochs = checker.list_epochs(told_epoch + 1, checker.get_max_epoch(loss_s))
+    if not any(may_have_voted(checker, operator, told_epoch, each, loss_s) for each in epochs):
         return {}
     states = (
         get_state(checker.table[each].get(operator)) for each in checker.list_epochs(told_epoch + 1, inf)

@@ -52,9 +52,10 @@ def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[st
                 or history.has_cold_start(0.0, epoch.time)
             ):
                 continue  # Only the operator's file knows the channel.
+            was_observed = bool(entries) and all(each and "observed" in each for each in entries)
             if cell.get("current") is not None or not (
                 _was_added_in_observation(history, operator, name, epoch)
-                or _may_be_unstarted(history, operator, name, epoch)
+                or (not was_observed and _may_be_unstarted(history, operator, name, epoch))
             ):
                 yield f"epoch {epoch.number} retunes {operator}/{name} in the observation mode"
 

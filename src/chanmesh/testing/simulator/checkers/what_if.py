@@ -4,10 +4,10 @@ import re
 from collections.abc import Iterator, Mapping
 from math import ceil
 
-from chanmesh.checkers.problem import JsonObject, build_problem, is_shared
+from chanmesh.checkers.problem import JsonObject, build_problem, is_satisfied, is_shared
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.what_if import WhatIfBudget
-from chanmesh.testing.simulator.history import History, WhatIf
+from chanmesh.testing.simulator.history import History, Snapshot, WhatIf
 
 
 def check_what_ifs(history: History) -> Iterator[str]:
@@ -45,11 +45,22 @@ def _check_what_if(what_if: WhatIf) -> Iterator[str]:
     # Each new acceptance is a unit of its own, which comes into force beside the refuted rest of its save.
     earlier, held = before.saved[operator].document.get("accepted", {}), after_save.results[operator].held
     has_bound_acceptance = result.status == "unsatisfiable" and any(
-        earlier.get(name) != entry and f"accepted.{name}" not in held
+        earlier.get(name) != entry and f"accepted.{name}" not in held and _needs_move(entry, operator, before)
         for name, entry in document.get("accepted", {}).items()
     )
     if bool(retuned) != (result.status == "retunes_neighbours") and not has_bound_acceptance:
         yield f"the save retuned {retuned}"
+
+
+def _needs_move(acceptance: JsonObject, operator: str, before: Snapshot) -> bool:
+    """Return whether the channels of `before` violate `acceptance`, or lack one of its cells."""
+    channels = {
+        cell if name == operator else f"{name}/{cell}": channel
+        for name, result in before.results.items()
+        for cell, channel in (result.channels or {}).items()
+    }
+    values = [channels[cell] for cell in acceptance["cells"] if cell in channels]
+    return len(values) < len(acceptance["cells"]) or not is_satisfied(acceptance, values)
 
 
 def _is_over_budget(budget: WhatIfBudget, document: JsonObject, asker: str) -> bool:
