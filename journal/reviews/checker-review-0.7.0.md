@@ -239,6 +239,8 @@ These tests outside those directories were looser.
 | The same | 8000e0b6 | Between two checkpoints, a confirmed refutation may outlast the band plan that caused it. |
 | The same | e88e0bc2 | The 404s after a cold start may begin at a revocation. |
 
+[Another reader](promise-check-review-0.7.0.md) has since narrowed 0b55bc53, e3326090, 8000e0b6 and one exemption of the observation mode (f930fe33).
+
 ### Reports that remain
 
 The simulator reported five seeds with losses in which no wrong answer was found.
