@@ -170,6 +170,15 @@ Microseconds for a cell's tick, in the first 100 to 450 ticks:
 
 A frame took 33 to 60 µs without its transport in six `disk` towns at 1,024 lanes, against 39 to 69.
 
+Real processes under the reference WAN, five processes on five cores of the busy machine, one run each. The results were not checked with `chanmesh verify`.
+
+| Input | Seconds |
+| --- | --- |
+| One `port-copies` port; one `port-tables` port, held out | 63; 81 |
+| `excess-` as a change: two `disk` towns and a held-out `shadowing` town | 2 to 3. Counting refuted the first two. |
+| The same: a held-out `buildings` town; two `sectors` towns | 23; 64, and undecided after about 100, with 289,000 nogoods |
+| `firstnight-disk` with 600 operators, whose full town needs over 1,300 ticks at 1,024 lanes | A lane solved the town after 136 s and 83 waves, at a tick of 0.1 to 0.15 s. The run ended before its verdict. |
+
 ## Remaining distance
 
 The bit operations of a town's cell take about 35 µs at 1,024 lanes with warm caches, so a tick takes over ten times the roofline. It has about 100 NumPy calls for each agent, of 3 to 4 µs each
