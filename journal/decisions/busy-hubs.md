@@ -77,7 +77,14 @@ All runs have 20,000 operators on 32 cores. The host was quiet for the first col
 | A hub at 50,000 messages a second: p99 of the staleness | 1.03 s | 1.12 s |
 
 So no gain of the later changes is shown at full size, and the burst has become slower. In the one profile of the later runs, the largest hub is a member of the shared search, which
-opens all its links. That search probably takes the overlapping attempts of busy hubs for a full town. This was not isolated.
+opens all its links. The contention monitor took the overlapping attempts of busy hubs for a full town. A new shared search now needs attempts of two initiators that have stalled, or
+that are 16 s old. The table shows the first 8 s of the burst in the simulator, with 20,000 operators and seeds 1 and 2. The fix was not measured on real processes at full size.
+
+| Contention monitor | Shared search | Frames | p99 |
+| --- | --- | --- | --- |
+| Before the fix | In both runs | 93,621 and 80,358 | 7.1 and 6.4 s |
+| Off | None | 43,234 and 53,932 | 5.8 and 6.4 s |
+| With the fix | None | 66,098 and 45,669 | 6.4 and 5.3 s |
 
 **The saves themselves queue.** A client sends each save after the reply to the last, and each takes about six iterations of the event loop and a turn in the run queue. In the first burst, the hub's
 busy process acknowledged 25 saves a second instead of 95, which explains most of the 23 s. Commit c8b04fa4, on the branch `save-priority`, runs such a save first and shortens the time slices.

@@ -10,7 +10,7 @@ from chanmesh.wire.control import Contention
 from chanmesh.wire.peer import AttemptKind
 from tests.support.cooperative import CONTRADICTION, create_document, create_separation, wrap_method
 from tests.support.slow_searches import create_slow_star
-from tests.support.towns import TownCooperative
+from tests.support.towns import TownCooperative, TownSearch
 
 TOWN = ("a1", "a2", "a3", "a4")
 
@@ -343,3 +343,14 @@ def test_frames_omit_the_initiators_once_their_receiver_has_answered(monkeypatch
     leader.request_step()
     cooperative.run_for(3)
     assert set(initiators) == {()}
+
+
+def test_attempts_that_have_not_stalled_share_a_search_only_when_they_are_old(create_towns, monkeypatch):
+    monkeypatch.setattr(TownSearch, "has_stalled", False)
+    cooperative = create_towns(**dict.fromkeys(TOWN, 60))
+    for name in TOWN:
+        cooperative.move_leaves(name)
+    cooperative.run_for(12)
+    assert not cooperative.sum_counters()["merge_count"]
+    cooperative.run_for(8)
+    assert cooperative.sum_counters()["merge_count"] == 1

@@ -28,6 +28,10 @@ class SlowHubSearch(SlowSearch):
         super().begin_attempt(context, now)
         self._started_at, self._has_peer_moved = now, context.has_peer_moved
 
+    @property
+    def has_stalled(self):
+        return self._is_busy or self._engine.has_stalled
+
     def list_unsettled_cells(self):
         """The engine, which has had no step, would name every cell."""
         return set(self._moved) if self._is_busy else self._engine.list_unsettled_cells()

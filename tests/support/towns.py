@@ -56,6 +56,10 @@ class TownSearch:
     def is_consistent(self):
         return not (self._operator == "h" and self._list_busy_cells()) and self._engine.is_consistent
 
+    @property
+    def has_stalled(self):
+        return bool(self._list_busy_cells()) or self._engine.has_stalled
+
     def list_unsettled_cells(self):
         return self._engine.list_unsettled_cells() | self._list_busy_cells()
 

@@ -69,6 +69,10 @@ class SearchEngine:
         assignment = self._attempt.scope.assignment
         return not (assignment.violated_arcs or assignment.unchecked_cells)
 
+    @property
+    def has_stalled(self) -> bool:
+        return self._attempt is not None and self._attempt.hard_regions is not None
+
     def list_unsettled_cells(self) -> set[str]:
         if self._attempt is None:
             return set()

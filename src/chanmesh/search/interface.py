@@ -116,6 +116,10 @@ class Search(Protocol):
     def is_consistent(self) -> bool:
         """Whether `values` satisfies every rule, and every constraint against the known views. O(1)."""
 
+    @property
+    def has_stalled(self) -> bool:
+        """Whether backtracking has stalled at this agent in the open attempt, or a region has reached it."""
+
     def list_unsettled_cells(self) -> Set[str]:
         """Return the cells that have a conflict, or whose values a region is about to replace."""
 

@@ -1,6 +1,6 @@
 """Detects the searches that work on the same cell of this agent, so that the leader can merge them.
 
-Searches that only share a hub have different cells there, and stay apart.
+Searches that only share a hub have different cells there, and stay apart. So do those of one initiator.
 """
 
 from collections import Counter
@@ -16,6 +16,11 @@ from chanmesh.wire.peer import AttemptKind
 MAX_OWN_SEARCH_COUNT = 2
 """While the CPU is idle, the oldest this many own attempts on a cell go on beside the shared search."""
 MAX_INBOX_DELAY_S = 0.2
+PLAIN_DELAY_FACTOR = 8
+"""An attempt that has not stalled starts a shared search only after this multiple of `contention_delay_s`.
+
+The attempts of busy hubs last for seconds because of losses and stale votes, and merging them adds work.
+"""
 
 
 class ContentionMonitor:
@@ -48,7 +53,13 @@ class ContentionMonitor:
             if state.id.kind is AttemptKind.CHANGE and len(state.id.initiators) == 1
             if now >= state.started_at + delay_s or (batch_numbers and state.tick_at < inf)
         ]
-        counts = Counter(cell for _, cells, is_lasting in own if is_lasting for cell in cells)
+        hard = {
+            (cell, state.id.initiators)
+            for state, cells, is_lasting in own
+            if is_lasting and (state.has_stalled or now >= state.started_at + PLAIN_DELAY_FACTOR * delay_s)
+            for cell in cells
+        }
+        counts = Counter(cell for cell, _ in hard)
         older_counts: Counter[str] = Counter()
         is_busy = load.is_cpu_busy or load.inbox_delay_s > MAX_INBOX_DELAY_S
         for state, cells, is_lasting in own:
