@@ -1,3 +1,4 @@
+import csv
 import random
 
 import pytest
@@ -95,6 +96,19 @@ def test_error_names_the_file_row_and_value(text, expected):
 def test_exported_names_are_read_back():
     names = ["=A1", "007", "'quoted", "Mar 3", "plain", 'a,"b"']
     assert list(parse_tables(format_csv(("cell", "channels"), [(name, 1) for name in names])).cells) == names
+
+
+@pytest.mark.parametrize("name", ["x;=1+1;", "x;+1;", "x;-1;", "x;@A1;", "x; =1;", 'x;"=1";', "x;;=1;=2"])
+def test_exported_name_is_no_formula_when_split_at_semicolons(name):
+    text = format_csv(("cell", "channel", "waiting_for"), [(name, 1, f"birch/{name}")])
+    _, fields = csv.reader(text.splitlines(), delimiter=";")
+    assert not [field for field in fields if field.lstrip(' "').startswith(("=", "+", "-", "@"))]
+    _, (cell, channel, waiting_for) = csv.reader(text.splitlines())
+    assert (cell, channel, waiting_for.replace(";'", ";")) == (name, "1", f"birch/{name}")
+
+
+def test_exported_semicolon_without_a_formula_is_unchanged():
+    assert format_csv(("cell", "waiting_for"), [("a;b", "birch/x;1; y")]).endswith('"a;b","birch/x;1; y"\r\n')
 
 
 def test_channel_notation_round_trips():

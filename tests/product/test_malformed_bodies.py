@@ -1,5 +1,6 @@
 """A malformed body gets 400 with the documented error, from both APIs."""
 
+import base64
 import gzip
 import json
 import urllib.request
@@ -10,6 +11,7 @@ import pytest
 
 from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.model.upload import Layout, TableFile, Upload
 
 BLANK_OFFSET = {"rules": {"r": {"type": "offset", "cells": ["north", "core"], "distance": " "}}}
 
@@ -45,6 +47,32 @@ def test_coordinator_refuses_a_malformed_body(live, tmp_path, body, headers):
     directory = CooperativeDirectory(tmp_path / "replica0")
     url = f"http://{directory.read_api_address()}/v1/solve"
     check_refusal(url, directory.read_token(), "POST", body, headers)
+
+
+@pytest.mark.parametrize(
+    ("name", "layout"),
+    [("\ud800.pdf", {}), ("a.csv", {"columns": {"\ud800": "cell"}}), ("a.csv", {"cell": "\udfff"})],
+    ids=["file name", "column", "cell"],
+)
+def test_agent_refuses_a_surrogate_in_an_upload(url, name, layout):
+    files = [{"name": name, "content": base64.b64encode(b"cell,channels\nx,1\n").decode()}]
+    body = json.dumps({"files": files, "layout": layout})
+    check_refusal(f"{url}/v1/operators/alder/tables", "token-of-alder", "POST", body, {})
+
+
+def test_table_that_decodes_to_a_surrogate_gets_an_error_with_its_line(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    for encoding, content, line_number in [
+        ("utf-7", b"cell,channels,+2AA-\nx,1,\n", 1),
+        ("utf-7", b"cell,channels\n+2AA-,1\n", 2),
+        ("unicode_escape", b"cell,channels,\\ud800\nx,1,\n", 1),
+    ]:
+        upload = Upload((TableFile("a.csv", content),), Layout(encoding=encoding))
+        conversion = alder.call_client(lambda client, upload=upload: client.convert_tables(upload))
+        assert conversion.patch is None
+        assert (
+            f"a.csv: line {line_number}: {encoding} decodes to the surrogate U+D800" in conversion.errors[0]
+        )
 
 
 def test_agent_refuses_a_truncated_gzip_body(url):

@@ -17,6 +17,7 @@ Record = tuple[int, list[str]]
 
 MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
 _CONVERTED_WORD = re.compile(rf"true|false|({MONTHS})[a-z]*[-/. ]*[0-9].*", re.IGNORECASE)
+_EMBEDDED_FORMULA_START = re.compile(r'(?<=;)(?=[\s"]*[-=+@])')
 
 
 class EscapedText(str):
@@ -45,17 +46,30 @@ def unescape_text(text: str) -> str:
     return EscapedText(text[1:]) if text.startswith("'") and escape_text(text[1:]) == text else text
 
 
+def _escape_embedded_formulas(text: str) -> str:
+    """Insert an apostrophe after each semicolon of `text` that a formula follows."""
+    return _EMBEDDED_FORMULA_START.sub("'", text)
+
+
 def format_csv(header: Sequence[str], rows: Iterable[Sequence[str | int | Decimal]]) -> str:
+    """A reader that splits at semicolons applies the quotes of the first field only, which starts its line.
+
+    The first field of each row therefore keeps its semicolons unescaped, and still identifies the row.
+    """
     output = io.StringIO()
     writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
     for row in (header, *rows):
-        writer.writerow([escape_text(value) if isinstance(value, str) else value for value in row])
+        fields = [escape_text(value) if isinstance(value, str) else value for value in row]
+        fields[1:] = [
+            _escape_embedded_formulas(each) if isinstance(each, str) else each for each in fields[1:]
+        ]
+        writer.writerow(fields)
     return output.getvalue()
 
 
 def decode_csv(content: bytes, encoding: str) -> str:
     try:
-        return content.decode(encoding).removeprefix("\N{BYTE ORDER MARK}")
+        text = content.decode(encoding)
     except UnicodeDecodeError as error:
         raise InputError(
             f"byte {error.start} is not valid {encoding}; save the file as 'CSV UTF-8', "
@@ -63,6 +77,15 @@ def decode_csv(content: bytes, encoding: str) -> str:
         ) from None
     except (LookupError, ValueError):
         raise InputError(f"--encoding is {encoding!r}; expected a text encoding such as gbk") from None
+    try:
+        text.encode()  # Codecs such as utf-7 and unicode_escape accept surrogates, which JSON cannot contain.
+    except UnicodeEncodeError as error:
+        line_number = len(text[: error.start + 1].splitlines())
+        raise InputError(
+            f"line {line_number}: {encoding} decodes to the surrogate U+{ord(text[error.start]):04X}, "
+            "which is not a character; save the file as 'CSV UTF-8'"
+        ) from None
+    return text.removeprefix("\N{BYTE ORDER MARK}")
 
 
 def _spans_rows(field: str, delimiter: str) -> bool:
