@@ -15,6 +15,12 @@ def test_seed_keeps_the_promises(seed, mix):
     assert run_seed(seed, has_faults=True, has_observation=True, **mix).violations == []
 
 
+@pytest.mark.slow
+def test_cut_over_without_a_solution_is_refuted_beside_two_frozen_members():
+    outcome = run_seed(20, has_faults=True, has_observation=True, has_losses=True, has_radios=True)
+    assert outcome.violations == []
+
+
 def find_violation(text, **mix):
     outcomes = (run_seed(seed, **mix) for seed in range(1, 200))
     return any(text in violation for outcome in outcomes for violation in outcome.violations)
