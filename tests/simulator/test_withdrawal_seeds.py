@@ -16,6 +16,11 @@ def test_seed_keeps_the_promises(seed, mix):
     assert run_seed(seed, has_faults=True, has_withdrawals=True, **mix).violations == []
 
 
+@pytest.mark.slow
+def test_announcement_is_compared_after_the_retry_of_a_variant():
+    assert run_seed(31004366, has_faults=True, has_withdrawals=True, has_held_saves=True).violations == []
+
+
 def find_violation(text, **mix):
     outcomes = (run_seed(seed, has_withdrawals=True, **mix) for seed in range(1, 200))
     return any(text in violation for outcome in outcomes for violation in outcome.violations)

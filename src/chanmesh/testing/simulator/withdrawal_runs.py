@@ -1,12 +1,13 @@
 """The withdrawal mix: announcements, cancellations, deadlines and wrong clocks, added to another mix."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from random import Random
 from typing import Self
 
 from chanmesh.errors import ConflictError
 from chanmesh.testing.simulator.administrator import Administrator
+from chanmesh.testing.simulator.checkers.completeness import names_fixed_member
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import Snapshot
 from chanmesh.testing.simulator.radios.run import RadioRun
@@ -65,6 +66,17 @@ class WithdrawalSeedRun(SeedRun):
         self._withdrawals.schedule_events(0.0, _LAST_REQUEST_AT)
         self._events.publish_plan = self._withdrawals.publish_plan
         return self
+
+    def _find_unsettled(self, snapshot: Snapshot) -> Iterable[str]:
+        """A variant that only lost messages have blocked commits at a retry, whatever is announced."""
+        yield from super()._find_unsettled(snapshot)
+        for operator, status in snapshot.statuses.items():
+            if (
+                status.state == "refuted"
+                and status.waiting_for
+                and not names_fixed_member(snapshot, operator)
+            ):
+                yield f"the variant of {operator} waits for {status.waiting_for}, which are not fixed members"
 
     def _wait_for_quiescence(self) -> Snapshot | None:
         administrator = self._withdrawals.administrator

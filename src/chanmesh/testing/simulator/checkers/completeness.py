@@ -46,7 +46,7 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
         result = snapshot.results.get(operator)
         if result is None:
             yield f"{operator} does not answer"
-        elif result.status == "pending" and _names_fixed_member(snapshot, operator):
+        elif result.status == "pending" and names_fixed_member(snapshot, operator):
             yield from _check_blocked(snapshot, operator)
         elif result.status == "pending" or result.revision != saved.number:
             yield f"no epoch covers revision {saved.number} of {operator}"
@@ -72,7 +72,7 @@ def _list_withdrawn_cells(snapshot: Snapshot, operator: str) -> set[str]:
     )
 
 
-def _names_fixed_member(snapshot: Snapshot, operator: str) -> bool:
+def names_fixed_member(snapshot: Snapshot, operator: str) -> bool:
     """Return whether `operator` waits for a member with fixed channels, or for a change that does."""
     named = [operator]
     for name in named:
@@ -207,7 +207,7 @@ def _may_stay_deferred(snapshot: Snapshot, operator: str, peer: str) -> bool:
     if (state := snapshot.states.get(operator)) is None or peer not in state.revision.deferred:
         return False
     return snapshot.results[operator].assignment is None or (
-        _names_fixed_member(snapshot, operator) and not any(_check_blocked(snapshot, operator))
+        names_fixed_member(snapshot, operator) and not any(_check_blocked(snapshot, operator))
     )
 
 
@@ -231,7 +231,7 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
     for operator, result in snapshot.results.items():
         is_refuted = result.status == "unsatisfiable" or (result.status == "incomplete" and result.held)
         # The rest of a refuted revision is one change, which fixed channels can block.
-        if is_refuted and result.channels and not _names_fixed_member(snapshot, operator):
+        if is_refuted and result.channels and not names_fixed_member(snapshot, operator):
             yield from check_held_saves(snapshot, operator, in_force)
         if is_refuted and is_satisfiable(
             (in_force | {operator: _restrict_saved(snapshot, operator)}).values()
