@@ -17,6 +17,9 @@ from chanmesh.wire.search import DatagramItem, SearchItem
 # Stream keys of the link state. They cannot equal a key that the search chooses.
 _HANDSHAKE, _VALUES = _LINK_KEYS = object(), object()
 _LONG_TIMER_AGE_S = 15.0
+TAIL_PROBE_DELAY_S = 0.25
+"""How long an acknowledgement is overdue before the first tail loss probe. It doubles with each probe."""
+MAX_TAIL_PROBE_COUNT = 3
 
 
 class PeerSession(ReliableStream, eq=False, gc=False):
@@ -46,6 +49,8 @@ class Exchange:
         """While a change fits the committed links, their other ends hear of it only through the registry."""
         self._started_at = now
         self._datagram_sequence = 0
+        self._has_seen_gap = False
+        """A frame has arrived after a gap, so the network loses frames without reporting it."""
         self._leader_number = overlay.context.leader_number
 
     def get_ack_delay_s(self, now: float) -> float:
@@ -124,6 +129,7 @@ class Exchange:
         if has_restarted:
             overlay.receive_end(peer, NO_HANDSHAKE, None)
             self.resend_ends((peer,))
+        self._has_seen_gap |= session.received > 0 and frame.base > session.received
         if is_next := session.accept(frame, self._incarnation, now):
             overlay.receive_end(peer, frame.handshake, frame.values)
             if frame.handshake and frame.handshake.needs_reply and not session.has_replied:
@@ -156,6 +162,8 @@ class Exchange:
                     self._context.counters["retransmit_count"] += 1
                     session.retransmit_count += 1
                     self.retransmit_frames(peer)
+                elif self._has_seen_gap:
+                    deadline = min(deadline, self._probe_tail(peer, session, ack_delay_s, now))
             if session.owes_ack:
                 due_at = session.received_at + ack_delay_s
                 if now >= due_at:
@@ -167,6 +175,23 @@ class Exchange:
             if now >= expires_at or (session.retransmit_count and session.is_overflowing):
                 silent.append(peer)
         return silent, deadline
+
+    def _probe_tail(self, peer: str, session: PeerSession, ack_delay_s: float, now: float) -> float:
+        """Retransmit before the timeout, since no gap reveals the loss of a last frame. Return when to call.
+
+        An overloaded agent sends no probe, because the acknowledgement may be waiting in its inbox.
+        """
+        load = self._context.load
+        is_overloaded = load.is_cpu_busy or load.inbox_delay_s > TAIL_PROBE_DELAY_S
+        if is_overloaded or session.retransmit_count or session.probe_count >= MAX_TAIL_PROBE_COUNT:
+            return inf
+        due_at = session.sent_at + ack_delay_s + TAIL_PROBE_DELAY_S * (1 << session.probe_count)
+        if now < due_at:
+            return due_at
+        self._context.counters["tail_probe_count"] += 1
+        session.probe_count += 1
+        self.retransmit_frames(peer)
+        return now
 
     def _get_peer_deadline(self, peer: str, session: PeerSession, started_at: float) -> float:
         """Return when `peer` times out, if it stays offline or acknowledges nothing.

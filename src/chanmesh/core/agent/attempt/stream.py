@@ -37,6 +37,8 @@ class ReliableStream(Struct, eq=False, gc=False):
     ack_delay_s: float = 0.0
     """For how long the last acknowledgement was awaited."""
     retransmit_count: int = 0
+    probe_count: int = 0
+    """The tail loss probes since the last acknowledgement. They leave the window open."""
     paced_until: float = 0.0
     """Queued entries wait until this time, because the peer is overloaded."""
     granted_window: int = MAX_WINDOW_FRAMES
@@ -90,7 +92,7 @@ class ReliableStream(Struct, eq=False, gc=False):
                 self._acknowledged, self.ack_delay_s = frame.ack, now - self.silent_since
                 while self.unacknowledged and self.unacknowledged[0][0] <= frame.ack:
                     del self.unacknowledged[0]
-                self.sent_at, self.silent_since, self.retransmit_count = now, now, 0
+                self.sent_at, self.silent_since, self.retransmit_count, self.probe_count = now, now, 0, 0
             if frame.gap_end > max(self._acknowledged, self._resent_sequence):
                 self.is_resending = self.is_frame_due = True
         elif frame.peer_incarnation:
