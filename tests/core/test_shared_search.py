@@ -5,7 +5,9 @@ from math import inf
 
 import pytest
 
+from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.wire.control import Contention
 from chanmesh.wire.peer import AttemptKind
 from tests.support.cooperative import CONTRADICTION, create_document, create_separation, wrap_method
@@ -354,3 +356,27 @@ def test_attempts_that_have_not_stalled_share_a_search_only_when_they_are_old(cr
     assert not cooperative.sum_counters()["merge_count"]
     cooperative.run_for(8)
     assert cooperative.sum_counters()["merge_count"] == 1
+
+
+def test_reattached_peer_without_a_committed_link_returns_to_the_search_of_a_goal(create_towns, monkeypatch):
+    def list_unsettled_cells(search):
+        """The cell of a1 is settled, so only the missing link requires a restart."""
+        return set() if search._context.operator == "a1" else AttemptState.list_unsettled_cells(search)
+
+    cooperative = create_towns(a1=inf, a2=inf)
+    cooperative.add_member(create_document("z", [5]))
+    cooperative.run_for(5)
+    patch = {"cells": {"x": {"channels": [2]}}, "constraints": {"z": create_separation("x", "z/x")}}
+    monkeypatch.setattr(BatchSearch, "list_unsettled_cells", list_unsettled_cells)
+    cooperative.patch_document("a1", patch)
+    cooperative.move_leaves("a2")
+    cooperative.run_for(10)
+    number = int(cooperative.find_search_id(), 16)
+    search = cooperative.agents["a1"].agent.attempts.open[number]
+    assert search.has_peer("z")
+    cooperative.stop_agent("z")
+    cooperative.cluster.leader.leader._attempts.open[number].detach_requests.append("z")
+    cooperative.cluster.leader.request_step()
+    assert cooperative.run_until(lambda: "z" in search._overlay.fixed, 10)
+    cooperative.start_agent("z")
+    assert cooperative.run_until(lambda: search.has_peer("z"), 40)

@@ -64,7 +64,7 @@ class _Change:
     relaxed_block_count: int = 0
     """The relaxed attempts beside a proof that have ended blocked."""
     variant_retry_count: int = 0
-    """That of the last refuted variant's attempt. The next variant needs timeouts that are as long."""
+    """That of the last refuted attempt at `revision` or a variant. The next variant needs equal timeouts."""
     is_blocked: bool = False
     """The last attempt ended blocked, and none of `waiting_for` has become reachable since."""
 
@@ -217,6 +217,8 @@ class ChangeScheduler:
             self._yield_count = max(self._yield_count, yield_count)
         if attempt.id.is_joint or not self._is_latest(attempt):
             return
+        if outcome is Outcome.REFUTED and attempt.id.kind is AttemptKind.CHANGE:
+            change.variant_retry_count = attempt.id.retry_count
         if outcome is Outcome.CANCELLED:
             change.state, change.retry_at = _CANCELLED, inf
             self._record_cancellation()

@@ -133,6 +133,8 @@ class BatchSearch(BatchState):
         if revision != self.revision or committed.get_index(revision).document != self.index.document:
             self.revision, self._is_voting, self.vote = revision, False, None
             super().rebase({}, True, now)
+            for peer in filter(self._lacks_goal_link, self._overlay.fixed):
+                self._include_returned_peer(peer, now)
 
     # Pauses and restarts
 
@@ -213,11 +215,23 @@ class BatchSearch(BatchState):
         self._include_returned_peer(peer, now)
 
     def _include_returned_peer(self, peer: str, now: float) -> None:
-        """Restart if the fixed channels of `peer`, which can move again, restrict an unsettled cell."""
-        is_back = peer in self._overlay.fixed and self._context.peers.is_reachable(peer, self.id)
-        if is_back and not self.list_unsettled_cells().isdisjoint(self.index.get_declaration(peer).cells):
+        """Restart if `peer` is fixed but reachable, and restricts an unsettled cell or lacks its link."""
+        if peer not in self._overlay.fixed or not self._context.peers.is_reachable(peer, self.id):
+            return
+        cells = self.index.get_declaration(peer).cells
+        if self._lacks_goal_link(peer) or not self.list_unsettled_cells().isdisjoint(cells):
             self._request_restart(now)
             self.wake_at = now
+
+    def _lacks_goal_link(self, peer: str) -> bool:
+        """Return whether a goal with a new document needs a link to `peer`, and none is committed.
+
+        While `peer` is fixed, the search omits their constraints, so no cell is unsettled by them.
+        """
+        committed = self._context.committed
+        is_new = self.revision.completed != committed.header.in_force.completed
+        is_unlinked = peer not in committed.links and bool(self.index.get_declaration(peer).cells)
+        return self.is_shared and self.is_member and is_new and is_unlinked
 
     def follow_detached(
         self, detached: frozenset[str], previous: Set[str], incarnation: int, now: float

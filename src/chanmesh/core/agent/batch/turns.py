@@ -34,6 +34,7 @@ class TurnSchedule:
 
     def _begin_waiting(self, now: float) -> None:
         self._waiting_since, self._fraction = now, int.from_bytes(self._random_bytes(2)) / 2**16
+        self._is_turn_due = False
 
     def on_attempt_ended(self, yield_count: int, now: float) -> None:
         """An own attempt with `yield_count` has yielded or committed."""
@@ -48,7 +49,9 @@ class TurnSchedule:
         """Return that of an own attempt that may start now, which is 0 for a probe, or None."""
         spread = self._fraction * max(member_count - 1, 0) / CONCURRENT_TURN_COUNT
         factor = 1 + spread if member_count > 1 else SOLE_MEMBER_FACTOR
-        if now >= self._waiting_since + FIRST_TURN_S * 2**self._yield_count * factor:
+        # A turn outlasts a change of `member_count`, so that it also covers retries and further variants.
+        self._is_turn_due |= now >= self._waiting_since + FIRST_TURN_S * 2**self._yield_count * factor
+        if self._is_turn_due:
             return self._yield_count
         # After a checkpoint, thousands of members can wait for one unsolved town, and each would search it.
         is_spread = self._has_checkpoint and stuck_since > -inf
