@@ -121,7 +121,7 @@ With the regions above, the first full-size runs failed for another reason. From
 moved the whole town, and members whose completions failed started searches of their own. Linked towns cannot be completed before their neighbours are solved, so those kept failing.
 
 A member now waits for a random time before a completion that moves a town's cell, and gives way to one that reaches its cells first. The times have an exponential density, as in the feedback suppression of
-multicast, so few members start however many are ready. On a busy CPU that time passes 16 times more slowly. After a checkpoint, the members also spread their probes as they do their turns.
+multicast, so few members start however many are ready. On a busy CPU the limit of that wait is at once its maximum of 16 s. It was 16 times the usual limit in the runs below, so up to 256 s, which may have delayed the last completions of `hubs-sectors`. After a checkpoint, the members also spread their probes as they do their turns.
 In a simulated clique of 16 operators, at most 4 completions then move cells at one time, against 7, and the last verdict comes 1.9 s later.
 
 ## Full size

@@ -23,13 +23,12 @@ from chanmesh.wire.peer import AttemptKind
 MAX_OUTSIDE_FAILURE_COUNT = 2
 _RETRY_BACKOFF = Backoff(0.25, 4.0)
 _MOVE_BACKOFF = Backoff(1.0, 16.0)
-"""The longest wait of a completion that moves cells, by the failed ones that have moved the same cells."""
+"""The longest wait of a completion that moves cells, by the failed ones that have moved the same cells.
+A busy CPU, which the search needs more, stretches each wait to the maximum."""
 _TOWN_PEER_COUNT = 8
 """A cell with fewer neighbours moves few others, so its first completion does not wait."""
 _WAIT_EXPONENT = 5.0
 """One in e to this power of the members does not wait."""
-_BUSY_SLOWDOWN = 16
-"""Of that wait on a busy CPU, which the search needs more."""
 CUT_OVER_DOUBLING_S = 1.5
 _WHOLE_GOAL = ""
 """Stands for a goal with a new document, as the name of a deferred peer stands for its link."""
@@ -139,12 +138,14 @@ class CompletionScheduler:
         )
         if not failure_count and all(len(peers.get(cell, ())) < _TOWN_PEER_COUNT for cell in cells):
             return False
+        max_wait_s = _MOVE_BACKOFF.get_delay_s(1 + failure_count)
         if self._wait_s is None:
             fraction = (1 + int.from_bytes(self._context.random_bytes(2))) / 2**16
-            max_wait_s = _MOVE_BACKOFF.get_delay_s(1 + failure_count)
             self._wait_s = max_wait_s * (1 + log(fraction) / _WAIT_EXPONENT)
         else:
-            self._wait_s -= elapsed_s / (_BUSY_SLOWDOWN if self._context.load.is_cpu_busy else 1)
+            self._wait_s -= elapsed_s * (
+                max_wait_s / _MOVE_BACKOFF.max_s if self._context.load.is_cpu_busy else 1
+            )
         if not (is_waiting := self._wait_s > 0):
             self._wait_s = None
         return is_waiting
