@@ -1,6 +1,6 @@
 # Soft boundaries
 
-Status: built. It replaces [coupled-regions](coupled-regions.md).
+Status: built. It replaces [coupled-regions](coupled-regions.md). No full-size solve of `hubs-` or `linked-` from nothing has had a verdict, and none was given 600 s.
 
 ## The problem
 
@@ -91,7 +91,9 @@ Letting tied cells join without an invitation changed nothing in a port (260 aga
 | 4 | 35 to 53 | 440, 296 | 31, 72 |
 
 A wave has about 10 ticks, and forming a region takes about six waves. The rest of the difference was not traced. Those seven towns had a verified verdict after 177 s with the earlier lanes.
-With the lanes on bit planes, three runs were stopped after 150, 220 and 230 s, with one to seven conflicts between towns left.
+With the lanes on bit planes, four runs were stopped after 150, 220, 230 and 300 s, with one to seven conflicts between towns left.
+Their repairs stayed at a best cost of 2 to 20 for up to 35 waves, as if the cell of a soft violation never rested. Once soft edges weighed 0.3 in three of twelve waves, two runs were solved and verified in 214 and 128 s.
+Those *light waves* are not in the product: they made two tests of the regions fail, and did not help `linked-disk` to converge. They are a few lines in `Boundary._update_member`.
 
 ### What it costs
 
@@ -135,3 +137,12 @@ In a simulated clique of 16 operators, at most 4 completions then move cells at 
 | | `linked-sectors` | Stopped at 280 s, with about 30 regions open | 7,821 | 2,201; 2,002 |
 | With fewer completions, and the lanes on bit planes | `hubs-sectors` | Stopped at 240 s. All towns were solved by 212 s, and one conflict was left. | 1,533 | 1,331; 1,396 |
 | | `linked-sectors` | Stopped at 300 s, with 4 first searches and about 20 repairs open | 1,637 | 1,912; 2,202 |
+| With light waves, and later spaces | `hubs-sectors` | Stopped at 330 s, on a host that withheld a tenth of the CPU time. The search had no conflict from about 300 s, and three towns were uncommitted. | 1,696 | 2,070; 1,370 |
+| | `linked-disk` | Stopped at 290 s. All first searches had ended by 244 s, but 128 to 157 conflicts between results remained from 100 s on. | 682 | 1,429; 2,418 |
+
+## Open
+
+- **The repairs of `linked-disk` do not converge.** Several stayed at a best cost of 7 to 36 for up to 88 waves, also in the light waves, and others merged into regions of up to 576 cells. The cause was not traced.
+  The model never ran soft edges on `disk` towns. It also has a weight for each edge and lane and no restoring, and each of its repairs has the whole town from the start.
+- Transport takes two to three times the CPU time of the lanes, so a wave lasts about 3 s until most towns are solved.
+- Members that wait for a completion start attempts of their own, which search solved towns again.
