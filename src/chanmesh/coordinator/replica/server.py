@@ -84,7 +84,7 @@ class Replica:
         self._failure: ChanmeshError | None = None
         self._lease_value = ""
         self._following: tuple[str, asyncio.Task[None]] | None = None
-        self._silent_until = 0.0
+        self._silent_until = self._retired_leader_until = 0.0
         self._is_election_due = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
         self._warned_at = -_WARNING_INTERVAL_S
@@ -217,7 +217,9 @@ class Replica:
     async def _elect_leader(self) -> Lease | str:
         """Leave a vacant lease to the others first, if this replica would start cold or read a large log."""
         known, delay_s = self.state.replicas.get(LATEST), 0.0
-        if known is not None and len(known.addresses) > 1:
+        # A leader with a retired authority would otherwise take the lease again during each delay.
+        is_leader_retired = time.monotonic() < self._retired_leader_until
+        if known is not None and len(known.addresses) > 1 and not is_leader_retired:
             if not self._continuity.is_intact:
                 delay_s = COLD_ELECTION_DELAY_S
             elif not self.router.is_standby:
@@ -322,6 +324,7 @@ class Replica:
                 offered_pem = await fetch_authority(LeaderAddress.decode(lease_value).address)
             if is_retired_authority(offered_pem, self.authority):
                 logger.warning("deposing a leader whose authority is retired", extra={"leader": lease_value})
+                self._retired_leader_until = time.monotonic() + COLD_ELECTION_DELAY_S
                 await self._depose_leader(lease_value)
 
     async def _depose_leader(self, lease_value: str) -> None:
