@@ -15,9 +15,11 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Rotating the certificate authority](decisions/authority-rotation.md) | adopted |
 | [A band plan does not test private cells](decisions/band-plan-privacy.md) | built |
 | [A first night is one batch, with a checkpoint and completions](decisions/batched-joins.md) | built |
+| [Lanes as bit planes](decisions/bit-sliced-lanes.md) | built |
 | [Blocked or refuted](decisions/blocked-or-refuted.md) | adopted |
+| [Changes at a busy hub](decisions/busy-hubs.md) | built |
 | [One meaning for a channel number](decisions/channel-numbers.md) | adopted |
-| [The arrays of the lanes](decisions/cheap-lanes.md) | built |
+| [The arrays of the lanes](decisions/cheap-lanes.md) | replaced by [bit-sliced-lanes](bit-sliced-lanes.md) |
 | [Clearance: no start into a conflict](decisions/clearance.md) | built |
 | [Client paths: what a patch costs at a hub](decisions/client-paths.md) | adopted |
 | [Why cold solves are slower than in 0.2.0](decisions/cold-solve-time.md) | adopted |
@@ -30,9 +32,10 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Counting five further kinds of clique, and wider usage bounds](decisions/counting-further-cliques.md) | adopted |
 | [Counting on held values](decisions/counting-held-values.md) | adopted |
 | [Counting with translated blocks](decisions/counting-translated-blocks.md) | adopted |
-| [Coupled regions](decisions/coupled-regions.md) | built |
+| [Coupled regions](decisions/coupled-regions.md) | replaced by [soft-boundaries](soft-boundaries.md) |
 | [Datagrams and ticks for the lanes](decisions/datagrams.md) | built |
 | [A first constraint on an offline member](decisions/deferred-members.md) | adopted |
+| [Who forced a retuning](decisions/disputes.md) | built |
 | [Cold solves in which backtracking diverges](decisions/divergence.md) | adopted |
 | [Events instead of timers in a change's path](decisions/event-driven-retries.md) | built |
 | [A failover within three seconds](decisions/fast-failover.md) | built |
@@ -44,7 +47,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A hub under load, and memory beside a silent peer](decisions/hub-overload.md) | built |
 | [Checkers that follow from the clients and the faults](decisions/independent-checkers.md) | built |
 | [Three-transmitter products and a guard distance](decisions/intermodulation.md) | adopted |
-| [Joint attempts that do not replace a change's own](decisions/joint-attempts.md) | adopted |
+| [Joint attempts that do not replace a change's own](decisions/joint-attempts.md) | partly replaced |
 | [One verdict for each owner of a joint proof](decisions/joint-verdicts.md) | adopted |
 | [The ticks to a solution, and its retuned cells](decisions/lane-tail-and-retuning.md) | built |
 | [The launcher and how it measures](decisions/launcher.md) | adopted |
@@ -55,9 +58,12 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Merging attempts that search the same area](decisions/merged-attempts.md) | adopted |
 | [Metros and ports as workloads](decisions/metros-and-ports.md) | adopted |
 | [A second copy of the store](decisions/mirror.md) | built |
+| [The control plane at 100,000 operators](decisions/national-scale.md) | one leader is kept |
 | [Reusing nogoods across attempts and epochs](decisions/nogood-reuse.md) | adopted |
+| [The observation mode](decisions/observation-mode.md) | built |
 | [Full towns that have channels on the air](decisions/on-air-towns.md) | adopted |
 | [One protocol version](decisions/one-protocol-version.md) | decided and built |
+| [Free channels, ordinary files, uploads and installed services](decisions/operator-daily-jobs.md) | adopted |
 | [Consent, feeds, tokens and memory at the operator's API](decisions/operator-guards.md) | adopted |
 | [Operator input: strict documents, tolerant spreadsheets](decisions/operator-input.md) | adopted |
 | [A saved withdrawal pins its cell](decisions/pinned-withdrawals.md) | built |
@@ -85,8 +91,11 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The search's backbone: priorities and value choice](decisions/search.md) | adopted |
 | [Separate regions, and a boundary that cannot block one](decisions/separate-regions.md) | built, and partly replaced by [coupled-regions](coupled-regions.md): no region ignores a pending neighbour or merges after two releases any more |
 | [Recovery by shared records](decisions/shared-records.md) | decided and built |
+| [One shared search that changes enter and leave](decisions/shared-search.md) | built |
 | [Protecting channels after a silent rollback](decisions/silent-rollbacks.md) | adopted |
 | [Deterministic simulation](decisions/simulation.md) | adopted |
+| [A maximum distance, forbidden ranges, receivers and wide band plans](decisions/site-rules.md) | adopted |
+| [Soft boundaries](decisions/soft-boundaries.md) | built |
 | [Hard changes to small, sparse networks](decisions/sparse-changes.md) | adopted |
 | [States and causes](decisions/states-and-causes.md) | adopted |
 | [The cost of an agent's step](decisions/step-cost.md) | adopted |
@@ -103,7 +112,8 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The web pages](decisions/web-pages.md) | adopted |
 | [What a what-if may disclose](decisions/what-if-budget.md) | adopted |
 | [Where the time of a first night goes](decisions/where-the-time-goes.md) | measured before and after the work on batches, lanes and frames |
-| [One joint attempt for a withdrawal, committed town by town](decisions/withdrawals-in-full-towns.md) | adopted |
+| [Withdrawing channels by a deadline](decisions/withdrawal-by-deadline.md) | built |
+| [One joint attempt for a withdrawal, committed town by town](decisions/withdrawals-in-full-towns.md) | replaced by the [shared search](shared-search.md) |
 | [Calibrating the workloads](decisions/workloads.md) | adopted |
 
 ## reviews
@@ -114,7 +124,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [What the checkers excused before shared records](reviews/checker-exemptions-before-shared-records.md) | replaced by [the current list](checker-exemptions.md) |
 | [What the checkers excuse, and why](reviews/checker-exemptions.md) | current |
 | [The tests and checkers that changed for 0.6.0](reviews/checker-review-0.6.0.md) | recorded |
-| [The checkers that changed for 0.7.0](reviews/checker-review-0.7.0.md) | current up to 532f4548 |
+| [The checkers that changed for 0.7.0](reviews/checker-review-0.7.0.md) | current up to the last commit that [the fifth review](#fifth-review) names |
 | [Review of the fault tests, checkers and models of 0.4.0](reviews/checker-review.md) | recorded |
 | [What the fixes of 0.6.0 cost](reviews/cost-of-the-0.6.0-fixes.md) | recorded |
 | [Review of the dependencies' contracts and of the defaults](reviews/dependency-review.md) | recorded |
@@ -122,6 +132,8 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A newcomer's trial of the architecture page](reviews/newcomer-trial.md) | done |
 | [Performance of release 0.2.0](reviews/performance-0.2.0.md) | recorded |
 | [The promise check of 0.7.0](reviews/promise-check-0.7.0.md) | current up to a5005232 |
+| [The second reading of the promise check's changes for 0.7.0](reviews/promise-check-review-0.7.0.md) | current up to d1a84f62 |
+| [An independent test of five redesigns of 0.7.0](reviews/redesign-review-0.7.0.md) | current up to dbdf4ea4, although most runs used earlier commits from da4f6335 on |
 | [The reproduction scripts against shared records and clearance](reviews/reproduction-scripts.md) | done, with one script that has no replacement as strict |
 | [Review of the tests that the recovery redesign deleted or rewrote](reviews/test-review-0.7.0.md) | done |
 | [Old failures that had no test](reviews/untraced-failures.md) | recorded |
