@@ -93,3 +93,8 @@ At 1,500 operators on four busy cores, the p99 was 1.1, 1.2 and 6.3 s with it, a
 **Evicting nogoods in portions** of 1,000 removes a step that was estimated at 0.2 s. Its gain was not shown either. The hub's core is saturated, and its profile is flat.
 
 **A hub's restart** with 3,000 neighbours takes 0.7 s until it is ready, and 6.8 s until it has voted on all links. At 1,000 neighbours, the TLS handshakes were half of the CPU time after the imports.
+
+## A pinned seed failed with the rule for stalled attempts
+
+At f0a42316, `chanmesh simulate --seeds 2008000170` left a held save that fits without its epoch. It passed on the parent commit, and passes again since the
+probes for lost frames and the fixes of variants (94a32416, 50f7d91f), which also change its timing. With a threshold of 8 s instead of 16 s, the run livelocked.
