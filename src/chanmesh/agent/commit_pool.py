@@ -66,5 +66,5 @@ class CommitPool:
             if error is None:
                 self._metrics["commit_count"] += 1
                 self._metrics["commit_microseconds"] += round((now - submitted_at) * 1e6)
-            self._loop.call_soon(on_completion, error)
+            on_completion(error)
         self._scheduler.set_background_paused(self._depth >= MAX_BACKGROUND_DEPTH)

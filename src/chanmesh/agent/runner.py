@@ -65,6 +65,8 @@ UNFOLLOW_DELAY_S = 0.25
 """A client that polls again within this time saves two exchanges with the leader."""
 JOINER_DELAY_S = 2.0
 """An agent that waits for a batch takes note of its joining neighbours within this time, in one step."""
+CONTINUAL_SAVE_INTERVAL_S = 0.25
+"""Within this time after a save, the next one has priority over co-hosted agents and searches."""
 READ_DELAY_S = 0.01
 """A save's sync waits this long for the client's request of the verdict, which then needs no other sync."""
 COMMIT_TIMEOUT_S = 5.0
@@ -150,7 +152,7 @@ class AgentRunner:
         self._durable_state: InForce | None = None
         self._history: History | None = None
         """That of the last core."""
-        self._resume_at = self._lazy_commit_deadline = self._drain_deadline = 0.0
+        self._resume_at = self._lazy_commit_deadline = self._drain_deadline = self._saved_at = 0.0
         self.band_plan = VersionedBandPlan()
         self._error = ChanmeshError(f"the agent of {operator!r} is starting")
         self._retired_counters: Counter[str] = Counter()
@@ -296,8 +298,18 @@ class AgentRunner:
         """Return once everything that the current core has accepted is on disk."""
         waiter = asyncio.get_running_loop().create_future()
         self._sync_waiters.append(waiter)
-        self.request_step()
+        self._request_sync_step()
         await waiter
+
+    def _request_sync_step(self) -> None:
+        """A client sends each save after the reply to the last, so delays in the run queue would add up."""
+        if self._is_saving_continually(time.monotonic()):
+            self._runtime.scheduler.enqueue_first(self._step_job)
+        else:
+            self.request_step()
+
+    def _is_saving_continually(self, now: float) -> bool:
+        return now < self._saved_at + CONTINUAL_SAVE_INTERVAL_S
 
     async def wait_for_durable_epoch(self, epoch: int) -> None:
         """Return once the applied `epoch` is on disk. An agent whose disk fails still gives its channels.
@@ -615,6 +627,8 @@ class AgentRunner:
             if self.core is not None:
                 self._failure_count, has_saved = 0, self.core.saved_revision != self._durable_revision
                 self._record_durable_state(self.core)
+                if has_saved:
+                    self._expedite_saves(time.monotonic())
                 if output.delays_peer_messages:
                     self._send_peer_output(output)
                 if has_saved and output.synced_control_messages and not self._held_messages:
@@ -630,7 +644,15 @@ class AgentRunner:
             self._schedule_lazy_commit(time.monotonic())
         if self._has_missed_step or self.core is None:
             self._has_missed_step = False
-            self._runtime.scheduler.enqueue(self._step_job, is_urgent=bool(self._sync_waiters))
+            if self._sync_waiters:
+                self._request_sync_step()
+            else:
+                self._runtime.scheduler.enqueue(self._step_job)
+
+    def _expedite_saves(self, now: float) -> None:
+        if self._is_saving_continually(now):
+            self._runtime.scheduler.shorten_slices(now + CONTINUAL_SAVE_INTERVAL_S)
+        self._saved_at = now
 
     def _handle_failure(self, error: Exception) -> None:
         """The first restart is immediate. Further ones without a successful commit back off."""

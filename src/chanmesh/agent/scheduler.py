@@ -13,6 +13,8 @@ TIME_SLICE_S = 0.02
 
 Messages to one host share a write per slice. Only urgent jobs repeat in one, while others wait.
 """
+SHORT_TIME_SLICE_S = 0.0005
+"""While a client sends one write after another. Each takes six iterations of the event loop."""
 MAX_BACKGROUND_INTERVAL_S = 0.1
 """An overloaded event loop still runs one background job this often."""
 LOAD_WINDOW_S = 1.0
@@ -47,7 +49,7 @@ class Scheduler:
         self._queues: list[OrderedDict[Job, None]] = [OrderedDict() for _ in range(_URGENT + 1)]
         _, self._background, self._queued, self._urgent = self._queues
         self._is_slice_scheduled = self._is_overloaded = self._is_background_paused = False
-        self._background_due_at = self._load_updated_at = self._busy_s = 0.0
+        self._background_due_at = self._load_updated_at = self._busy_s = self._short_until = 0.0
         self._heap: list[tuple[float, int, Job]] = []
         self._sequence = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
@@ -68,6 +70,9 @@ class Scheduler:
     def _get_busy_time(self, now: float) -> float:
         return self._busy_s * math.exp((self._load_updated_at - now) / LOAD_WINDOW_S)
 
+    def shorten_slices(self, until: float) -> None:
+        self._short_until = until
+
     def set_background_paused(self, is_paused: bool) -> None:
         self._is_background_paused = is_paused
         self._schedule_slice()
@@ -82,6 +87,10 @@ class Scheduler:
         job.state, self._queues[state][job] = state, None
         if not self._is_slice_scheduled:
             self._schedule_slice()
+
+    def enqueue_first(self, job: Job) -> None:
+        self.enqueue(job, is_urgent=True)
+        self._urgent.move_to_end(job, last=False)
 
     def set_timer(self, job: Job, wake_at: float | None) -> None:
         """Enqueue `job` at `wake_at`, instead of at the time that was set before."""
@@ -101,13 +110,14 @@ class Scheduler:
 
     def _run_slice(self) -> None:
         started_at = time.monotonic()
-        deadline = started_at + TIME_SLICE_S
+        slice_s = SHORT_TIME_SLICE_S if started_at < self._short_until else TIME_SLICE_S
+        deadline = started_at + slice_s
         try:
             remaining_count = self._run_jobs(_URGENT, deadline)
             while self._urgent and self._queued and time.monotonic() < deadline:
                 remaining_count = self._run_jobs(_URGENT, deadline)
             # Urgent jobs must not starve the others.
-            deadline = max(deadline, time.monotonic() + TIME_SLICE_S / 4)
+            deadline = max(deadline, time.monotonic() + slice_s / 4)
             remaining_count += self._run_jobs(_QUEUED, deadline)
             self._is_overloaded = remaining_count > 0
             if self._background and (not self._is_overloaded or deadline >= self._background_due_at):
