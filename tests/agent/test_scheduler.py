@@ -1,5 +1,6 @@
 import asyncio
 import time
+from functools import partial
 
 from chanmesh.agent.scheduler import LOAD_WINDOW_S, TIME_SLICE_S, Job, Scheduler
 from tests.support.transport import run_async, wait_until
@@ -123,3 +124,23 @@ async def test_busy_job_gains_no_turns_from_having_been_urgent():
         scheduler.enqueue(job)
     await wait_until(lambda: len(order) >= 40)
     assert order[20:40].count("other") == 10
+
+
+@run_async
+async def test_job_that_is_enqueued_first_precedes_the_urgent_ones():
+    scheduler, order = Scheduler(), []
+    for name in "ab":
+        scheduler.enqueue(Job(partial(order.append, name)), is_urgent=True)
+    scheduler.enqueue_first(Job(partial(order.append, "save")))
+    await asyncio.sleep(0.05)
+    assert order == ["save", "a", "b"]
+
+
+@run_async
+async def test_short_slice_returns_to_the_event_loop_after_one_slow_job():
+    scheduler, results = Scheduler(), []
+    scheduler.shorten_slices(time.monotonic() + 60)
+    for _ in range(3):
+        scheduler.enqueue(Job(lambda: results.append(time.sleep(0.002))))
+    await asyncio.sleep(0)
+    assert len(results) == 1
