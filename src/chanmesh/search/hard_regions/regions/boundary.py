@@ -28,6 +28,7 @@ _HUB_EDGE_COUNT = 48
 """A member of a growing town has fewer frozen edges."""
 _SOFT_WEIGHT = 12.0
 """Of an edge to a cell that has a channel to keep. 4 to 30 differ by less than two seeds do."""
+_PERIOD_WAVE_COUNT, _LIGHT_WAVE_COUNT, _LIGHT_WEIGHT = 12, 3, 0.3
 _MAX_FAILURE_COUNT = 2
 """When each repair counted, and not only a failed one, five of seven linked towns ended in one region."""
 
@@ -101,10 +102,19 @@ class Boundary:
             self.invited_cells += edges[index].neighbours
             if index in binding:
                 self.needed_cells.update(edges[index].neighbours)
-        half_life = self._scope.options.regions.weight_half_life
         self._lanes.set_soft_edges(
-            cell, {index: weight * 0.5 ** (ages[index] // half_life) for index, weight in weights.items()}
+            cell, {index: self._scale_weight(weight, ages[index], plan) for index, weight in weights.items()}
         )
+
+    def _scale_weight(self, weight: float, age: int, plan: Plan) -> float:
+        """Return the cost of an edge that has been soft for `age` waves.
+
+        A cell keeps leaving a soft violation for a lighter conflict, so that no lane of a solved town rests
+        for a wave. In the last waves of each period, the soft edges are therefore lighter than any conflict.
+        """
+        weight *= 0.5 ** (age // self._scope.options.regions.weight_half_life)
+        is_light = plan.wave % _PERIOD_WAVE_COUNT >= _PERIOD_WAVE_COUNT - _LIGHT_WAVE_COUNT
+        return min(weight, _LIGHT_WEIGHT) if is_light else weight
 
     def record_result(self, result: Mapping[Cell, int]) -> None:
         """Count the soft edges that `result` violates at the cells which had a result before."""
