@@ -87,7 +87,7 @@ that are 16 s old. The table shows the first 8 s of the burst in the simulator, 
 | With the fix | None | 66,098 and 45,669 | 6.4 and 5.3 s |
 
 **The saves themselves queue.** A client sends each save after the reply to the last, and each takes about six iterations of the event loop and a turn in the run queue. In the first burst, the hub's
-busy process acknowledged 25 saves a second instead of 95, which explains most of the 23 s. Commit c8b04fa4, on the branch `save-priority`, runs such a save first and shortens the time slices.
+busy process acknowledged 25 saves a second instead of 95, which explains most of the 23 s. Commit c8b04fa4, which is only in the history, runs such a save first and shortens the time slices.
 At 1,500 operators on four busy cores, the p99 was 1.1, 1.2 and 6.3 s with it, and 2.0, 2.0 and 3.6 s without. A saturated process gained nothing, and its other agents lost. It was not merged.
 
 **Evicting nogoods in portions** of 1,000 removes a step that was estimated at 0.2 s. Its gain was not shown either. The hub's core is saturated, and its profile is flat.

@@ -93,7 +93,7 @@ Letting tied cells join without an invitation changed nothing in a port (260 aga
 A wave has about 10 ticks, and forming a region takes about six waves. The rest of the difference was not traced. Those seven towns had a verified verdict after 177 s with the earlier lanes.
 With the lanes on bit planes, four runs were stopped after 150, 220, 230 and 300 s, with one to seven conflicts between towns left.
 Their repairs stayed at a best cost of 2 to 20 for up to 35 waves, as if the cell of a soft violation never rested. Once soft edges weighed 0.3 in three of twelve waves, two runs were solved and verified in 214 and 128 s.
-Those *light waves* are not in the product: they made two tests of the regions fail, and did not help `linked-disk` to converge. They are a few lines in `Boundary._update_member`.
+Those *light waves* are not in the product: they made two tests of the regions fail, and did not help `linked-disk` to converge. They are in commit b1bfa45f.
 
 ### What it costs
 
