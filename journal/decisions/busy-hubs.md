@@ -98,3 +98,6 @@ At 1,500 operators on four busy cores, the p99 was 1.1, 1.2 and 6.3 s with it, a
 
 At f0a42316, `chanmesh simulate --seeds 2008000170` left a held save that fits without its epoch. It passed on the parent commit, and passes again since the
 probes for lost frames and the fixes of variants (94a32416, 50f7d91f), which also change its timing. With a threshold of 8 s instead of 16 s, the run livelocked.
+
+A trace showed a delay and no permanent stall. The seed loses 15% of its messages, each variant's search takes 70 to 135 s, and they run in sequence. The last ended at 700 s,
+and at 813 s with the 8 s threshold, against the simulator's limit of 600 s. That limit was not raised. With other network seeds, the final code settled after 306 to 448 s in four runs, and a fifth was stopped.

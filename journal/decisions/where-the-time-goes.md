@@ -100,3 +100,21 @@ The CPU seconds were 381 in the protocol and runner, 274 in the network, kernel 
 
 Single changes at 100 a second on `medium` took 0.15 s at the median, against a limit of 0.1 s for two one-way delays, and 0.72 to 1.16 s at the slowest 1%.
 A lost segment adds 0.3 s. [Event-driven retries](event-driven-retries.md) has the simulated trace of that tail.
+
+## After the shared search, soft boundaries and bit-sliced lanes
+
+These are single runs, and the versions were not alternated. No timeline was taken of the final version, 50f7d91f.
+
+| Input and seed | Before: 99%; all | 50f7d91f: 99%; all | CPU seconds, before and after |
+| --- | --- | --- | --- |
+| `firstnight-shadowing`, 9002 | 25.9; 39.3 s | 21.9; 32.7 s | 1,019; 777 |
+| `firstnight-disk`, 9001 | 25.3 s; 13 undecided after 157 s | 14.3 s; 8 undecided after 360 s | 2,991; 5,521 |
+| `city-disk` from nothing, 105 | 94; 126 s | 119; 139 s | 2,989; 3,634 |
+| `medium`, changes at 100 a second, other seeds | 0.72 to 1.16 s at p99 | 2.17 s at p99 | 567 to 624; 597 |
+
+Committing the checkpoint first shortened the night for the 99%. The changes of the search show no gain at full size, and the tail of changes got worse.
+
+| CPU seconds of `hubs-sectors` from nothing, stopped without a verdict | Protocol | Lanes | Network | Runner | Backtracking | Commit threads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 280 s, with 4,305 completions | 2,550 | 1,465 | 1,056 | 619 | 604 | 540 |
+| 240 s, with 1,533 completions | 1,331 | 1,396 | 1,003 | 518 | 413 | 358 |
