@@ -21,12 +21,19 @@ from tests.support.protocol_exercise import EAGER_SEARCH
 
 CANARIES = [203, 217, 228, 241, 259, 266, 274, 291]
 CURRENT = 228
+MAX_EVENT_COUNT = 100_000
+MAX_TEXTBOOK_EVENT_COUNT = 750_000
+"""The budgets of one run. Textbook ABT has cheaper events, and a heavy tail on `geographic`."""
 
 
 def solve_documents(documents, search=None, changes=()):
+    def check_event_count(run):
+        is_textbook = search == SearchOptions.textbook()
+        assert run.scheduler.event_count <= (MAX_TEXTBOOK_EVENT_COUNT if is_textbook else MAX_EVENT_COUNT)
+
     decoder = DisclosureDecoder()
-    options = ScenarioOptions(agent_options=AgentOptions(search or SearchOptions()), cpu_limit_s=60)
-    run = ScenarioRun(documents, options, observer=decoder)
+    options = ScenarioOptions(agent_options=AgentOptions(search or SearchOptions()))
+    run = ScenarioRun(documents, options, check_event_count, decoder)
     assert run.start_agents() and run.solve()
     assert (not changes or run.apply_changes(changes)) and run.read_results()
     return run, decoder
