@@ -2,7 +2,8 @@
 
 Run `start`, `night`, `stream` and `results` on every host, in its bundle from `chanmesh cluster prepare`.
 `night` and `stream` begin at the Unix time --at, so the hosts' clocks must agree. Each writes a file, and the
-`report` commands merge the files of all hosts.
+`report` commands merge the files of all hosts. The `stores` commands lose disks during the phase `faults` of
+`benchmarks.machines`.
 """
 
 import asyncio
@@ -25,6 +26,8 @@ from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE, FILE
 from chanmesh.model.result import Result
 from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.testing.first_night import FirstNight
+from chanmesh.testing.launcher.chaos.cluster import take_snapshot
+from chanmesh.testing.launcher.chaos.remote_losses import check_stopped, lose_store
 from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver
 from chanmesh.testing.launcher.machine import Machine
 from chanmesh.testing.launcher.manifests import DOCUMENTS_FILE
@@ -168,6 +171,28 @@ def save_results(directory: Path, output_path: Path) -> None:
             return await driver.read_results()
 
     write_results(output_path, uvloop.run(read_results()))
+
+
+@main.command("snapshot-stores")
+@click.argument("operators", metavar="OPERATOR...", nargs=-1, required=True)
+@add_directory_option
+def snapshot_stores(operators: Sequence[str], directory: Path) -> None:
+    """Copy the stores of stopped agents, so that `lose-stores` silently rolls them back."""
+    machine = Machine(directory)
+    check_stopped(machine, operators)
+    take_snapshot([path for operator in operators for path in machine.list_store_paths(operator)])
+
+
+@main.command("lose-stores")
+@click.argument("operators", metavar="OPERATOR...", nargs=-1, required=True)
+@add_directory_option
+@click.option("--recorder", "recorder_address", required=True, help="The --listen of `benchmarks.machines`.")
+@click.option("--keyless", "loses_key", is_flag=True, help="Also delete the recovery keys.")
+def lose_stores(operators: Sequence[str], directory: Path, recorder_address: str, loses_key: bool) -> None:
+    """Report the stores of stopped agents to the recorder, and delete them or roll them back."""
+    machine = Machine(directory)
+    for operator in operators:
+        uvloop.run(lose_store(machine, operator, recorder_address, loses_key))
 
 
 @main.command("report-night")

@@ -1,10 +1,12 @@
 """Measures a cluster on separate machines: `python -m benchmarks.machines SCENARIO PHASE...`.
 
-SCENARIO is from `chanmesh generate --current`, and --data-dir from `chanmesh cluster prepare`. Run `start`
-before the bundles, so that it sees the whole start-up. The machines' clocks must agree. Each phase prints one
-JSON line, which names no host. --data-dir keeps the saved changes, so faults can be injected between runs.
-All phases but `start` and `usage` work around offline members and stuck hubs. `results` writes every
-agent's answer to `results.jsonl` in --data-dir, for `chanmesh verify`.
+SCENARIO and --solution are from `chanmesh generate`, and --data-dir from `chanmesh cluster prepare`. Start
+the bundles with `benchmarks.host_clients start`, so that `night` saves the documents. The machines' clocks
+must agree.
+
+Each phase prints one JSON line, which names no host. --data-dir keeps the saved changes, so faults can be
+injected between runs. All phases but `start`, `night` and `usage` work around offline members and stuck hubs.
+`results` writes every agent's answer to `results.jsonl` in --data-dir, for `chanmesh verify`.
 """
 
 import asyncio
@@ -16,6 +18,7 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Sequence
 from itertools import pairwise
+from operator import itemgetter
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, Literal
@@ -29,6 +32,7 @@ from benchmarks.session import CHANGE_RATE, Session
 from chanmesh.checkers.problem import build_problem, get_neighbour, merge_patch
 from chanmesh.checkers.refuted import get_in_force
 from chanmesh.checkers.verify import check_assignments
+from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
@@ -36,6 +40,7 @@ from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.testing.launcher.chaos.clients import ClientLoad
 from chanmesh.testing.launcher.chaos.radios import add_rotations
 from chanmesh.testing.launcher.chaos.recorder import Recorder
+from chanmesh.testing.launcher.chaos.remote_losses import serve_loss_reports
 from chanmesh.testing.launcher.chaos.run import LoadOptions, record_history
 from chanmesh.testing.launcher.chaos.workload import generate_chaos_changes, generate_what_ifs
 from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver
@@ -49,6 +54,7 @@ from chanmesh.testing.workloads.network import Workload
 
 PHASES = (
     "start",
+    "night",
     "contradictions",
     "additions",
     "nightly",
@@ -96,7 +102,7 @@ class MachineSession(Session):
         self.refuted = set(status.refuted)
         return {"faulty_operator_count": len(self.faulty), "refuted_count": len(self.refuted)}
 
-    def generate_unrelated_additions(self, duration_s: float) -> list[Change]:
+    def generate_unrelated_additions(self, duration_s: float, rate: float) -> list[Change]:
         """Return additions that need no faulty operator. Their names differ from those of earlier runs."""
         committed = {
             f"{operator}/{cell}": channel
@@ -104,7 +110,7 @@ class MachineSession(Session):
             for cell, channel in self.last_results[operator].channels.items()
         }
         excluded = self.faulty | self.refuted
-        changes = self.generate_additions(excluded, committed, CHANGE_RATE, duration_s)
+        changes = self.generate_additions(excluded, committed, rate, duration_s)
         text = re.sub(rb'"n(?=\d)', b'"n%d_' % self.seed, msgspec.json.encode(changes))
         return msgspec.json.decode(text, type=list[Change])
 
@@ -172,13 +178,13 @@ async def time_request(request: Awaitable[object]) -> float:
     return time.monotonic() - started_at
 
 
-async def measure_additions(session: MachineSession, duration_s: float) -> Report:
+async def measure_additions(session: MachineSession, duration_s: float, rate: float) -> Report:
     """Time unrelated additions, and their hops.
 
     `save_s` ends at the acknowledgement and includes the client's connection, and `verdict_s` is the rest.
     Two probes follow: `local_read_s` reaches only the agent, and `latest_read_s` the leader and its lease.
     """
-    changes = session.generate_unrelated_additions(duration_s)
+    changes = session.generate_unrelated_additions(duration_s, rate)
     outcomes: list[ChangeOutcome] = []
     hops: list[dict[str, float]] = []
     locks = {change.operator: asyncio.Lock() for change in changes}
@@ -246,18 +252,21 @@ def select_radio_operators(documents: Sequence[Document], count: int) -> list[st
     return sorted(loads, key=loads.__getitem__)[:count]
 
 
-async def record_faults(session: MachineSession, duration_s: float, radio_count: int) -> Report:
+async def record_faults(
+    session: MachineSession, duration_s: float, rate: float, radio_count: int, loss_address: str
+) -> Report:
     """Write `history.jsonl` for `chanmesh chaos check`.
 
-    Inject faults meanwhile. The recording ends once `duration_s` has passed and no member is faulty. Times
-    in the report count from `started_at`.
+    Inject faults meanwhile, and report lost stores to `loss_address`. The recording ends once `duration_s`
+    has passed and no member is faulty, other than through such a loss. Times in the report count from
+    `started_at`.
     """
     excluded = session.faulty | session.refuted
     documents = session.workload.documents
     healthy = Workload(
         [each for each in documents if each.operator not in excluded], session.workload.solution
     )
-    changes = session.generate_unrelated_additions(duration_s)
+    changes = session.generate_unrelated_additions(duration_s, rate)
     changes += generate_chaos_changes(healthy, session.seed, duration_s, rate=0)
     changes.sort(key=lambda change: change.at_s)
     radio_operators = select_radio_operators(healthy.documents, radio_count)
@@ -265,17 +274,20 @@ async def record_faults(session: MachineSession, duration_s: float, radio_count:
         changes = add_rotations(changes, radio_operators, session.seed, duration_s)
     report: Report = {"online_counts": []}
 
-    async def wait_for_repair(recorder: Recorder, _: ClientLoad) -> None:
+    async def wait_for_repair(recorder: Recorder, load: ClientLoad) -> None:
         report["started_at"], counts = round(time.time() - recorder.get_time(), 2), report["online_counts"]
         click.echo(f"Recording since {report['started_at']}", err=True)
-        while True:
-            status = await session.driver.get_leader_status()
-            if not counts or counts[-1][1] != status.online_count:
-                counts.append((round(recorder.get_time(), 1), status.online_count))
-                click.echo(f"{counts[-1][0]} s: {status.online_count} online", err=True)
-            if recorder.get_time() > duration_s and not (status.offline or status.unavailable):
-                return
-            await asyncio.sleep(STATUS_INTERVAL_S)
+        async with serve_loss_reports(loss_address, load, session.driver.access.operator_tokens) as lost:
+            while True:
+                status = await session.driver.get_leader_status()
+                if not counts or counts[-1][1] != status.online_count:
+                    counts.append((round(recorder.get_time(), 1), status.online_count))
+                    click.echo(f"{counts[-1][0]} s: {status.online_count} online", err=True)
+                is_repaired = not status.offline and lost.issuperset(status.unavailable)
+                if recorder.get_time() > duration_s and is_repaired:
+                    report["lost_store_count"] = len(lost)
+                    return
+                await asyncio.sleep(STATUS_INTERVAL_S)
 
     options = LoadOptions(
         session.seed,
@@ -312,32 +324,32 @@ async def drop_current_channels(session: MachineSession) -> Report:
     } | session.verify_channels([outcome.result for outcome in outcomes])
 
 
-async def measure_start(session: MachineSession, timeout_s: float) -> Report:
-    """Time each stage from the start of the first agent process, and then a cold solve."""
-    driver, reached_at = session.driver, {}
-    for stage, wait in (
-        ("sessions_open_s", driver.wait_until_ready),
-        ("first_verdicts_s", driver.read_results),
-    ):
-        await wait()
-        reached_at[stage] = time.time()
-        click.echo(f"{time.strftime('%X')} {stage}", err=True)
-    metrics = (await driver.read_metrics()).values()
-    start_times = [samples["process_start_time_seconds"] for samples in metrics]
-    reached_at["last_process_started_s"] = max(start_times)
-    cold = await measure_solve(session, "cold", timeout_s)
-    if cold["solve_s"] is None:
-        raise ChanmeshError(f"the cold solve has no verdict: {cold}")
-    del cold["started_at"]
+async def measure_start(session: MachineSession) -> Report:
+    """Times count from the start of the first agent process."""
+    driver = session.driver
+    await driver.wait_until_ready()
+    ready_at = time.time()
+    start_times = [each["process_start_time_seconds"] for each in (await driver.read_metrics()).values()]
     return {
         "machine_count": len({process.host for process in driver.access.processes}),
         "process_counts": Counter(process.role for process in driver.access.processes),
-        **{stage: round(at - min(start_times), 2) for stage, at in reached_at.items()},
-        "connections_per_process": summarize_distribution(
-            samples["chanmesh_host_peer_connections"] for samples in metrics
-        ),
-        "cold": cold,
+        "last_process_started_s": round(max(start_times) - min(start_times), 2),
+        "sessions_open_s": round(ready_at - min(start_times), 2),
     }
+
+
+async def measure_night(session: MachineSession, timeout_s: float) -> Report:
+    """Save every document. The answers are verified unless `timeout_s` passes after the first save."""
+    driver, report = session.driver, {}
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(None) as timeout:
+            loop = asyncio.get_running_loop()
+            outcome = await driver.run_first_night(lambda: timeout.reschedule(loop.time() + timeout_s))
+        report["is_verified"] = bool(await session.verify_solution(outcome.results))
+        session.last_results = {result.operator: result for result in outcome.results}
+        files.write_results(session.directory / "results.jsonl", outcome.results)
+    started_at = round(time.time() - time.monotonic() + driver.first_night.started_at, 3)
+    return {"started_at": started_at, "is_verified": False} | report | driver.first_night.build_figures()
 
 
 async def measure_usage(session: Session) -> Report:
@@ -345,6 +357,9 @@ async def measure_usage(session: Session) -> Report:
     driver, report = session.driver, {}
     for role, processes in (("agents", driver.agent_processes), ("coordinators", driver.coordinators)):
         metrics = await driver.read_metrics(processes)
+        if role == "agents":
+            counts = (samples["chanmesh_host_peer_connections"] for samples in metrics.values())
+            report["connections_per_process"] = summarize_distribution(counts)
         for name, metric, scale in (
             ("cpu_s", "process_cpu_seconds_total", 1),
             ("rss_mib", "process_resident_memory_bytes", 2**20),
@@ -357,10 +372,13 @@ async def measure_usage(session: Session) -> Report:
 
 
 @click.command(context_settings={"show_default": True})
-@click.argument("scenario_path", metavar="SCENARIO", type=click.Path(exists=True, path_type=Path))
+@click.argument("scenario_path", metavar="SCENARIO", type=EXISTING_FILE)
 @click.argument("phases", metavar="PHASE...", type=click.Choice(PHASES), nargs=-1, required=True)
-@click.option("--data-dir", "directory", type=click.Path(file_okay=False, path_type=Path), required=True)
+@click.option("--data-dir", "directory", type=DIRECTORY, required=True)
+@click.option("--solution", "solution_path", type=EXISTING_FILE, required=True, help="The changes fit it.")
 @click.option("--seed", default=1)
+@click.option("--rate", default=CHANGE_RATE, help="Additions a second in `additions` and in `faults`.")
+@click.option("--listen", "loss_address", default="127.0.0.1:0", help="For reports of lost stores.")
 @click.option("--duration", "duration_s", default=100.0, help="Seconds of `additions` and of `faults`.")
 @click.option("--contradictions", "contradiction_count", default=20)
 @click.option("--radios", "radio_count", default=0, help="How many operators have radios in `faults`.")
@@ -369,13 +387,13 @@ async def measure_usage(session: Session) -> Report:
 def main(scenario_path: Path, phases: tuple[str, ...], directory: Path, seed: int, **options: Any) -> None:
     """Run the phases in the given order."""
     documents = files.read_scenario(scenario_path)
-    solution = {
-        each.operator: {name: cell.current for name, cell in each.cells.items()} for each in documents
-    }
+    solution = {each.operator: each.channels for each in files.read_results(options["solution_path"])}
 
     async def measure_phase(session: MachineSession, phase: str) -> Report:
         if phase == "start":
-            return await measure_start(session, options["timeout_s"])
+            return await measure_start(session)
+        if phase == "night":
+            return await measure_night(session, options["timeout_s"])
         report = await session.find_faults(options["stuck_hub_count"])
         match phase:
             case "cold" | "nightly":
@@ -383,7 +401,7 @@ def main(scenario_path: Path, phases: tuple[str, ...], directory: Path, seed: in
             case "contradictions":
                 return report | await measure_contradictions(session, options["contradiction_count"])
             case "additions":
-                return report | await measure_additions(session, options["duration_s"])
+                return report | await measure_additions(session, options["duration_s"], options["rate"])
             case "results":
                 results = await session.driver.read_results()
                 files.write_results(directory / "results.jsonl", results)
@@ -391,11 +409,14 @@ def main(scenario_path: Path, phases: tuple[str, ...], directory: Path, seed: in
             case "drop-current":
                 return report | await drop_current_channels(session)
             case "faults":
-                return report | await record_faults(session, options["duration_s"], options["radio_count"])
+                return report | await record_faults(
+                    session, *itemgetter("duration_s", "rate", "radio_count", "loss_address")(options)
+                )
         return await measure_usage(session)
 
     async def run_phases() -> None:
-        async with ClusterDriver(read_manifest(directory / ACCESS_FILE, Access)) as driver:
+        unsaved = documents if "night" in phases else ()
+        async with ClusterDriver(read_manifest(directory / ACCESS_FILE, Access), documents=unsaved) as driver:
             session = MachineSession(driver, Workload(documents, solution), seed, directory)
             for phase in phases:
                 record = {"phase": phase, "operator_count": len(driver.urls), "seed": seed}

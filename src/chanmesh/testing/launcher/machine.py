@@ -5,12 +5,13 @@ import dataclasses
 import os
 import signal
 import sys
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterable
 from ipaddress import ip_address
 from pathlib import Path
 from typing import TypeVar
 
 from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.recovery_key import KEY_FILE
 from chanmesh.errors import InputError
 from chanmesh.net.connection import format_address, is_loopback_host
 from chanmesh.testing import decision_log
@@ -28,6 +29,7 @@ from chanmesh.testing.launcher.manifests import (
 from chanmesh.testing.launcher.processes import ProcessTable, ResourceUsage
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.testing.launcher.provisioning import convert_to_etcd_member
+from chanmesh.testing.stored_results import StoredResults, read_stored_results
 from chanmesh.testing.workloads.files import read_scenario
 
 T = TypeVar("T")
@@ -44,6 +46,10 @@ def get_listen_host(host: str) -> str:
         return str(ip_address(host))
     except ValueError:
         return "0.0.0.0"
+
+
+def list_sqlite_paths(path: Path) -> list[Path]:
+    return [path, Path(f"{path}-wal"), Path(f"{path}-shm")]
 
 
 class Machine:
@@ -68,6 +74,15 @@ class Machine:
 
     def get_operator_directory(self, operator: str) -> Path:
         return self.directory / self.get_operator_process(operator).name / operator
+
+    def list_store_paths(self, operator: str) -> list[Path]:
+        return list_sqlite_paths(OperatorDirectory(self.get_operator_directory(operator)).store_path)
+
+    def get_recovery_key_path(self, operator: str) -> Path:
+        return self.get_operator_directory(operator) / KEY_FILE
+
+    def read_stored_results(self, operator: str, epochs: Iterable[int]) -> StoredResults:
+        return read_stored_results(self.list_store_paths(operator)[0], operator, epochs)
 
     def is_running(self, name: str) -> bool:
         return self.table.find_process(name) is not None

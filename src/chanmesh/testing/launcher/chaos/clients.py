@@ -140,6 +140,10 @@ class ClientLoad:
             )
             await asyncio.sleep(delay_s)
 
+    def list_epochs(self) -> list[int]:
+        """Return the epochs that any agent has reported."""
+        return list(self._epochs)
+
     async def handle_disk_loss(
         self, operators: Sequence[str], read_store: Callable[[str, list[int]], StoredResults], is_silent: bool
     ) -> None:
@@ -153,7 +157,7 @@ class ClientLoad:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         self._recorder.record_disk_loss(
-            {name: read_store(name, list(self._epochs)) for name in operators}, is_silent
+            {name: read_store(name, self.list_epochs()) for name in operators}, is_silent
         )
         for operator, writer in zip(operators, writers, strict=True):
             writer.is_suspended = False

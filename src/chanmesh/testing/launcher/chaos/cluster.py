@@ -5,15 +5,13 @@ import contextlib
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Literal, Self
 
 import psutil
 
-from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.recovery_key import KEY_FILE
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.errors import ChanmeshError
 from chanmesh.testing import decision_log
@@ -21,8 +19,7 @@ from chanmesh.testing.decision_log import DECISION_DIRECTORY
 from chanmesh.testing.history.format import Decision
 from chanmesh.testing.launcher.chaos.relays import RelayProcess, Route
 from chanmesh.testing.launcher.local import LocalCluster
-from chanmesh.testing.launcher.machine import STUCK_DIRECTORY
-from chanmesh.testing.stored_results import StoredResults, read_stored_results
+from chanmesh.testing.launcher.machine import STUCK_DIRECTORY, list_sqlite_paths
 
 
 class ChaosCluster(LocalCluster):
@@ -93,13 +90,7 @@ class ChaosCluster(LocalCluster):
         if members := self.list_names("etcd"):
             return [self.directory / name / "data" for name in members]
         directory = CooperativeDirectory(self.directory / self.list_names("coordinator")[0])
-        return _list_sqlite_paths(directory.registry_path)
-
-    def list_store_paths(self, operator: str) -> list[Path]:
-        return _list_sqlite_paths(OperatorDirectory(self.get_operator_directory(operator)).store_path)
-
-    def get_recovery_key_path(self, operator: str) -> Path:
-        return self.get_operator_directory(operator) / KEY_FILE
+        return list_sqlite_paths(directory.registry_path)
 
     async def run_backup_command(self, name: Literal["backup", "restore"], operators: Sequence[str]) -> None:
         """Run that command of `chanmesh` for each of `operators`. `restore` deletes the backup."""
@@ -112,20 +103,13 @@ class ChaosCluster(LocalCluster):
             if name == "restore":
                 path.unlink()
 
-    def read_stored_results(self, operator: str, epochs: Iterable[int]) -> StoredResults:
-        return read_stored_results(self.list_store_paths(operator)[0], operator, epochs)
-
     def list_exceptions(self) -> list[str]:
         """Return the logs that hold a traceback. No fault excuses one."""
         paths = (self.table.get_log_path(name) for name in self.processes)
         return [str(path) for path in paths if path.exists() and b"Traceback" in path.read_bytes()]
 
 
-def _list_sqlite_paths(path: Path) -> list[Path]:
-    return [path, Path(f"{path}-wal"), Path(f"{path}-shm")]
-
-
-def _get_snapshot_path(path: Path) -> Path:
+def get_snapshot_path(path: Path) -> Path:
     return path.with_name(f"{path.name}.snapshot")
 
 
@@ -133,9 +117,9 @@ def take_snapshot(paths: Sequence[Path]) -> None:
     for path in paths:
         if path.is_dir():
             # etcd preallocates its next log file, and creates it again at start-up.
-            shutil.copytree(path, _get_snapshot_path(path), ignore=shutil.ignore_patterns("*.tmp"))
+            shutil.copytree(path, get_snapshot_path(path), ignore=shutil.ignore_patterns("*.tmp"))
         elif path.exists():
-            shutil.copy(path, _get_snapshot_path(path))
+            shutil.copy(path, get_snapshot_path(path))
 
 
 def restore_snapshot(paths: Sequence[Path]) -> None:
@@ -144,5 +128,5 @@ def restore_snapshot(paths: Sequence[Path]) -> None:
         if path.is_dir():
             shutil.rmtree(path)
         path.unlink(missing_ok=True)
-        if _get_snapshot_path(path).exists():
-            _get_snapshot_path(path).rename(path)
+        if get_snapshot_path(path).exists():
+            get_snapshot_path(path).rename(path)
