@@ -77,6 +77,8 @@ class _Station:
     running: set[int] = field(default_factory=set)
     last_sequence: int = 0
     is_settled: bool = False
+    blockers: set[str] = field(default_factory=set)
+    """The operators that its cells wait for."""
 
     def __post_init__(self) -> None:
         self.radios = self.recorder.clients[self.operator].radios
@@ -117,6 +119,7 @@ class _Station:
         for name in cells.keys() - self.air.keys():
             self._tune_radio(name, cells[name].on_air, 0, is_cleared=False)
         self.is_settled = all(cell.state in ("on_air", "needs_consent") for cell in cells.values())
+        self.blockers = {blocker.operator for cell in cells.values() for blocker in cell.waiting_for}
 
     async def _state_channels(self, reply: Instructions) -> bool:
         """Tell the agent the channels that it has lost. Return False if that has to wait."""
@@ -199,13 +202,21 @@ class RadioLoad:
 
     async def wait_for_radios(self, timeout_s: float) -> None:
         """Return once every cell is on its target, or after `timeout_s`. The checker reports the others."""
+        names = tuple(station.operator for station in self._stations)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while not (self._task.done() or all(each.is_settled for each in self._stations)):
+                    blockers = {name for each in self._stations for name in each.blockers}
+                    await asyncio.gather(*map(self._confirm_targets, blockers.difference(names)))
                     await asyncio.sleep(RETRY_INTERVAL_S)
-        names = tuple(station.operator for station in self._stations)
         is_partial = len(names) < len(self._recorder.clients)
         self._recorder.record_radio(RadiosSettled(self._recorder.get_time(), names if is_partial else ()))
+
+    async def _confirm_targets(self, operator: str) -> None:
+        """An operator without radios claims every earlier target, until a person confirms the last one."""
+        radios = self._recorder.clients[operator].radios
+        with contextlib.suppress(ChanmeshError):
+            await radios.confirm_epoch((await radios.get_status()).epoch)
 
     async def close(self) -> None:
         self._task.cancel()
