@@ -12,7 +12,7 @@ demo: .venv/.runtime-installed
 	bash examples/demo.sh
 
 test: install test-tools
-	$(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 12 --dist worksteal
+	$(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 16 --dist worksteal
 
 test-quick: install
 	$(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 8 -m "not slow" $(QUICK_TESTS)

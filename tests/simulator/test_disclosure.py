@@ -44,7 +44,10 @@ def compute_mean_share(scenarios, search):
     return fmean(share for run, decoder in runs for share in decoder.compute_shares(run.documents).values())
 
 
-@pytest.mark.parametrize("kind", ["loose", "medium", "tight", "very-tight", "duplex", "geographic"])
+@pytest.mark.parametrize(
+    "kind",
+    ["loose", "medium", "tight", "very-tight", "duplex", pytest.param("geographic", marks=pytest.mark.long)],
+)
 def test_default_search_reveals_no_more_than_textbook_abt(kind):
     scenarios = [generate_scenario(kind, 60, seed) for seed in (1, 2)]
     assert compute_mean_share(scenarios, None) <= compute_mean_share(scenarios, SearchOptions.textbook())

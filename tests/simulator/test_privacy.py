@@ -268,6 +268,7 @@ def test_shared_record_holds_nothing_private_and_reaches_only_its_owner():
     assert returned_count
 
 
+@pytest.mark.long
 def test_cell_names_and_channels_reach_only_the_operators_that_the_cell_is_shared_with():
     leaks, counts = find_channel_leaks(SEEDS)
     assert leaks == []
@@ -295,7 +296,9 @@ def test_different_secrets_with_the_same_behaviour_give_fields_of_the_same_kinds
     assert list_shapes(documents) == list_shapes(other)
 
 
-@pytest.mark.parametrize("find_leaks", [find_canary_leaks, find_channel_leaks])
+@pytest.mark.parametrize(
+    "find_leaks", [find_canary_leaks, pytest.param(find_channel_leaks, marks=pytest.mark.long)]
+)
 def test_seeded_leak_is_found(find_leaks, monkeypatch):
     step = Agent.step
 

@@ -44,19 +44,19 @@ from chanmesh.wire.peer import PeerMessage
 
 Trace = Callable[[str], None]
 
+_LEADER_DECODER: msgpack.Decoder[LeaderMessage] = msgpack.Decoder(LeaderMessage)
+_AGENT_DECODER: msgpack.Decoder[AgentMessage] = msgpack.Decoder(AgentMessage)
+_PEER_DECODER: msgpack.Decoder[PeerMessage | ClearanceMessage] = msgpack.Decoder(
+    PeerMessage | ClearanceMessage
+)
+
 
 def decode_message(
     sender: str, receiver: str, payload: bytes
 ) -> PeerMessage | ClearanceMessage | AgentMessage | LeaderMessage:
     if sender == COORDINATOR:
-        return msgpack.decode(payload, type=LeaderMessage)
-    if receiver == COORDINATOR:
-        message: AgentMessage = msgpack.decode(payload, type=AgentMessage)
-        return message
-    peer_message: PeerMessage | ClearanceMessage = msgpack.decode(
-        payload, type=PeerMessage | ClearanceMessage
-    )
-    return peer_message
+        return _LEADER_DECODER.decode(payload)
+    return (_AGENT_DECODER if receiver == COORDINATOR else _PEER_DECODER).decode(payload)
 
 
 class Recorder(Observer):
