@@ -4,6 +4,7 @@ import pytest
 
 from chanmesh.model.plan_schedule import AffectedCell
 from tests.support.band_plans import WITHOUT_ONE, schedule_withdrawal
+from tests.support.cooperative import create_separation
 from tests.support.radios import CLOSED_WINDOW, RadioCooperative, create_cell_document
 
 DAY_S = 86_400
@@ -114,3 +115,36 @@ def test_frozen_member_reads_that_its_recorded_cell_must_stop():
     cooperative.run_for(30)
     cell = cooperative.get_cell("a")
     assert (cooperative.is_frozen("a"), cell.state, cell.must_stop) == (True, "unknown", True)
+
+
+@pytest.mark.parametrize("is_first_save", [False, True])
+def test_deadline_stops_a_cell_that_is_on_the_air_and_not_in_force(is_first_save):
+    """a/y is on channel 1, and has no room because it must differ from b/x on that channel."""
+    earlier = () if is_first_save else (create_cell_document("a", [4]),)
+    cooperative = RadioCooperative(create_cell_document("b", [1], "a"), *earlier, a="absent")
+    entries = {
+        "cells": {"y": {"channels": [1], "current": 1}},
+        "constraints": {"k": create_separation("y", "b/x")},
+    }
+    if is_first_save:
+        cooperative.add_member({"operator": "a", **entries})
+    else:
+        cooperative.patch_document("a", entries)
+    cooperative.run_for(30)
+    clearance = cooperative.get_clearance("a")
+    assert "y" not in clearance.get_status().cells
+    schedule_withdrawal(cooperative, WITHOUT_ONE, 10, 60)
+    cooperative.run_for(30)
+    assert list_withdrawals(cooperative) == [("moving", {"y": AffectedCell((1,), "no_channel")})]
+    assert clearance.issue_run(()) is None
+    cooperative.run_for(40)
+    assert cooperative.get_cell("a", "y").must_stop
+    run = clearance.issue_run(())
+    assert run.changes == {"y": (1, None)}
+    clearance.finish_run(run.sequence, "done")
+    cooperative.sync_store("a")
+    cooperative.stop_agent("a")
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    assert cooperative.get_clearance("a").issue_run((), run.sequence) is None
+    assert list_withdrawals(cooperative) == []

@@ -185,6 +185,15 @@ class OwnCells:
         instructions = (Instruction(current, 0, 0, Stage.LOST),) if needs_run else ()
         return CellRow(current, self._wall_clock(), is_new=current is None, instructions=instructions)
 
+    def has_record(self, cell: str) -> bool:
+        """Return whether the store knows better than a document's `current` which channel `cell` is on."""
+        return not self.header.is_lost and (cell in self.rows or cell in self._removed)
+
+    def retire_pending_cell(self, cell: str, channel: int) -> None:
+        """Treat `cell`, which is on `channel` and not in force, as removed, so that it is switched off."""
+        self._removed.put(cell, True)
+        self._update_row(cell, CellRow(channel, self._wall_clock()))
+
     def find_unstarted_cells(self, view: CommittedView) -> set[str]:
         """Return the new cells that nobody was allowed to start. In the mode `manual`, they lack consent."""
         new = {

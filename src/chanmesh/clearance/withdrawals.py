@@ -64,16 +64,30 @@ class WithdrawalTracker:
         return self._local.is_expired(channel)
 
     def _find_stops(self, schedule: PlanSchedule) -> dict[str, None]:
+        if not self._cells.header.is_lost:
+            for name, channel in self._find_pending_channels().items():
+                if schedule.is_expired(channel):
+                    self._cells.retire_pending_cell(name, channel)
         return {
             name: None for name, claims in self._iterate_claims() if any(map(schedule.is_expired, claims))
+        }
+
+    def _find_pending_channels(self) -> dict[str, int]:
+        """Return the `current` of each saved cell that is not in force, such as a held one."""
+        targets = self._get_targets()
+        return {
+            name: cell.current
+            for name, cell in self._view.saved_document.cells.items()
+            if cell.current is not None and name not in targets and not self._cells.has_record(name)
         }
 
     def _get_targets(self) -> Mapping[str, int]:
         return self._view.last_known_channels if self._cells.header.is_lost else self._cells.state.targets
 
     def _iterate_claims(self) -> Iterator[tuple[str, Collection[int]]]:
-        """A cell whose channel is unknown is assumed to be on its target."""
-        targets, rows = self._get_targets(), {} if self._cells.header.is_lost else self._cells.rows
+        """A cell whose channel is unknown is assumed to be on its target, or else on its `current`."""
+        targets = {**self._find_pending_channels(), **self._get_targets()}
+        rows = {} if self._cells.header.is_lost else self._cells.rows
         for name in sorted({*targets, *rows}):
             if (row := rows.get(name)) is not None and not row.is_unknown:
                 yield name, row.collect_claims()
@@ -85,7 +99,8 @@ class WithdrawalTracker:
         plan, schedule = self._view.scheduled_plan
         if schedule == NO_SCHEDULE:
             return ()
-        targets, saved, wall_time = self._get_targets(), self._view.saved_document.cells, self._wall_clock()
+        targets = {**self._find_pending_channels(), **self._get_targets()}
+        saved, wall_time = self._view.saved_document.cells, self._wall_clock()
         remaining = {name: set(claims) for name, claims in self._iterate_claims()}
         for name, target in targets.items():
             remaining[name].add(target)
