@@ -163,17 +163,23 @@ async def test_new_key_does_not_inherit_the_refusal_of_a_dial_in_progress(tmp_pa
         await wait_until(lambda: host.sessions, timeout_s=20)
 
 
+async def replace_key_of_running_agent(cooperative, tmp_path):
+    """Return the agent with the earlier key, and the channel of its cell."""
+    await cooperative.join_operator("alder")
+    alder = await cooperative.restart_agent("alder")
+    document = parse_document({"operator": "alder", "cells": {"north": {"channels": [1, 2]}}})
+    await alder.replace_document(document)
+    _, (channel,) = await wait_for_solution([alder])
+    token = await create_token(cooperative, "alder", is_replacement=True)
+    await join_cooperative(token, tmp_path / "new")
+    await wait_until(lambda: alder.get_status().connectivity.coordinator == "replaced")
+    return alder, channel
+
+
 @run_async
 async def test_agent_with_a_replaced_key_confirms_no_lock(tmp_path):
     async with RestorableCooperative(tmp_path) as cooperative:
-        await cooperative.join_operator("alder")
-        alder = await cooperative.restart_agent("alder")
-        document = parse_document({"operator": "alder", "cells": {"north": {"channels": [1, 2]}}})
-        await alder.replace_document(document)
-        _, (channel,) = await wait_for_solution([alder])
-        token = await create_token(cooperative, "alder", is_replacement=True)
-        await join_cooperative(token, tmp_path / "new")
-        await wait_until(lambda: alder.get_status().connectivity.coordinator == "replaced")
+        alder, channel = await replace_key_of_running_agent(cooperative, tmp_path)
         assert await alder.patch_document({"cells": {"south": {"channels": [3]}}}) == 2
         assert not alder.get_status().has_unconfirmed_lock
         with pytest.raises(UndecidedError, match="revision 3 is saved"):
@@ -184,14 +190,7 @@ async def test_agent_with_a_replaced_key_confirms_no_lock(tmp_path):
 @run_async
 async def test_restarted_agent_with_a_replaced_key_confirms_no_lock(tmp_path):
     async with RestorableCooperative(tmp_path) as cooperative:
-        await cooperative.join_operator("alder")
-        alder = await cooperative.restart_agent("alder")
-        document = parse_document({"operator": "alder", "cells": {"north": {"channels": [1, 2]}}})
-        await alder.replace_document(document)
-        _, (channel,) = await wait_for_solution([alder])
-        token = await create_token(cooperative, "alder", is_replacement=True)
-        await join_cooperative(token, tmp_path / "new")
-        await wait_until(lambda: alder.get_status().connectivity.coordinator == "replaced")
+        alder, channel = await replace_key_of_running_agent(cooperative, tmp_path)
         await cooperative.stop_replica()
         await cooperative.stop_agent("alder")
         alder = await cooperative.restart_agent("alder")

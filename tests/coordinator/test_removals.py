@@ -79,22 +79,28 @@ async def test_restore_returns_no_channels_that_a_revocation_dropped(tmp_path, l
         assert (result.status, result.in_force) == ("unsatisfiable", None)
 
 
+async def lose_readmission(cooperative, birch, tmp_path):
+    """Revoke and readmit alder, and lose the registry. Return cedar, which has a copy of the revocation."""
+    await cooperative.client.revoke_member("alder")
+    cedar = cooperative.provision("cedar")
+    await (await cooperative.connect_host(cedar)).client.close()
+    await cooperative.stop_agent("alder")
+    await cooperative.join_operator("alder", is_replacement=True)
+    await wait_for_solution([await cooperative.restart_agent("alder"), birch])
+    for operator in ("alder", "birch"):
+        await cooperative.stop_agent(operator)
+    (tmp_path / "birch" / "revocations.json").unlink()
+    await cooperative.restart_after_loss("disk")
+    return cedar
+
+
 @pytest.mark.parametrize("is_copy_late", [False, True])
 @pytest.mark.parametrize("has_new_key", [False, True])
 @run_async
 async def test_second_recovery_keeps_a_readmitted_member(tmp_path, is_copy_late, has_new_key):
     async with RestorableCooperative(tmp_path) as cooperative:
         _, birch = await cooperative.start_pair()
-        await cooperative.client.revoke_member("alder")
-        cedar = cooperative.provision("cedar")
-        await (await cooperative.connect_host(cedar)).client.close()
-        await cooperative.stop_agent("alder")
-        await cooperative.join_operator("alder", is_replacement=True)
-        await wait_for_solution([await cooperative.restart_agent("alder"), birch])
-        for operator in ("alder", "birch"):
-            await cooperative.stop_agent(operator)
-        (tmp_path / "birch" / "revocations.json").unlink()
-        await cooperative.restart_after_loss("disk")
+        cedar = await lose_readmission(cooperative, birch, tmp_path)
         if not is_copy_late:
             await (await cooperative.connect_host(cedar)).client.close()
         await cooperative.restart_agent("birch")
@@ -222,16 +228,7 @@ async def test_second_readmission_drops_no_link_of_a_lost_one(tmp_path, is_start
     async with RestorableCooperative(tmp_path) as cooperative:
         _, birch = await cooperative.start_pair()
         await cooperative.save_backup()
-        await cooperative.client.revoke_member("alder")
-        cedar = cooperative.provision("cedar")
-        await (await cooperative.connect_host(cedar)).client.close()
-        await cooperative.stop_agent("alder")
-        await cooperative.join_operator("alder", is_replacement=True)
-        await wait_for_solution([await cooperative.restart_agent("alder"), birch])
-        for operator in ("alder", "birch"):
-            await cooperative.stop_agent(operator)
-        (tmp_path / "birch" / "revocations.json").unlink()
-        await cooperative.restart_after_loss("disk")
+        cedar = await lose_readmission(cooperative, birch, tmp_path)
         await (await cooperative.connect_host(cedar)).client.close()
         shutil.rmtree(tmp_path / "alder")
         await cooperative.join_operator("alder", is_replacement=True)

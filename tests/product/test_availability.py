@@ -1,6 +1,5 @@
 """`explain --channels` lists what blocks each channel of a cell, and the channels that are free."""
 
-# ruff: noqa: F811
 from itertools import chain
 from random import Random
 
@@ -12,19 +11,16 @@ from chanmesh.core.agent.link.state import Link, build_end
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.parsing import parse_document
-from tests.support.browser import (  # noqa: F401
-    browser,
+from tests.support.browser import (
     find_clipped_texts,
     press_button,
     read_text,
     set_width,
-    shared_browser,
     type_text,
     wait_for_text,
 )
 from tests.support.cooperative import create_separation
 from tests.support.live import poll_until
-from tests.support.operator_processes import processes  # noqa: F401
 
 
 def expand_bands(bands):

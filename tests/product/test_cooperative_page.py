@@ -1,6 +1,5 @@
 """The cooperative's page in a browser, on a real coordinator."""
 
-# ruff: noqa: F811
 import re
 import time
 
@@ -11,16 +10,13 @@ from chanmesh.agent.host import Host
 from chanmesh.cli.main import main
 from chanmesh.coordinator.leadership import trends
 from chanmesh.wire.control import Progress, Vote
-from tests.coordinator.conftest import etcd  # noqa: F401
-from tests.support.browser import (  # noqa: F401
+from tests.support.browser import (
     Tunnel,
     answer_dialog,
-    browser,
     find_clipped_texts,
     press_button,
     read_text,
     set_width,
-    shared_browser,
     type_text,
     wait_for_text,
 )

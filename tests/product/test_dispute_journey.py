@@ -1,11 +1,10 @@
 """A retuning is traced to its neighbour and to its initiator, on real processes and in a browser."""
 
-# ruff: noqa: F811
 import time
 
 from selenium.webdriver.common.by import By
 
-from tests.support.browser import browser, shared_browser, wait_for_text  # noqa: F401
+from tests.support.browser import wait_for_text
 from tests.support.cooperative import create_separation
 from tests.support.processes import ProcessCooperative
 

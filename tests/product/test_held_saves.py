@@ -1,6 +1,5 @@
 """While a save is refuted, the later independent saves and the band plan's moves come into force."""
 
-# ruff: noqa: F811
 import json
 
 import pytest
@@ -8,13 +7,7 @@ from click.testing import CliRunner
 
 from chanmesh.cli.main import main
 from chanmesh.cli.operator.connection import find_endpoint
-from tests.support.browser import (  # noqa: F401
-    answer_dialog,
-    browser,
-    press_button,
-    shared_browser,
-    wait_for_text,
-)
+from tests.support.browser import answer_dialog, press_button, wait_for_text
 from tests.support.cooperative import CONTRADICTION, create_separation
 from tests.support.live import poll_until
 

@@ -1,6 +1,5 @@
 """`install-service` writes units whose commands run the agent, `watch` and a backup. None is enabled."""
 
-# ruff: noqa: F811
 import configparser
 import re
 import shutil
@@ -9,7 +8,6 @@ import subprocess
 import pytest
 
 from tests.support.live import poll_until
-from tests.support.operator_processes import processes  # noqa: F401
 
 HOOK = 'echo "100% $CHANMESH_EPOCH" \\\\ >> hook.log;\ncat >> hook.log'
 

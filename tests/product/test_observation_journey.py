@@ -1,7 +1,6 @@
 """Onboarding in the observation mode and its cut-over, on real processes and in a browser."""
 
-# ruff: noqa: F811
-from tests.support.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
+from tests.support.browser import answer_dialog, press_button, wait_for_text
 from tests.support.hook_radios import Radios
 from tests.support.live import poll_until
 from tests.support.processes import ProcessCooperative

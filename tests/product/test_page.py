@@ -1,6 +1,6 @@
 """The operator's page in a browser."""
 
-# ruff: noqa: F811, RUF001
+# ruff: noqa: RUF001
 import time
 
 import pytest
@@ -18,16 +18,14 @@ from chanmesh.model.result import Retuning
 from chanmesh.model.rules import Offset, Separation
 from chanmesh.model.what_if import WhatIfResult
 from tests.support.api_backend import serve_backends
-from tests.support.browser import (  # noqa: F401
+from tests.support.browser import (
     Tunnel,
     answer_dialog,
-    browser,
     find_button,
     find_clipped_texts,
     press_button,
     read_text,
     set_width,
-    shared_browser,
     type_text,
     wait_for_text,
 )

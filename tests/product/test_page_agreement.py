@@ -1,6 +1,5 @@
 """The operator's page, the commands and the API give the same states and causes, on real agents."""
 
-# ruff: noqa: F811
 import json
 import ssl
 from datetime import UTC, datetime, timedelta
@@ -21,24 +20,11 @@ from chanmesh.model.clearance import CellState, ClearanceMode
 from chanmesh.model.consent import ConsentState
 from chanmesh.model.glossary import UNBOUND_CAUSES, UNVERIFIED_ADVICE
 from chanmesh.model.result import AgentState, RetuningCause, UnboundCause
-from tests.support.browser import (  # noqa: F401
-    Tunnel,
-    browser,
-    press_button,
-    read_text,
-    shared_browser,
-    type_text,
-    wait_for_text,
-)
+from tests.support.browser import Tunnel, press_button, read_text, type_text, wait_for_text
 from tests.support.live import poll_until
+from tests.support.pages import open_operator_page
 
 PLAN = BandPlan(12_500, (Band(0, 19),), 409_750_000)
-
-
-def open_page(browser, operator, url=None):
-    endpoint = find_endpoint(operator.directory, None, None, None)
-    browser.get(f"{url or endpoint.url}/#operator={operator.name}&token={endpoint.token}")
-    wait_for_text(browser, "#operator", operator.name)
 
 
 def create_separation(*cells, distance=1):
@@ -70,11 +56,11 @@ def test_participant_sees_its_part_and_a_bystander_none(browser, live, operators
     cedar = live.add_operator("cedar", cells={"z": {"channels": [1]}})
     birch.run_command("lock x --wait")
     alder.run_command("set x --locked 2 --wait", 3)
-    open_page(browser, birch)
+    open_operator_page(browser, birch)
     wait_for_text(browser, "#explanation", "Your part in another operator's unsatisfiable change")
     wait_for_text(browser, "#explanation table", "cell x locked to 2")
     assert "run `chanmesh explain`" in birch.run_command("status")
-    open_page(browser, cedar)
+    open_operator_page(browser, cedar)
     wait_for_text(browser, "#summary", "leaves out the unsatisfiable changes of 1 operator")
     assert not read_text(browser, "#explanation") and "explain" not in cedar.run_command("status")
 
@@ -87,7 +73,7 @@ def test_causes_of_an_edit_a_neighbour_a_rule_and_the_band_plan(browser, live, o
         "x moved because of a move of birch (constraint k).\n"
         "y moved because of a move of birch (your rule duplex)."
     ) in alder.run_command("diff")
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     first, second = read_text(browser, "#retunings tbody").splitlines()
     assert first.endswith("birch (constraint k)") and second.endswith("birch (your rule duplex)")
 
@@ -114,7 +100,7 @@ def test_each_unbound_constraint_has_its_own_cause(browser, live):
     peers["refuted"].run_command("accept alder --wait", 5)
     expected = {**{cause: [cause] for cause in UNBOUND_CAUSES}, "absent": ["absent", "mistyped"]}
     poll_until(lambda: alder.read_json("status")["unbound_causes"] == expected)
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     texts = [alder.run_command("status"), alder.run_command("get", 5), read_text(browser, "#summary")]
     for cause, names in expected.items():
         assert all(f"{', '.join(names)} ({UNBOUND_CAUSES[cause]})" in text for text in texts)
@@ -158,7 +144,7 @@ def test_command_accepts_all_requests_after_one_local_preview(hub, monkeypatch):
 
 
 def test_page_accepts_all_requests_after_one_preview(browser, hub):
-    open_page(browser, hub)
+    open_operator_page(browser, hub)
     wait_for_text(browser, "#requests", "you have no such cell")
     press_button(browser, "requests", "Try accepting all 3")
     wait_for_text(browser, "#what-if-answer", "north 1 5")
@@ -184,7 +170,7 @@ def test_first_document_has_a_preview_that_sends_nothing(browser, live, monkeypa
         "birch": {"constraints": ["k"], "cells": ["y"]},
         "cedar": {"constraints": [], "cells": ["x"]},
     }
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     browser.find_element(By.TAG_NAME, "summary").click()
     type_text(browser, "[name=patch]", json.dumps(sections))
     press_button(browser, "what-if", "Try")
@@ -212,7 +198,7 @@ def test_second_half_of_a_swap_is_not_previewed_as_unsatisfiable(operators):
 def test_form_declares_a_directed_offset_and_ignores_the_search(browser, live, operators):
     alder, _ = operators
     publish_band_plan(live, alder, PLAN)
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     type_text(browser, "#search", "leftover")
     fields = {
         "cell": "mast",
@@ -249,7 +235,7 @@ def test_last_known_channels_are_given_without_a_coordinator(browser, live, monk
     assert (result["status"], result["in_force"]["assignment"]) == ("unconfirmed", {"x": 7})
     assert "assignment" not in result
     assert f'"x",7,{result["epoch"]},"unconfirmed"' in alder.run_command("export", 4)
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     wait_for_text(browser, "#summary", "Result\nunconfirmed")
     wait_for_text(browser, "#cells", "Cell Last known Can use Shared with\nx 7 ")
 
@@ -261,7 +247,7 @@ def test_operator_that_left_is_told_so_and_gets_no_channels(browser, live):
     for line in ("get", "export", "diff"):
         output = alder.run_command(line, 4)
         assert "the operator has left" in output and "registry" not in output and "7" not in output
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     wait_for_text(browser, "#summary", "Agent\nrevoked")
     assert "x \N{EN DASH} " in read_text(browser, "#cells")
 
@@ -284,7 +270,7 @@ def test_both_pages_work_behind_a_tls_proxy(browser, live, hub, tmp_path):
     browser.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})
     endpoint, client = find_endpoint(hub.directory, None, None, None), live.cooperative.client
     with Tunnel(endpoint.url, context) as agent_proxy, Tunnel(client.url, context) as coordinator_proxy:
-        open_page(browser, hub, agent_proxy.url)
+        open_operator_page(browser, hub, agent_proxy.url)
         press_button(browser, "requests", "Accept", "cedar")
         wait_for_text(browser, "#neighbour-constraints", "cedar/x north separation, distance 1 accepted")
         browser.get(f"{coordinator_proxy.url}/#token={client.token}")

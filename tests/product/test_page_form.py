@@ -1,6 +1,5 @@
 """The page's form says what it replaces and includes, and takes several constraints."""
 
-# ruff: noqa: F811
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
@@ -8,14 +7,7 @@ from chanmesh.agent.host import Host
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.rules import MaxSeparation, Separation
 from chanmesh.wire.control import Vote
-from tests.support.browser import (  # noqa: F401
-    browser,
-    press_button,
-    read_text,
-    shared_browser,
-    type_text,
-    wait_for_text,
-)
+from tests.support.browser import press_button, read_text, type_text, wait_for_text
 from tests.support.cooperative import CONTRADICTION
 from tests.support.live import poll_until
 from tests.support.pages import open_page

@@ -1,33 +1,24 @@
 """What the operator's page shows of the air, and its buttons, in a browser and on real agents."""
 
-# ruff: noqa: F811
 from datetime import UTC, datetime, timedelta
 
 import pytest
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
-from chanmesh.cli.operator.connection import find_endpoint
-from tests.support.browser import (  # noqa: F401
+from tests.support.browser import (
     answer_dialog,
-    browser,
     find_clipped_texts,
     press_button,
     read_text,
     set_width,
-    shared_browser,
     type_text,
     wait_for_text,
 )
 from tests.support.cooperative import create_separation
 from tests.support.hook_radios import read_cell, wait_for_state
 from tests.support.live import poll_until
-
-
-def open_page(browser, operator):
-    endpoint = find_endpoint(operator.directory, None, None, None)
-    browser.get(f"{endpoint.url}/#operator={operator.name}&token={endpoint.token}")
-    wait_for_text(browser, "#operator", operator.name)
+from tests.support.pages import open_operator_page
 
 
 @pytest.fixture
@@ -45,7 +36,7 @@ def operators(live):
 def test_short_cell_name_is_not_wrapped_beside_long_states(browser, operators):
     alder, _ = operators
     alder.run_command("add cell harbour --channels 36048 --wait")
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     wait_for_text(browser, "#radios", "harbour")
     for width in (900, 1200):
         set_width(browser, width)
@@ -58,7 +49,7 @@ def test_short_cell_name_is_not_wrapped_beside_long_states(browser, operators):
 
 def test_cell_can_be_confirmed_once_its_neighbour_has_left_the_channel(browser, operators):
     alder, birch = operators
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     wait_for_text(browser, "#summary", "Do not use the targets of these cells yet: x.")
     wait_for_text(browser, "#radios", "x 2 1 waiting\nwaits for birch/y")
     assert "only on 1" in (text := read_text(browser, "#radios")) and "Confirm 2" not in text
@@ -66,10 +57,10 @@ def test_cell_can_be_confirmed_once_its_neighbour_has_left_the_channel(browser, 
         set_width(browser, width)
         assert not find_clipped_texts(browser)
 
-    open_page(browser, birch)
+    open_operator_page(browser, birch)
     press_button(browser, "radios", "Confirm 3")
     wait_for_text(browser, "#radios", "y 3 3 on_air yes")
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     wait_for_text(browser, "#summary", "Tune these cells now, and confirm them: x.")
     press_button(browser, "radios", "Confirm 2")
     wait_for_state(alder, "x", "on_air", on_air=2)
@@ -77,7 +68,7 @@ def test_cell_can_be_confirmed_once_its_neighbour_has_left_the_channel(browser, 
 
 def test_person_states_another_channel_switches_off_and_forces(browser, operators):
     alder, _ = operators
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     for text, notice in (("5-6", "was refused: expected one channel"), ("7", "Confirming x on 7: recorded")):
         press_button(browser, "radios", "Other channel")
         WebDriverWait(browser, 30, 0.05).until(alert_is_present()).send_keys(text)
@@ -99,7 +90,7 @@ def test_page_gets_instructions_without_a_watch_and_confirms_all(browser, live):
     alder.run_command("get instructions")
     alder.run_command("add cell constructor --channels 2")
     alder.run_command("add cell '<b>z<b>' --channels 3 --wait")
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     wait_for_text(browser, "#summary", "Do not use the targets of these cells yet: <b>z<b>, constructor.")
     press_button(browser, "radios", "Get instructions")
     press_button(browser, "radios", "Confirm all 2 cleared cells")
@@ -111,7 +102,7 @@ def test_form_sets_a_window_and_the_cell_is_scheduled(browser, live):
     alder = live.add_operator("alder", cells={"x": {"channels": [1, 2], "current": 1}})
     start = datetime.now(UTC) + timedelta(hours=2)
     window = f"{start:%H:%M}-{start + timedelta(hours=1):%H:%M} UTC"
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     type_text(browser, "[name=cell]", "x")
     type_text(browser, "[name=window]", f"{window}\n")
     press_button(browser, "what-if", "Save")
@@ -124,7 +115,7 @@ def test_form_sets_a_window_and_the_cell_is_scheduled(browser, live):
 def test_preview_of_an_unbound_constraint_is_not_checked_and_its_cell_stays_off(browser, live, neighbour):
     live.add_operator("birch", cells={"y": {"channels": [1]}})
     alder = live.add_operator("alder", cells={"x": {"channels": [5]}})
-    open_page(browser, alder)
+    open_operator_page(browser, alder)
     for name, text in {"cell": "n", "channels": "1", "neighbour": neighbour, "distance": "1"}.items():
         type_text(browser, f"[name={name}]", text)
     type_text(browser, "[name=constraint]", "k\n")
@@ -139,7 +130,7 @@ def test_frozen_agent_offers_no_confirmation_and_then_asks_for_one(browser, oper
     document = birch.run_command("get document")
     birch.delete_store()
     birch.start_frozen_agent()
-    open_page(browser, birch)
+    open_operator_page(browser, birch)
     wait_for_text(browser, "#summary", "The agent is frozen.")
     assert "Confirm" not in read_text(browser, "#radios")
     birch.run_command("apply - --force --wait", stdin=document)

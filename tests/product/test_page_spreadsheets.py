@@ -1,23 +1,13 @@
 """An operator loads a spreadsheet through the page, the API or the command, and exports the channels."""
 
-# ruff: noqa: F811
 import openpyxl
 import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
 from chanmesh.model.upload import TableFile, Upload
-from tests.support.browser import (  # noqa: F401
-    browser,
-    find_clipped_texts,
-    press_button,
-    read_text,
-    set_width,
-    shared_browser,
-    wait_for_text,
-)
+from tests.support.browser import find_clipped_texts, press_button, read_text, set_width, wait_for_text
 from tests.support.live import poll_until
-from tests.support.operator_processes import processes  # noqa: F401
 
 RULES = """rule,type,cells,distance,tuples,receivers
 span,max_separation,=pier; hill,100 kHz,,

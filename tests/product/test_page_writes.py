@@ -1,17 +1,8 @@
 """A write on the operator's page does what the page says, and the page reports what it did."""
 
-# ruff: noqa: F811
 from selenium.webdriver.common.by import By
 
-from tests.support.browser import (  # noqa: F401
-    browser,
-    find_button,
-    press_button,
-    read_text,
-    shared_browser,
-    type_text,
-    wait_for_text,
-)
+from tests.support.browser import find_button, press_button, read_text, type_text, wait_for_text
 from tests.support.live import poll_until
 from tests.support.pages import click_point, create_request, open_page
 

@@ -164,8 +164,7 @@ def test_write_names_the_dropped_refusal_of_an_edit(operators):
     assert [each.message for each in reply.changes] == ["drops your refusal of constraint 'k' of birch"]
 
 
-def test_revert_keeps_a_deferred_constraint_that_only_a_reverted_lock_contradicts(live):
-    alder = live.add_operator("alder", cells={"x": {"channels": [1, 2], "current": 1}})
+def revert_lock_beside_deferred_constraint(live, alder):
     alder.stop_agent()
     birch = live.add_operator("birch")
     birch.apply_document(exit_code=5, cells={"y": {"channels": [1], "shared_with": ["alder"]}})
@@ -182,26 +181,16 @@ def test_revert_keeps_a_deferred_constraint_that_only_a_reverted_lock_contradict
         )
     )
     alder.run_command("revert --wait")
+
+
+def test_revert_keeps_a_deferred_constraint_that_only_a_reverted_lock_contradicts(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 2], "current": 1}})
+    revert_lock_beside_deferred_constraint(live, alder)
     assert "k" in alder.read_json("get document").get("constraints", {})
     poll_until(lambda: alder.get_result().assignment == {"x": 2})
 
 
 def test_revert_drops_a_deferred_constraint_that_is_refuted_without_the_lock_too(live):
     alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
-    alder.stop_agent()
-    birch = live.add_operator("birch")
-    birch.apply_document(exit_code=5, cells={"y": {"channels": [1], "shared_with": ["alder"]}})
-    birch.stop_agent()
-    alder.start_agent()
-    alder.run_command("add constraint k x birch/y --distance 1 --wait", exit_code=5)
-    alder.run_command("patch - --force --wait", exit_code=3, stdin=json.dumps(LOCKING_CONTRADICTION))
-    birch.start_agent()
-    core = alder.host.runners["alder"].core
-    poll_until(
-        lambda: (
-            core._completions._paused
-            or core._auditor.list_cores_against(core._committed.header.in_force.whole)
-        )
-    )
-    alder.run_command("revert --wait")
+    revert_lock_beside_deferred_constraint(live, alder)
     assert "k" not in alder.read_json("get document").get("constraints", {})

@@ -1,6 +1,5 @@
 """`revert` saves the document in force, and no other than the one that its client named."""
 
-# ruff: noqa: F811
 import json
 from contextlib import closing
 from http.client import HTTPConnection
@@ -17,7 +16,7 @@ from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.consent import ConsentChangeError
 from chanmesh.model.document import Cell
-from tests.support.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
+from tests.support.browser import answer_dialog, press_button, wait_for_text
 from tests.support.cooperative import create_separation
 from tests.support.live import WITHOUT_NINE, poll_until
 from tests.support.pages import open_page

@@ -1,11 +1,10 @@
 """A withdrawal of channels from its announcement to its deadline, on real processes and in a browser."""
 
-# ruff: noqa: F811
 import time
 
 from selenium.webdriver.common.by import By
 
-from tests.support.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
+from tests.support.browser import answer_dialog, press_button, wait_for_text
 from tests.support.cooperative import create_separation
 from tests.support.hook_radios import Radios
 from tests.support.processes import ProcessCooperative

@@ -13,7 +13,7 @@ from tests.support.cooperative import (
     create_star,
 )
 from tests.support.held_saves import keep_refuted_newcomers_out
-from tests.support.losses import GRANTS, start_agents
+from tests.support.losses import GRANTS, create_unsolved_pair, run_first_solve, start_agents
 
 NEW_CELL = {"cells": {"mast": {"channels": [7], "shared_with": ["b"]}}}
 
@@ -405,16 +405,6 @@ def test_intact_disk_is_not_old_although_a_silent_rollback_hid_its_commit(patch,
     cooperative.run_for(20)
     assert cooperative.sum_counters()["new_history_count"]
     assert cooperative.read_statuses() == {"solved"}
-
-
-def create_unsolved_pair():
-    documents = create_document("a", [1], differs_from="b"), create_document("b", [2, 3], "a")
-    return Cooperative(*documents, is_solved=False)
-
-
-def run_first_solve(cooperative):
-    cooperative.start_batch()
-    cooperative.run_for(10)
 
 
 def test_registry_from_before_the_first_solve_answers_with_no_earlier_epoch():

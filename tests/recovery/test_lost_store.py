@@ -18,8 +18,10 @@ from tests.support.cooperative import (
 from tests.support.losses import (
     commit_patch,
     confirm_frozen_members,
+    create_unsolved_pair,
     damage_registry,
     damage_store,
+    run_first_solve,
     start_agents,
     withdraw_even_channels,
 )
@@ -362,16 +364,6 @@ def test_restored_store_keeps_the_lock_of_a_refuted_revision():
     cooperative.run_for(10)
     assert cooperative.read_latest("a").channels == expected
     cooperative.check_promises()
-
-
-def create_unsolved_pair():
-    documents = create_document("a", [1], differs_from="b"), create_document("b", [2, 3], "a")
-    return Cooperative(*documents, is_solved=False)
-
-
-def run_first_solve(cooperative):
-    cooperative.start_batch()
-    cooperative.run_for(10)
 
 
 def test_old_disk_keeps_the_revision_in_force_across_restarts_before_its_report():

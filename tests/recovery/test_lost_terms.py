@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.model.rules import Separation
-from tests.support.cooperative import Cooperative, create_document, create_separation
+from tests.support.cooperative import create_separation
 from tests.support.losses import (
     STORE_FAULTS,
     commit_patch,
@@ -13,15 +13,10 @@ from tests.support.losses import (
     restart_agent,
     start_agents,
 )
+from tests.support.terms import create_accepted_constraint
 
 HISTORIES = [([2], 3), ([2, 1], 3), ([None, 2], None), ([2, None, 1], None)]
 """The distances that a declares after b has accepted 3, with None for a removal, and the terms that bind."""
-
-
-def create_acceptance():
-    a = create_document("a", [1]) | {"constraints": {"k": create_separation("x", "b/x", 3)}}
-    b = create_document("b", [5]) | {"accepted": {"a/k": create_separation("x", "a/x", 3)}}
-    return Cooperative(a, b)
 
 
 def declare_distances(cooperative, distances):
@@ -46,7 +41,7 @@ def assert_earlier_distance(cooperative, distance):
 @pytest.mark.parametrize("neighbour_fault", ["intact", "lost", "restored"])
 @pytest.mark.parametrize("order", ["ab", "ba"])
 def test_record_has_the_earlier_terms(distances, expected, store_fault, neighbour_fault, order):
-    cooperative = create_acceptance()
+    cooperative = create_accepted_constraint()
     backups = {operator: cooperative.take_backup(operator) for operator in "ab"}
     declare_distances(cooperative, distances)
     damage_store(cooperative, "a", store_fault, backups["a"])
@@ -64,7 +59,7 @@ def test_record_has_the_earlier_terms(distances, expected, store_fault, neighbou
 @pytest.mark.parametrize("registry_fault", ["intact", "lost", "restored"])
 @pytest.mark.parametrize("offline", ["", "b"])
 def test_neighbour_has_the_earlier_terms(distances, expected, store_fault, registry_fault, offline):
-    cooperative = create_acceptance()
+    cooperative = create_accepted_constraint()
     backup, registry_backup = cooperative.take_backup("a"), cooperative.take_registry_backup()
     declare_distances(cooperative, distances)
     for operator in offline:
@@ -82,7 +77,7 @@ def test_neighbour_has_the_earlier_terms(distances, expected, store_fault, regis
 def test_neighbour_that_returns_late_revives_no_terms_that_were_removed_since(
     distances, expected, registry_fault
 ):
-    cooperative = create_acceptance()
+    cooperative = create_accepted_constraint()
     declare_distances(cooperative, [2])
     cooperative.stop_agent("b")
     cooperative.lose_disk("a")
@@ -100,7 +95,7 @@ def test_neighbour_that_returns_late_revives_no_terms_that_were_removed_since(
 
 
 def test_acceptance_of_terms_that_were_never_declared_does_not_bind_after_both_disks_are_lost():
-    cooperative = create_acceptance()
+    cooperative = create_accepted_constraint()
     commit_patch(cooperative, "b", {"accepted": {"a/k": {"distance": 2}}})
     for operator in "ab":
         cooperative.lose_disk(operator)
@@ -111,7 +106,7 @@ def test_acceptance_of_terms_that_were_never_declared_does_not_bind_after_both_d
 
 @pytest.mark.parametrize(("in_force_distance", "new_distance"), [(2, 2), (2, 1), (3, 1)])
 def test_refuted_removal_ends_no_accepted_terms(in_force_distance, new_distance):
-    cooperative = create_acceptance()
+    cooperative = create_accepted_constraint()
     declare_distances(cooperative, [in_force_distance])
     cells, rules = {name: {"channels": [7]} for name in "pq"}, {"bad": create_separation("p", "q")}
     cooperative.patch_document("a", {"cells": cells, "rules": rules, "constraints": {"k": None}})
@@ -124,7 +119,7 @@ def test_refuted_removal_ends_no_accepted_terms(in_force_distance, new_distance)
 
 @pytest.mark.parametrize("store_fault", ["lost", "lost with its key", "restored"])
 def test_terms_end_with_a_replacement_whose_commit_the_next_save_has_not_seen(store_fault):
-    cooperative = create_acceptance()
+    cooperative = create_accepted_constraint()
     backup = cooperative.take_backup("a")
     commit_patch(cooperative, "a", {"cells": {"x": {"channels": [1, 9]}}})
     damage_store(cooperative, "a", store_fault, backup)

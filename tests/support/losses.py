@@ -38,6 +38,16 @@ def create_neighbours():
     return Cooperative(create_document("m", [1], differs_from="n"), n, create_document("other", [7]))
 
 
+def create_unsolved_pair():
+    documents = create_document("a", [1], differs_from="b"), create_document("b", [2, 3], "a")
+    return Cooperative(*documents, is_solved=False)
+
+
+def run_first_solve(cooperative):
+    cooperative.start_batch()
+    cooperative.run_for(10)
+
+
 def commit_patch(cooperative, operator, patch):
     cooperative.patch_document(operator, patch)
     assert cooperative.wait_for_commit(operator, 10)
