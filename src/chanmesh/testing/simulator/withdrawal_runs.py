@@ -13,6 +13,7 @@ from chanmesh.testing.simulator.history import Snapshot
 from chanmesh.testing.simulator.radios.run import RadioRun
 from chanmesh.testing.simulator.recorder import Recorder
 from chanmesh.testing.simulator.seed_run import SeedRun
+from chanmesh.testing.simulator.snapshots import LivelockError
 
 _LAST_REQUEST_AT = 15.0
 _DAY_S = 86_400.0
@@ -58,6 +59,13 @@ class WithdrawalEvents:
             self._random.choice(drivers).wall_clock_error_s = error_s
 
 
+def _find_retried_variants(snapshot: Snapshot) -> Iterable[str]:
+    """A variant that only lost messages have blocked commits at a retry, whatever is announced."""
+    for operator, status in snapshot.statuses.items():
+        if status.state == "refuted" and status.waiting_for and not names_fixed_member(snapshot, operator):
+            yield f"the variant of {operator} waits for {status.waiting_for}, which are not fixed members"
+
+
 class WithdrawalSeedRun(SeedRun):
     """Once it has settled, it announces a plan and takes that back."""
 
@@ -67,17 +75,6 @@ class WithdrawalSeedRun(SeedRun):
         self._events.publish_plan = self._withdrawals.publish_plan
         return self
 
-    def _find_unsettled(self, snapshot: Snapshot) -> Iterable[str]:
-        """A variant that only lost messages have blocked commits at a retry, whatever is announced."""
-        yield from super()._find_unsettled(snapshot)
-        for operator, status in snapshot.statuses.items():
-            if (
-                status.state == "refuted"
-                and status.waiting_for
-                and not names_fixed_member(snapshot, operator)
-            ):
-                yield f"the variant of {operator} waits for {status.waiting_for}, which are not fixed members"
-
     def _wait_for_quiescence(self) -> Snapshot | None:
         administrator = self._withdrawals.administrator
         while self._scheduler.now < _LAST_REQUEST_AT or not administrator.is_idle:
@@ -85,6 +82,11 @@ class WithdrawalSeedRun(SeedRun):
         before = super()._wait_for_quiescence()
         if before is None or self.history.cancelled_announcements:
             return before
+        if any(_find_retried_variants(before)):
+            if not self._wait_for_snapshot(_find_retried_variants)[1]:
+                raise LivelockError("a variant keeps waiting for members that are not fixed")
+            if (before := super()._wait_for_quiescence()) is None:
+                return None
         administrator.publish_plan(self._withdrawals.draw_channels(), _DAY_S)
         self._reader.run_for(20.0)
         administrator.cancel_withdrawal()
