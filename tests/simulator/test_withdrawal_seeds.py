@@ -21,6 +21,10 @@ def test_announcement_is_compared_after_the_retry_of_a_variant():
     assert run_seed(31004366, has_faults=True, has_withdrawals=True, has_held_saves=True).violations == []
 
 
+def test_deadline_is_checked_after_a_careless_person_is_replaced():
+    assert run_seed(5028, has_radios=True, has_withdrawals=True, has_held_saves=True).violations == []
+
+
 def find_violation(text, **mix):
     outcomes = (run_seed(seed, has_withdrawals=True, **mix) for seed in range(1, 200))
     return any(text in violation for outcome in outcomes for violation in outcome.violations)

@@ -87,9 +87,12 @@ class Fleet:
 
     def settle_radios(self) -> None:
         """Repair the stations, and wait until every cell is on its target, or for `SETTLE_TIMEOUT_S`."""
+        careless = [each for each in self.stations.values() if each.behaviour.client == "careless"]
         self.repair_stations()
         scheduler = self._cluster.scheduler
         deadline = scheduler.now + SETTLE_TIMEOUT_S
+        while (careless := [each for each in careless if not each.is_idle]) and scheduler.now < deadline:
+            scheduler.run_until(scheduler.now + 1.0)  # The new client starts when this person's work ends.
         while True:
             scheduler.run_until(scheduler.now + 10.0)
             self.complete_log()
