@@ -75,6 +75,8 @@ class AirLog:
     """In order of their numbers."""
     events: list[Event] = field(default_factory=list)
     """In order of time."""
+    statements: list[Confirmation] = field(default_factory=list)
+    """Each confirmation at the time of its request. A crash can undo one before its reply."""
     losses: list[tuple[float, str]] = field(default_factory=list)
     """(time, operator) for each store that was lost or went back, and each revocation."""
     saves: dict[str, list[tuple[float, JsonObject]]] = field(default_factory=dict)

@@ -29,8 +29,22 @@ def check_observation(history: History) -> Iterator[str]:
                 yield f"{operator} has not saved its cut-over"
 
 
+def follows_confirmation(history: History, epoch: Epoch, operator: str, cell: str) -> bool:
+    """Return whether `epoch` observes `cell` on the channel that was confirmed last before its save."""
+    revision, channel = epoch.in_force[operator], epoch.committed[operator][cell]
+    if history.air is None or revision.document["cells"][cell].get("observed") != channel:
+        return False
+    saved_at = history.get_save(operator, revision).time
+    replies = [each for each in history.air.events if isinstance(each, Confirmation)]
+    stated = (
+        [each.channel for each in log if each.cell == (operator, cell) and each.time <= saved_at]
+        for log in (history.air.statements, replies)
+    )
+    return any([each for each in channels if each is not None][-1:] == [channel] for channels in stated)
+
+
 def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[str]:
-    """A cell may follow its `current`. One that was added without it is not on the air, and may move."""
+    """A cell may follow its `current` or a confirmation. One that has neither is off, and may move."""
     for operator, channels in epoch.committed.items():
         states = history.list_current_states(operator, previous)
         since = states[-1].epoch.time if states else 0.0
@@ -45,6 +59,8 @@ def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[st
                 each and each.get("current") != cell.get("current") for each in entries
             )
             if channels[name] in earlier or (is_stated and channels[name] == cell.get("current")):
+                continue
+            if follows_confirmation(history, epoch, operator, name):
                 continue
             if history.was_disk_lost(operator, since, epoch.time) and (
                 cell.get("current") is None

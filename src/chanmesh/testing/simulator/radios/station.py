@@ -149,12 +149,16 @@ class Station:
             driver.clearance.confirm_channels(channels)
         except ChanmeshError:
             return  # A cell was removed or the state lost, and the next poll shows that.
+        self._log.statements += self._list_confirmations(channels, driver.agent.applied_epoch)
         self._await_reply(driver, partial(self._log_confirmations, channels, driver.agent.applied_epoch))
 
     def _log_confirmations(self, channels: Mapping[str, int | None], epoch: int) -> None:
         self.misstated_cells -= channels.keys()
-        for name, channel in channels.items():
-            self._log.events.append(Confirmation(self._scheduler.now, (self._operator, name), channel, epoch))
+        self._log.events += self._list_confirmations(channels, epoch)
+
+    def _list_confirmations(self, channels: Mapping[str, int | None], epoch: int) -> list[Confirmation]:
+        now, operator = self._scheduler.now, self._operator
+        return [Confirmation(now, (operator, name), channel, epoch) for name, channel in channels.items()]
 
     def _list_closed_cells(self, driver: AgentDriver) -> frozenset[str]:
         cells = driver.agent.document.cells.items()
@@ -219,6 +223,7 @@ class Station:
         if outcome is not None and (driver := self._get_driver()) is not None:
             driver.clearance.finish_run(run.sequence, outcome, part)
             if outcome == "done":
+                self._log.statements += self._list_confirmations(part, driver.agent.applied_epoch)
                 driver.call_when_durable(partial(self._log_confirmations, part, driver.agent.applied_epoch))
         self._running[run.sequence] -= 1
         if not self._running[run.sequence]:
