@@ -3,6 +3,7 @@
 import pytest
 
 from chanmesh.model.plan_schedule import NO_SCHEDULE
+from tests.support.band_plans import schedule_withdrawal
 from tests.support.cooperative import LEADER, create_document, create_separation
 from tests.support.observation import create_observed_pair, read_conflicts, set_mode, start_observation
 from tests.support.radios import RadioCooperative, create_cell_document
@@ -288,3 +289,145 @@ def test_cell_that_is_observed_off_its_lock_stays_there_after_a_restore():
     cooperative.confirm_document("a", document)
     cooperative.run_for(15)
     assert (read_channels(cooperative), read_conflicts(cooperative)) == ({"a": 1}, {"a": ("cells.x",)})
+
+
+def create_separated_pair(**fields):
+    """a/x is on channel 1 and b/x on channel 2, under the constraint `b` of a."""
+    return create_cell_document("a", [1, 2, 3], "b", "b", **fields), create_cell_document("b", [2], "a")
+
+
+def confirm_channel(cooperative, channel, cell="x", duration_s=5):
+    cooperative.get_clearance("a").confirm_channels({cell: channel})
+    cooperative.run_for(duration_s)
+
+
+def assert_conflict_on_channel_2(cooperative):
+    assert (read_channels(cooperative), read_verdict(cooperative)) == ({"a": 2, "b": 2}, ("partial", 1))
+    assert (cooperative.read_statuses(), read_conflicts(cooperative)["b"]) == ({"incomplete"}, ("a/b",))
+    assert (cooperative.get_cell("a").state, cooperative.get_cell("a").claims) == ("on_air", (2,))
+
+
+@pytest.mark.parametrize("client", ["absent", "per_cell"])
+def test_confirmation_starts_and_ends_a_conflict(client):
+    cooperative = start_observation(*create_separated_pair(), a=client)
+    confirm_channel(cooperative, 2)
+    assert_conflict_on_channel_2(cooperative)
+    cooperative.clients.save_document(cooperative.documents["a"] | {"rules": {}})
+    cooperative.patch_document("a", {"cells": {"x": {"retune_cost": 2}}})
+    cooperative.run_for(5)
+    assert_conflict_on_channel_2(cooperative)
+    confirm_channel(cooperative, 3)
+    assert (cooperative.read_statuses(), read_verdict(cooperative)) == ({"solved"}, ("solved", 0))
+    set_mode(cooperative, "enforce")
+    assert (read_channels(cooperative), cooperative.get_cell("a").state) == ({"a": 3, "b": 2}, "on_air")
+    assert cooperative.get_air() == {"a": 1, "b": 2}  # The test has moved no radio, and neither has a hook.
+
+
+def test_channel_that_was_confirmed_before_the_mode_is_the_observed_one():
+    cooperative = RadioCooperative(*create_separated_pair(), a="absent")
+    confirm_channel(cooperative, 2)
+    cooperative.get_cell("a")  # The first client makes the agent ask for the neighbour's claims.
+    cooperative.run_for(1)
+    cell = cooperative.get_cell("a")
+    assert (cell.state, cell.target, cell.on_air, cell.may_transmit) == ("retune_due", 1, 2, True)
+    set_mode(cooperative, "observe")
+    assert_conflict_on_channel_2(cooperative)
+
+
+def test_confirmation_of_the_old_channel_ends_a_retuning_from_before_the_mode():
+    documents = (create_cell_document("a", [2, 1], "b", "b"), create_cell_document("b", [2], "a"))
+    cooperative = RadioCooperative(*documents, a="absent")
+    set_mode(cooperative, "observe")
+    assert read_channels(cooperative) == {"a": 1, "b": 2}
+    confirm_channel(cooperative, 2)
+    assert_conflict_on_channel_2(cooperative)
+
+
+def test_locked_cell_is_observed_on_its_confirmed_channel_and_returns_at_the_cut_over():
+    cooperative = start_observation(*create_separated_pair(locked=1), a="absent")
+    confirm_channel(cooperative, 2, duration_s=0)
+    cooperative.patch_document("a", {"cells": {"x": {"retune_cost": 2}}})
+    cooperative.run_for(5)
+    assert_conflict_on_channel_2(cooperative)
+    assert read_conflicts(cooperative)["a"] == ("b", "cells.x")
+    set_mode(cooperative, "enforce")
+    assert (read_channels(cooperative), cooperative.read_statuses()) == ({"a": 1, "b": 2}, {"solved"})
+
+
+def test_confirmation_after_a_lost_disk_corrects_the_regained_channel():
+    cooperative = start_observation(*create_separated_pair(), a="absent")
+    cooperative.lose_disk("a")
+    cooperative.start_agent("a")
+    cooperative.confirm_document("a")
+    cooperative.run_for(30)
+    confirm_channel(cooperative, 2)
+    assert_conflict_on_channel_2(cooperative)
+
+
+@pytest.mark.parametrize("is_entering", [False, True])
+@pytest.mark.parametrize(
+    "statements", ["confirm 3, confirm 2", "current 3, confirm 2", "confirm 3, current 2"]
+)
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_last_statement_of_a_channel_holds(statements, is_entering, has_leader):
+    cooperative = RadioCooperative(*create_separated_pair(), a="absent")
+    set_mode(cooperative, "observe", 0 if is_entering else 15)
+    while not cooperative.agents["a"].agent.observation.is_observing:
+        cooperative.run_for(0.001)
+    if not has_leader:
+        cooperative.cluster.leader.crash()
+    for kind, channel in map(str.split, statements.split(", ")):
+        if kind == "confirm":
+            confirm_channel(cooperative, int(channel), duration_s=0.01)
+        else:
+            cooperative.patch_document("a", {"cells": {"x": {"current": int(channel)}}})
+            cooperative.run_for(0.01)
+    if not has_leader:
+        cooperative.run_for(1)
+        cooperative.stop_agent("a")
+        cooperative.cluster.elect_leader(has_continuity=True)
+        cooperative.start_agent("a")
+    cooperative.run_for(30)
+    assert_conflict_on_channel_2(cooperative)
+
+
+@pytest.mark.parametrize("client", ["person", "per_cell"])
+def test_new_cell_is_observed_once_its_forced_start_is_confirmed(client):
+    cooperative = start_observation(create_cell_document("b", [2, 1], "a"), a=client)
+    cooperative.add_member(create_document("a", [1, 3], differs_from="b"))
+    cooperative.run_for(10)
+    channel = cooperative.get_cell("a").target
+    cooperative.get_clearance("a").force_cell("x")
+    cooperative.run_for(10)
+    cooperative.patch_document("b", {"cells": {"x": {"current": channel}}})
+    cooperative.run_for(10)
+    assert (cooperative.get_air()["a"], read_channels(cooperative)) == (channel, dict.fromkeys("ab", channel))
+    assert (cooperative.read_statuses(), read_verdict(cooperative)) == ({"incomplete"}, ("partial", 1))
+
+
+def test_confirmed_channel_is_observed_although_its_withdrawal_is_announced():
+    cooperative = start_observation(*create_separated_pair(), a="absent")
+    schedule_withdrawal(cooperative, frozenset({2}), 3_600, None)
+    set_mode(cooperative, "observe", 5)
+    confirm_channel(cooperative, 2)
+    assert_conflict_on_channel_2(cooperative)
+
+
+def test_cell_that_is_confirmed_outside_the_band_plan_returns_to_its_target():
+    cooperative = start_observation(*create_separated_pair(), a="person")
+    schedule_withdrawal(cooperative, frozenset({3}), None, None)
+    cooperative.run_for(5)
+    cooperative.set_client("a", "absent")
+    confirm_channel(cooperative, 3)
+    cell = cooperative.get_cell("a")
+    assert (cell.state, cell.target, cooperative.list_refuted()) == ("retune_due", 1, "")
+
+
+def test_exported_current_confirms_no_open_retuning():
+    documents = (create_cell_document("a", [1, 3], "b", "b"), create_cell_document("b", [2, 1], "a"))
+    cooperative = RadioCooperative(*documents, a="absent")
+    cooperative.move_cell("b", 1)
+    set_mode(cooperative, "observe")
+    cooperative.patch_document("a", {"cells": {"x": {"current": read_channels(cooperative)["a"]}}})
+    cooperative.run_for(10)
+    assert (cooperative.get_cell("a").on_air, cooperative.get_air()) == (1, {"a": 1, "b": 2})

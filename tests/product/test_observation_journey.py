@@ -54,3 +54,31 @@ def test_conflicts_are_listed_until_the_cut_over_moves_one_cell_once(shell, brow
         ("x", 3)
     ]
     assert cooperative.read_json("birch", "get --wait")["status"] == "solved"
+
+
+def test_confirmed_channel_starts_and_ends_a_conflict_at_both_ends(shell, monkeypatch):
+    monkeypatch.chdir(shell.directory)
+    cooperative = ProcessCooperative(shell, "alder", "birch")
+    cooperative.run_command("cooperative", "mode observe")
+    cooperative.apply_document(
+        "birch", cells={"y": {"channels": [1], "current": 1, "shared_with": ["alder"]}}
+    )
+    cooperative.write_file("sites.csv", "cell,channels,current\nx,1-3,1\n")
+    cooperative.write_file(
+        "limits.csv", "constraint,type,cell,neighbour_cell,distance\nk,separation,x,birch/y,1\n"
+    )
+    cooperative.run_command("alder", "apply sites.csv limits.csv --wait", exit_code=5)
+
+    cooperative.run_command("alder", "confirm x --channel 3")
+    cooperative.run_command("alder", "apply sites.csv limits.csv --wait")  # Its `current` is unchanged.
+    assert cooperative.read_json("alder", "get")["assignment"] == {"x": 3}
+    assert cooperative.read_json("birch", "get")["status"] == "solved"
+
+    cooperative.run_command("alder", "set x --current 1 --wait", exit_code=5)
+    assert cooperative.read_json("birch", "get", exit_code=5)["conflicts"] == ["alder/k"]
+    cooperative.run_command("alder", "set x --current 2 --wait")
+
+    cooperative.run_command("alder", "confirm x --channel 1")
+    assert cooperative.read_json("alder", "get --wait", exit_code=5)["conflicts"] == ["k"]
+    assert cooperative.read_json("birch", "get", exit_code=5)["conflicts"] == ["alder/k"]
+    assert "partial: it has 1 conflict" in cooperative.run_command("cooperative", "status")

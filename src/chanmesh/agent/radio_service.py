@@ -27,6 +27,8 @@ from chanmesh.net.removal_marker import has_removal_marker
 logger = logging.getLogger(__name__)
 
 REPLACEMENT_PENDING_REASON = "the agent is frozen until its new document is in force"
+OBSERVATION_TIMEOUT_S = 3.0
+"""How long the reply to a confirmation waits for the epoch that observes the cells on their channels."""
 RECHECK_INTERVAL_S = 1.0
 """A new band plan and an expired lease wake no poll, so a poll looks for them at this interval."""
 
@@ -92,6 +94,7 @@ class RadioService:
     async def confirm_radios(self, confirmation: Confirmation) -> RadioStatus:
         """Return once the confirmation is durable."""
         self._require_state(ConflictError)
+        revision = self._runner.get_core().saved_revision
         if confirmation.epoch is not None:
             result = await read_result(self._runner, confirmation.epoch, None, None, None)
             if result.channels is None:
@@ -102,6 +105,13 @@ class RadioService:
             clearance.finish_run(confirmation.sequence, confirmation.outcome, confirmation.cells)
         else:
             self._runner.get_clearance().confirm_channels(confirmation.channels or {})
+        status, core = await self._commit_change(), self._runner.get_core()
+        if confirmation.sequence is not None or core.saved_revision == revision:
+            return status
+        if core.is_ready and core.observation.is_observing:  # The agent has saved the confirmed channels.
+            with contextlib.suppress(ChanmeshError, TimeoutError):
+                async with asyncio.timeout(OBSERVATION_TIMEOUT_S):
+                    await read_result(self._runner, None, None, core.saved_revision, None)
         return await self._commit_change()
 
     async def force_clearance(self, cell: str) -> RadioStatus:

@@ -95,7 +95,10 @@ class Gate:
         row, is_observed = self._cells.rows[cell], self._cells.state.document.cells[cell].observed is not None
         if self._view.is_observing and (row.is_new or not is_observed):
             return row.is_new or cell in self.stale
-        return is_observed and (cell in self._conflicting or (cell in self.stale and row.is_unplanned))
+        # No cell is observed anew outside the band plan, so one that is stated to be there returns.
+        is_outside = row.confirmed is not None and self._view.is_outside_band_plan(row.confirmed)
+        is_staying = cell in self.stale and row.is_unplanned and not is_outside
+        return is_observed and (cell in self._conflicting or is_staying)
 
     def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:
         if self._has_withdrawn_target(cell):

@@ -43,12 +43,20 @@ def _find_renamed_cells(changed: Collection[str], old: StateView, new: StateView
     return renamed
 
 
-def _has_corrected_current(cell: str, old: StateView, new: StateView) -> bool:
-    """Return whether the operator has stated anew that `cell` is observed on its target."""
-    before, after = old.document.cells.get(cell), new.document.cells.get(cell)
-    if before is None or after is None:
+def _is_target_stated(cell: str, row: CellRow, old: StateView, new: Document, saved: Document) -> bool:
+    """Return whether `new` observes `cell` anew on the channel that its operator has stated last.
+
+    An exported document has the targets as `current`, so such a correction confirms no open retuning.
+    """
+    before, after, latest = (each.cells.get(cell) for each in (old.document, new, saved))
+    if before is None or after is None or after.observed is None:
         return False
-    return after.observed is not None and before.current != after.current == after.observed
+    if before.observed != after.observed == row.confirmed and row.is_unplanned:
+        return True
+    if old.targets[cell] == after.observed and (before.current is not None or row.is_unknown):
+        return False
+    is_superseded = latest is not None and latest.observed not in (None, after.observed)
+    return before.current != after.current == after.observed and not is_superseded
 
 
 class OwnCells:
@@ -127,7 +135,7 @@ class OwnCells:
 
     # Epochs
 
-    def apply_state(self, state: StateView | None, epoch: int) -> None:
+    def apply_state(self, state: StateView | None, epoch: int, saved: Document) -> None:
         old = self.state
         if self.header.is_lost or state is None:
             if old is not NO_STATE:  # The radios of a removed member are not followed.
@@ -153,8 +161,9 @@ class OwnCells:
                 previous |= set() if target is None else {target}
             self.retargeted_cells[cell] = None
             self._put_row(cell, row, previous)
-        for cell in [cell for cell in self.rows if _has_corrected_current(cell, old, state)]:
-            self.confirm_channel(cell, state.targets[cell])
+        for cell, row in list(self.rows.items()):
+            if _is_target_stated(cell, row, old, state.document, saved):
+                self.confirm_channel(cell, state.targets[cell])
 
     def _retarget_cell(self, cell: str, old: StateView, is_renamed: bool) -> CellRow:
         row, old_target = self.rows.get(cell), old.targets.get(cell)
@@ -206,6 +215,24 @@ class OwnCells:
             each.cells[0] for peer in peers for _, each in view.iterate_unbound(peer, view.get_link(peer))
         }
         return new & unbound if self.header.mode == "manual" else new
+
+    def find_unplanned_channels(self) -> dict[str, int]:
+        """Return the confirmed channels that no search has moved their cells off, unless a run does now."""
+        return {
+            cell: row.confirmed
+            for cell, row in self.rows.items()
+            if row.is_unplanned and row.confirmed is not None and row.stage is not Stage.RUNNING
+        }
+
+    def select_lasting_channels(self, cells: Collection[str], saved: Document) -> dict[str, int]:
+        """Return the confirmed channels of `cells`, except where a retuning to an observed target goes on."""
+        return {
+            cell: row.confirmed
+            for cell in cells
+            if cell in saved.cells
+            and (row := self.get_row(cell)).confirmed is not None
+            and (cell not in self.rows or row.is_unplanned or saved.cells[cell].observed is None)
+        }
 
     def find_stale_claims(self) -> dict[str, set[int] | None]:
         """Return the channels other than its target that each cell may be on. None stands for any."""
@@ -294,16 +321,22 @@ class OwnCells:
             if any(sequence in (each.first_sequence, each.sequence) for each in row.instructions)
         ]
 
-    def confirm_instruction(self, cell: str, sequence: int) -> None:
-        """The radio has followed run `sequence`. The instructions of later runs stay claimed."""
+    def confirm_instruction(self, cell: str, sequence: int) -> bool:
+        """The radio has followed run `sequence`. Return whether that is new. Later runs stay claimed."""
         row = self.rows.get(cell)
         for index, each in enumerate(row.instructions if row else ()):
             if row and each.first_sequence <= sequence <= each.sequence:
                 self._confirm_channel(cell, row, each.channel, row.instructions[index + 1 :])
+                return True
+        return False
 
-    def confirm_channel(self, cell: str, channel: int | None) -> None:
-        """The radio is on `channel`. A run in progress can still move it."""
+    def confirm_channel(self, cell: str, channel: int | None, is_unplanned: bool = False) -> None:
+        """The radio is on `channel`. A run in progress can still move it.
+
+        `is_unplanned` sets that field even if the cell claims `channel`.
+        """
         row = self.get_row(cell)
+        row = replace(row, is_unplanned=row.is_unplanned or is_unplanned)
         is_pending = row.stage is Stage.RUNNING and row.last_channel != channel
         self._confirm_channel(cell, row, channel, row.instructions[-1:] if is_pending else ())
 

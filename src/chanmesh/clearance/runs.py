@@ -30,16 +30,20 @@ class RunScheduler:
             if (last := row.last_instruction) and last.stage in stages and last.sequence not in running:
                 self._cells.end_instruction(cell, last.sequence, Stage.LOST)
 
-    def finish_run(self, sequence: int, outcome: RunOutcome, names: Collection[str], now: float) -> None:
+    def finish_run(self, sequence: int, outcome: RunOutcome, names: Collection[str], now: float) -> list[str]:
+        """Return the cells that this has confirmed."""
+        confirmed = []
         for cell in names:
             if outcome == "done":
-                self._cells.confirm_instruction(cell, sequence)
+                if self._cells.confirm_instruction(cell, sequence):
+                    confirmed.append(cell)
                 self._failures.pop(cell, None)
             elif outcome == "delivered":
                 self._cells.end_instruction(cell, sequence, Stage.DELIVERED)
             elif self._cells.end_instruction(cell, sequence, Stage.FAILED):
                 count = self._failures.get(cell, (0, 0.0))[0] + 1
                 self._failures[cell] = (count, now + FAILURE_BACKOFF.get_delay_s(count))
+        return confirmed
 
     def _is_due(self, cell: str, channel: int | None, now: float) -> bool:
         """Return whether `cell` needs to be told `channel`, even if no other cell needs it to move."""

@@ -98,6 +98,7 @@ class Clearance:
         self._client_deadline = self._evaluate_at = -inf
         self._wake_at = inf
         view.report_unstarted_cells(lambda: cells.find_unstarted_cells(view))
+        view.report_unplanned_channels(cells.find_unplanned_channels)
         if not cells.is_stored:  # Only the rows that are written with a state can say otherwise.
             cells.claim_earlier_targets(view.collect_earlier_targets(wall_clock() - MAX_UPGRADE_LAG_S))
             if not cells.rows:  # Otherwise a neighbour may have moved with them, and has to report.
@@ -179,7 +180,10 @@ class Clearance:
     def finish_run(self, sequence: int, outcome: RunOutcome, cells: Collection[str] | None = None) -> None:
         """Record the outcome for `cells`, by default all of the run. A repeated call changes nothing."""
         names = self._cells.list_run_cells(sequence) if cells is None else cells
-        self._runs.finish_run(sequence, outcome, names, self._clock())
+        confirmed = self._runs.finish_run(sequence, outcome, names, self._clock())
+        self._view.report_confirmations(
+            self._cells.select_lasting_channels(confirmed, self._view.saved_document)
+        )
         self._schedule_step()
 
     def confirm_channels(self, channels: Mapping[str, int | None]) -> None:
@@ -189,7 +193,8 @@ class Clearance:
             if channel is not None and not 0 <= channel <= limits.MAX_CHANNEL:
                 raise InputError(f"cell {cell!r}: channel is {channel}; expected 0 to {limits.MAX_CHANNEL}")
         for cell, channel in channels.items():
-            self._cells.confirm_channel(cell, channel)
+            self._cells.confirm_channel(cell, channel, is_unplanned=self._view.is_observing)
+        self._view.report_confirmations({cell: each for cell, each in channels.items() if each is not None})
         self._schedule_step()
 
     def confirm_assignment(self, assignment: Mapping[str, int]) -> None:
@@ -296,7 +301,7 @@ class Clearance:
             self._has_event = True
             cells.record_loss()
         for epoch, state, links in view.take_commits():
-            cells.apply_state(state, epoch)
+            cells.apply_state(state, epoch, view.saved_document)
             for peer, old, new in links:
                 self._neighbours.apply_link(peer, old, new, epoch)
                 if cells.header.has_client:

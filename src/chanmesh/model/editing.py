@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.document import Document
+from chanmesh.model.observation import collect_observed
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.rules import Rule
 
@@ -75,6 +76,7 @@ def remove_entries(document: Document, section: str, names: Sequence[str], is_ca
 
 def refresh_current_channels(document: Document, channels: Mapping[str, int]) -> Document:
     """Return `document` with each outdated `current` replaced, so that a copy of it retunes no cell."""
+    channels = {**channels, **collect_observed(document)}
     cells = {
         name: cell if cell.current is None else replace(cell, current=channels.get(name, cell.current))
         for name, cell in document.cells.items()

@@ -20,7 +20,7 @@ from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.feasibility import Contradiction, find_start_values, solve_document
-from chanmesh.model.observation import apply_observation
+from chanmesh.model.observation import apply_observation, collect_observed
 from chanmesh.model.plan_schedule import NO_SCHEDULE
 from chanmesh.model.rules import Forbidden, Rule
 
@@ -209,8 +209,8 @@ class Restrictions:
     ) -> Document:
         """Return `document` with a rule against each cell's announced channels, other than the one it is on.
 
-        That is its channel in `values`, or else its `current`. A `revision` of None is not cached.
-        With `cells`, the channels of all others are unknown, so they may be on any.
+        That is its `observed`, its channel in `values`, or else its `current`. With `cells`, the channels
+        of all others are unknown, so they may be on any. A `revision` of None is not cached.
         """
         if (announcement := self.schedule.announcement) is None:
             return document
@@ -219,7 +219,7 @@ class Restrictions:
         def is_allowed(channel: int) -> bool:  # The rule of `apply_band_plan` covers those outside `plan`.
             return announced.has_channel(channel) or not (plan is None or plan.has_channel(channel))
 
-        channels = find_start_values(document, values).items()
+        channels = {**find_start_values(document, values), **collect_observed(document)}.items()
         key = (
             self.plan_version,
             cells,

@@ -358,6 +358,7 @@ async def submit_change(
     reverted_to: int | None = None,
     may_withdraw: bool = False,
     defers_offline: bool = False,
+    on_saved: Callable[[], Awaitable[None]] | None = None,
 ) -> ExitCode:
     """Save `edit` of the current document. If another client writes in between, edit its revision instead.
 
@@ -367,6 +368,7 @@ async def submit_change(
     After a save with a warning, `refresh_input` returns whether `edit` was outdated and has to be repeated.
     With `reverted_to`, `edit` returns that revision's document, which is saved only while it is in force.
     With `may_withdraw`, `edit` can repeat a saved withdrawal, so any that is not in force is reported.
+    `on_saved` runs before the wait for a verdict, which then covers any revision that it causes.
     """
     consent_changes: tuple[ConsentChange, ...] = ()
     if_revision, context = options.if_revision, click.get_current_context()
@@ -433,6 +435,8 @@ async def submit_change(
             print_json(
                 {"operator": client.operator, "revision": revision, "saved": is_saving, "patch": change.patch}
             )
+    if on_saved is not None:
+        await on_saved()
     is_withdrawal = "unbind" in confirmed or any(item.kind == "unbind" for item in consent_changes)
     is_withdrawal |= bool(_find_removed_sharing(old, new) or old.accepted.keys() - new.accepted.keys())
     if not options.is_waiting:

@@ -56,7 +56,7 @@ async def confirm_current(client: AgentClient, cells: Iterable[str], channel: in
     names = [
         name
         for name in cells
-        if name in known and (known[name].on_air, known[name].claims) != (channel, (channel,))
+        if (cell := known.get(name)) and {cell.on_air, cell.target, *cell.claims} != {channel}
     ]
     if names:
         radios = await client.radios.confirm_channels(dict.fromkeys(names, channel))

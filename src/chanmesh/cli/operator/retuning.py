@@ -1,6 +1,7 @@
 """`set`, `lock` and `unlock`: private control over which cells are retuned."""
 
 import contextlib
+import functools
 from collections.abc import Mapping
 
 import click
@@ -83,11 +84,19 @@ async def set_command(
         raise click.UsageError(
             "pass at least one of --current, --locked, --retune-cost, --preferred and --window"
         )
-    exit_code = await submit_change(
-        client, options, lambda saved: editing.update_cells(saved, dict.fromkeys(cells, fields))
-    )
+    confirm = None
     if isinstance(channel := fields.get("current"), int) and not options.is_dry_run:
-        await confirm_current(client, cells, channel)
+        confirm = functools.partial(confirm_current, client, cells, channel)
+    # In the observation mode, the confirmation changes the verdict. Otherwise it must follow the new target.
+    is_observing = confirm is not None and (await client.get_status()).is_observing
+    exit_code = await submit_change(
+        client,
+        options,
+        lambda saved: editing.update_cells(saved, dict.fromkeys(cells, fields)),
+        on_saved=confirm if is_observing else None,
+    )
+    if confirm is not None and not is_observing:
+        await confirm()
     if isinstance(window := fields.get("window"), str):
         print_local_zone(await try_read_radios(client), [window])
     return exit_code

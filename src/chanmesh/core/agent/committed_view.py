@@ -1,4 +1,4 @@
-"""All that `chanmesh.clearance` sees of an agent. Only `report_unstarted_cells` can affect an epoch."""
+"""All that `chanmesh.clearance` sees of an agent. Only the observation mode lets it affect an epoch."""
 
 from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import cached_property
@@ -266,6 +266,15 @@ class CommittedView:
     def report_unstarted_cells(self, find_cells: Callable[[], Collection[str]]) -> None:
         """The start of the observation mode does not mark the cells of `find_cells` as observed."""
         self._context.observation.find_unstarted_cells = find_cells
+
+    def report_unplanned_channels(self, find_channels: Callable[[], dict[str, int]]) -> None:
+        """The start of the observation mode observes cells on the channels of `find_channels`."""
+        self._context.observation.find_unplanned_channels = find_channels
+
+    def report_confirmations(self, channels: Mapping[str, int]) -> None:
+        """In the observation mode, the agent's next step saves `channels` as the observed ones."""
+        if self.is_observing and self._context.observation.record_confirmations(channels):
+            self._context.has_event = True
 
     def record_disclosure(self, peer: str, cell: str, channel: int) -> dict[str, bytes]:
         """Return the rows that must be durable before `peer` is shown `channel`. Call it between steps."""

@@ -4,9 +4,10 @@ The cut-over of a member without a conflict commits alone, since it enforces onl
 that needs a shared cell to move waits for the leader, so that it searches once the others' cells can move.
 """
 
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from chanmesh.core.agent.link.guard import iterate_conflicts
 from chanmesh.core.agent.link.state import map_values
@@ -26,6 +27,8 @@ class _Row(Struct, frozen=True, array_like=True):
     """The version of the band plan whose mode the saved revision follows."""
     first_number: int = 0
     """The first revision that was saved in the present observation, or 0 outside one."""
+    confirmed: dict[str, int] = {}
+    """For each cell that was confirmed off its observed channel: the channel that was stated last."""
 
 
 class ObservationFollower:
@@ -39,6 +42,8 @@ class ObservationFollower:
         self._needs_search: tuple[object, bool] = (None, False)
         self.find_unstarted_cells: Callable[[], Collection[str]] = tuple
         """Returns the cells in force that are known never to have been on the air."""
+        self.find_unplanned_channels: Callable[[], dict[str, int]] = dict
+        """Returns the confirmed channels that are not their cells' targets, although no search moved them."""
         self._unstarted: tuple[object, Collection[str]] = (None, ())
 
     @property
@@ -53,12 +58,42 @@ class ObservationFollower:
         """Return `document` as it is saved in the present mode, whatever its own `observed` fields are."""
         if not self.is_observing:
             return set_observed(document, {})
-        committed = self._committed
+        committed, cells, saved = self._committed, document.cells, self._revisions.saved_document.cells
         base = self._revisions.find_document(committed.header.in_force)
         if base is None or not (committed.is_in_force or committed.is_newcomer):
-            return set_observed(document, self._select_lost_channels(document))
-        cells = document.cells.items()
-        return set_observed(document, {name: self._select_channel(name, cell, base) for name, cell in cells})
+            channels = self._select_lost_channels(document)
+        else:
+            channels = {name: self._select_channel(name, cell, base) for name, cell in cells.items()}
+        for name, channel in self._collect_confirmed_channels().items():
+            if name in cells and name in saved:
+                current = cells[name].current
+                channels[name] = channel if current in (None, saved[name].current) else current
+        return set_observed(document, channels)
+
+    def _collect_confirmed_channels(self) -> dict[str, int]:
+        """The first save in the mode takes the earlier confirmations too. Withdrawn ones are left out."""
+        if not (self.is_observing and self._committed.tracker.is_intact):
+            return {}
+        channels = ({} if self._row.first_number else self.find_unplanned_channels()) | self._row.confirmed
+        withdrawn = self._committed.restrictions.find_withdrawn(channels)
+        return {name: channel for name, channel in channels.items() if name not in withdrawn}
+
+    def record_confirmations(self, channels: Mapping[str, int]) -> bool:
+        """Return whether a save is now due, which observes the cells on `channels`."""
+        saved = self._revisions.saved_document.cells
+        changed = {
+            name: channel
+            for name, channel in channels.items()
+            if name in saved and self._row.confirmed.get(name, saved[name].observed) != channel
+        }
+        if changed:
+            self._store_row(replace(self._row, confirmed=self._row.confirmed | changed))
+        return bool(changed)
+
+    def _store_row(self, row: _Row) -> None:
+        if row != self._row:
+            self._row = row
+            self._transaction.put(_ROW_KEY, row)
 
     def _select_channel(self, name: str, cell: Cell, base: Document) -> int | None:
         """An edit of `current` corrects the channel. A cell that is added without one is not on the air."""
@@ -125,19 +160,27 @@ class ObservationFollower:
             return None
         if self.is_observing != bool(self._row.first_number):
             return self.mark_cells(revisions.saved_document)
-        if not (self._is_entering and committed.is_in_force):
+        saved = revisions.saved_document.cells
+        has_confirmation = any(
+            name in saved and saved[name].observed != channel
+            for name, channel in self._collect_confirmed_channels().items()
+        )
+        if not ((self._is_entering or has_confirmation) and committed.is_in_force):
             return None
         document = self.mark_cells(revisions.saved_document)  # An earlier vote may have moved a cell.
         return None if document is revisions.saved_document else document
 
     def record_save(self, revision: Revision) -> None:
-        if self.is_observing != bool(self._row.first_number):
+        row, saved = self._row, self._revisions.saved_document.cells
+        confirmed = {
+            name: channel
+            for name in self._collect_confirmed_channels()
+            if name in saved and (channel := saved[name].observed) is not None
+        }
+        if self.is_observing != bool(row.first_number):
             first_number = revision.number if self.is_observing else 0
-            self._row, self._is_released = (
-                _Row(self._committed.restrictions.plan_version, first_number),
-                False,
-            )
-            self._transaction.put(_ROW_KEY, self._row)
+            row, self._is_released = _Row(self._committed.restrictions.plan_version, first_number), False
+        self._store_row(replace(row, confirmed=confirmed))
 
     # The cut-over
 
