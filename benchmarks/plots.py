@@ -1,13 +1,23 @@
-"""Draws the suite's plots: `python -m benchmarks.plots RECORDS OUTPUT_DIRECTORY`."""
+"""Draws plots from benchmark results: `python -m benchmarks.plots RESULTS OUTPUT_DIRECTORY`.
 
+A `.jsonl` file holds the records of `benchmarks.suite`. A `.csv` file, such as
+`benchmarks/results/scaling.csv`, holds one run in each row, and gives the plot of time against size in
+docs/performance.md. Its columns are `panel`, `series`, `operators` and `seconds`. A series whose name starts
+with "Target" or "Roofline" is drawn as horizontal marks.
+"""
+
+import csv
 import json
+import statistics
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import cycle
 from pathlib import Path
 
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator
 
 from chanmesh.testing.launcher.report import Report
 
@@ -81,5 +91,43 @@ def draw_plots(records_path: Path, output_directory: Path) -> None:
             figure.savefig(output_directory / f"{name}.png")
 
 
+def _draw_scaling_series(axes: Axes, name: str, marker: str, durations_s: dict[int, list[float]]) -> None:
+    """Draw a dot for each run in `durations_s`, which is keyed by operator count, and join the medians."""
+    counts = sorted(durations_s)
+    medians_s = [statistics.median(durations_s[count]) for count in counts]
+    if name.startswith(("Target", "Roofline")):
+        axes.plot(counts, medians_s, "_", markersize=24, markeredgewidth=2, label=name)
+        return
+    (line,) = axes.plot(counts, medians_s, f"{marker}-", markersize=9, fillstyle="none", label=name)
+    for count in counts:
+        axes.plot([count] * len(durations_s[count]), durations_s[count], ".", color=line.get_color())
+
+
+def draw_scaling_plot(results_path: Path, output_directory: Path) -> None:
+    """Write the plot of time against operator count, as a PNG file with the stem of `results_path`."""
+    panels: dict[str, dict[str, dict[int, list[float]]]] = defaultdict(lambda: defaultdict(dict))
+    with results_path.open(newline="", encoding="utf-8") as file:
+        for row in csv.DictReader(file):
+            durations_s = panels[row["panel"]][row["series"]]
+            durations_s.setdefault(int(row["operators"]), []).append(float(row["seconds"]))
+    figure = Figure((5.5 * len(panels), 5.5), dpi=100, layout="constrained")
+    for index, (title, series) in enumerate(panels.items(), start=1):
+        axes = figure.add_subplot(1, len(panels), index)
+        axes.set(title=title, xlabel="operators", ylabel="seconds", xscale="log", yscale="log")
+        for (name, durations_s), marker in zip(series.items(), cycle("os^Dv")):
+            _draw_scaling_series(axes, name, marker, durations_s)
+        counts = sorted({count for durations_s in series.values() for count in durations_s})
+        axes.set_xticks(counts, [f"{count:,}" for count in counts])
+        axes.set_xticks([], minor=True)
+        axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+        axes.yaxis.set_major_formatter("{x:g}")
+        axes.yaxis.set_minor_formatter("")
+        axes.margins(0.12)
+        axes.grid(alpha=0.3)
+        axes.legend(loc="upper center", bbox_to_anchor=(0.5, -0.14), fontsize="small", frameon=False)
+    figure.savefig(output_directory / f"{results_path.stem}.png")
+
+
 if __name__ == "__main__":
-    draw_plots(Path(sys.argv[1]), Path(sys.argv[2]))
+    input_path = Path(sys.argv[1])
+    (draw_scaling_plot if input_path.suffix == ".csv" else draw_plots)(input_path, Path(sys.argv[2]))
