@@ -19,7 +19,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Blocked or refuted](decisions/blocked-or-refuted.md) | adopted |
 | [Changes at a busy hub](decisions/busy-hubs.md) | built |
 | [One meaning for a channel number](decisions/channel-numbers.md) | adopted |
-| [The arrays of the lanes](decisions/cheap-lanes.md) | replaced by [bit-sliced-lanes](bit-sliced-lanes.md) |
+| [The arrays of the lanes](decisions/cheap-lanes.md) | replaced by bit-sliced-lanes |
 | [Clearance: no start into a conflict](decisions/clearance.md) | built |
 | [Client paths: what a patch costs at a hub](decisions/client-paths.md) | adopted |
 | [Why cold solves are slower than in 0.2.0](decisions/cold-solve-time.md) | adopted |
@@ -32,7 +32,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Counting five further kinds of clique, and wider usage bounds](decisions/counting-further-cliques.md) | adopted |
 | [Counting on held values](decisions/counting-held-values.md) | adopted |
 | [Counting with translated blocks](decisions/counting-translated-blocks.md) | adopted |
-| [Coupled regions](decisions/coupled-regions.md) | replaced by [soft-boundaries](soft-boundaries.md) |
+| [Coupled regions](decisions/coupled-regions.md) | replaced by soft-boundaries |
 | [Datagrams and ticks for the lanes](decisions/datagrams.md) | built |
 | [A first constraint on an offline member](decisions/deferred-members.md) | adopted |
 | [Who forced a retuning](decisions/disputes.md) | built |
@@ -69,7 +69,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A saved withdrawal pins its cell](decisions/pinned-withdrawals.md) | built |
 | [Locks, band plans and consent that hold while a revision waits](decisions/protections.md) | adopted |
 | [How radios and people get cleared channels](decisions/radio-interfaces.md) | built |
-| [Recovery by copying](decisions/recovery-by-copying.md) | replaced by [shared records](shared-records.md) |
+| [Recovery by copying](decisions/recovery-by-copying.md) | replaced by shared records |
 | [Recovery of 20,000 control connections](decisions/recovery.md) | adopted |
 | [Refutations and public instances under one scheduler](decisions/refutations.md) | adopted |
 | [Refuting a full town with one cell too many](decisions/refuting-full-towns.md) | adopted |
@@ -90,7 +90,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Concurrent search spaces](decisions/search-spaces.md) | adopted |
 | [The search's backbone: priorities and value choice](decisions/search.md) | adopted |
 | [0.7.0 on separate machines](decisions/separate-machines.md) | the questions are written down, and the runs have not begun |
-| [Separate regions, and a boundary that cannot block one](decisions/separate-regions.md) | built, and partly replaced by [coupled-regions](coupled-regions.md): no region ignores a pending neighbour or merges after two releases any more |
+| [Separate regions, and a boundary that cannot block one](decisions/separate-regions.md) | built, and partly replaced by coupled-regions: no region ignores a pending neighbour or merges after two releases any more |
 | [Recovery by shared records](decisions/shared-records.md) | decided and built |
 | [One shared search that changes enter and leave](decisions/shared-search.md) | built |
 | [Protecting channels after a silent rollback](decisions/silent-rollbacks.md) | adopted |
@@ -114,7 +114,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [What a what-if may disclose](decisions/what-if-budget.md) | adopted |
 | [Where the time of a first night goes](decisions/where-the-time-goes.md) | measured before and after the work on batches, lanes and frames |
 | [Withdrawing channels by a deadline](decisions/withdrawal-by-deadline.md) | built |
-| [One joint attempt for a withdrawal, committed town by town](decisions/withdrawals-in-full-towns.md) | replaced by the [shared search](shared-search.md) |
+| [One joint attempt for a withdrawal, committed town by town](decisions/withdrawals-in-full-towns.md) | replaced by the shared search |
 | [Calibrating the workloads](decisions/workloads.md) | adopted |
 
 ## reviews
@@ -122,14 +122,15 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | Entry | Status |
 | --- | --- |
 | [Baseline](reviews/baseline.md) | recorded |
-| [What the checkers excused before shared records](reviews/checker-exemptions-before-shared-records.md) | replaced by [the current list](checker-exemptions.md) |
+| [What the checkers excused before shared records](reviews/checker-exemptions-before-shared-records.md) | replaced by the current list |
 | [What the checkers excuse, and why](reviews/checker-exemptions.md) | current |
 | [The tests and checkers that changed for 0.6.0](reviews/checker-review-0.6.0.md) | recorded |
-| [The checkers that changed for 0.7.0](reviews/checker-review-0.7.0.md) | current up to the last commit that [the fifth review](#fifth-review) names |
+| [The checkers that changed for 0.7.0](reviews/checker-review-0.7.0.md) | current up to the last commit that the fifth review names |
 | [Review of the fault tests, checkers and models of 0.4.0](reviews/checker-review.md) | recorded |
 | [What the fixes of 0.6.0 cost](reviews/cost-of-the-0.6.0-fixes.md) | recorded |
 | [Review of the dependencies' contracts and of the defaults](reviews/dependency-review.md) | recorded |
 | [Design review](reviews/design-review.md) | recorded |
+| [Measurements of 0.3.0 to 0.6.0, and of early 0.7.0](reviews/measurements-before-0.7.0.md) | recorded |
 | [A newcomer's trial of the architecture page](reviews/newcomer-trial.md) | done |
 | [Performance of release 0.2.0](reviews/performance-0.2.0.md) | recorded |
 | [The promise check of 0.7.0](reviews/promise-check-0.7.0.md) | current up to a5005232 |

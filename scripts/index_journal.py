@@ -19,7 +19,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 def read_status(path: Path, text: str) -> str:
     """Return the first sentence of the entry's `Status:` line, or else the status that its sections imply."""
     if match := re.search(r"^Status: (.+?)(\.( |$)|$)", text, re.MULTILINE):
-        return match[1]
+        return re.sub(r"\[(.+?)\]\(.+?\)", r"\1", match[1])  # A link is relative to the entry's directory.
     if path.parent.parent.name != "bugs":
         return "adopted" if path.parent.name == "decisions" else "recorded"
     is_open = "**Open" in text

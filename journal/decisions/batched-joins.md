@@ -1,6 +1,6 @@
 # A first night is one batch, with a checkpoint and completions
 
-Status: built. [The manual](../../docs/batches.md) describes the mechanism. The [shared search](shared-search.md) has replaced its restarts.
+Status: built. [The manual](../../docs/protocol.md#batches) describes the mechanism. The [shared search](shared-search.md) has replaced its restarts.
 
 ## The problem
 

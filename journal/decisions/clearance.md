@@ -1,6 +1,6 @@
 # Clearance: no start into a conflict
 
-Status: built. [The clearance page](../../docs/clearance.md) describes the result.
+Status: built. [The manual](../../docs/protocol.md#clearance) describes the result.
 
 ## Problem
 

@@ -101,7 +101,7 @@ These are the tables that 0.3.0 published.
 python -m benchmarks.isolation [SITUATION...] --duration 25 --full-epochs 0 --seed 611
 ```
 
-Cell additions arrive open loop on the `many-hubs` [workload](../../docs/workloads.md). They are Zipf-skewed, so the largest hub makes 9% of
+Cell additions arrive open loop on the `many-hubs` [workload](../../docs/benchmarks.md). They are Zipf-skewed, so the largest hub makes 9% of
 them. Latency runs from an addition's scheduled time until its owner reports a solved epoch that covers it. The floor is two
 one-way delays, 0.1 s, and a lost segment adds 0.3 s. Each figure is the worst of three or four runs, with streams of 12 to 30 s.
 

@@ -1,6 +1,6 @@
 # Who forced a retuning
 
-Status: built. [docs/disputes.md](../../docs/disputes.md) describes the behaviour.
+Status: built. [The manual](../../docs/operations.md#settle-a-dispute-about-a-retuning) describes the behaviour.
 
 ## Decisions
 

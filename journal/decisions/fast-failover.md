@@ -8,7 +8,7 @@ At 20,000 members, a new leader also read the registry for 0.9 s, loaded it for 
 
 ## Results
 
-p99 in seconds of the changes that do not need the failed machine, from `python -m benchmarks.failover` at 40 changes a second. [Operations](../../docs/operations.md#a-replica-or-an-etcd-member-is-lost) has the method.
+p99 in seconds of the changes that do not need the failed machine, from `python -m benchmarks.failover` at 40 changes a second. [The table of failovers](../reviews/measurements-before-0.7.0.md#failovers) has the method.
 
 | Fault | 0.6.0, 600 operators | Now, 600 | Now, 20,000: p99; maximum | The change that decides it |
 | --- | --- | --- | --- | --- |

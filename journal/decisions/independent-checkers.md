@@ -53,7 +53,7 @@ client can read a frozen member's fixed channels, or a move that its member neve
 | Random seeds alone | | They stay, for large instances, band plans, revocations and lossy networks. They give no count of what was covered, and a failure is a trace of thousands of lines. |
 | **Every fault sequence, with drawn interleavings** | 6,135 a seed | Chosen. A failure is minimized to about five steps, which run from the command line. |
 
-[Fault testing](../../docs/fault-testing.md#results) has the results.
+[Fault testing](../reviews/measurements-before-0.7.0.md#fault-tests-of-early-070) has the results.
 
 ## The review of these checkers
 

@@ -55,7 +55,7 @@ On four other such machines, `withdrawal-disk` at 0.3.0 had decided 19,803 of 20
 
 ## The quick subset before 0.5.0
 
-Seeds 31 to 33 at 55f8054, on a quiet 32-core machine. [The results](../../docs/search-results.md#the-quick-subset) have the figures. With a timeout of 240 s
+Seeds 31 to 33 at 55f8054, on a quiet 32-core machine. [The results](../reviews/measurements-before-0.7.0.md#the-quick-subset) have the figures. With a timeout of 240 s
 a run takes 12 to 14 minutes, because `onair-disk` uses all of it. At the timeouts 101, 555 and 580 agents were still searching.
 
 `town-disk` alternated with 0.4.0, whose timeout was 120 s. The corrected lanes won once and lost once, and the third seed is not comparable, so this shows no gain for this kind.

@@ -61,7 +61,7 @@ repeatable, because CPU time is charged, and the same case varies by about a thi
   (p50 39 s on one seed). It now stays deferred after holding up two.
 
 The cost is the other changes' median during the search, which went from 0.9 to 2.5 s, because the hard change no longer yields
-three quarters of its first 20 s. Their p99 fell, and so did messages and nogoods. `docs/search-results.md` has the final figures.
+three quarters of its first 20 s. Their p99 fell, and so did messages and nogoods. `journal/reviews/measurements-before-0.7.0.md` has the final figures.
 
 ## What went wrong
 

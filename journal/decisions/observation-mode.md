@@ -1,6 +1,6 @@
 # The observation mode
 
-Status: built. [docs/observation.md](../../docs/observation.md) describes the behaviour.
+Status: built. [The manual](../../docs/operations.md#onboard-members-without-retuning) describes the behaviour.
 
 ## The problem
 

@@ -6,7 +6,7 @@ cycle of 15 `offset` constraints and over 600 s for a clique of 8 cells with 7 c
 Unless a line says otherwise, times are simulated seconds from `tests/search/network.py` (the search alone, 50 ms a hop, no
 CPU time), on a medium workload of 200 operators, one seed. `kind:n` is a generated contradiction over n operators. Above 8,
 a clique has 8 members, and each other operator is a *bridge*: it equals one member and differs from another.
-Current figures are in `docs/search-results.md`.
+Current figures are in `journal/reviews/measurements-before-0.7.0.md`.
 
 ## What each technique gains alone
 

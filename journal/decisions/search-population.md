@@ -5,7 +5,7 @@ throwaway C++ model of cells with binary constraints, 50 ms one way, and instant
 over runs that share a budget, and vN is no solution, with N violations at best. Most rest on one to eight solutions, so a factor of two
 is noise. "Engine" figures are simulated seconds from `tests/search/network.py`, one run each. td and ts are town-disk and town-sectors
 alone, with their seeds. All tuning used those, the cities of the same kinds, the planted kinds and public instances (FCC included).
-The final figures are in [docs/local-search.md](../../docs/local-search.md).
+The final figures are in [the later measurements](../reviews/measurements-before-0.7.0.md).
 
 ## Problem
 
@@ -90,7 +90,7 @@ Engine, one town among 2,000 operators (town-disk, seed 2): the mean share of a 
 | Default, solved after 44 s | 100% | 13.0% |
 | Backtracking alone, undecided after 50 s | 100% | 13.0% |
 
-Selection, the weights and the census add no channels, only the totals that docs/local-search.md lists. Pair moves add a channel of a cell whose
+Selection, the weights and the census add no channels, only the totals that docs/search.md lists. Pair moves add a channel of a cell whose
 partner is in conflict. Their effects on these shares were not measured separately.
 
 ## Open: the planted kinds at 20,000 operators

@@ -1,6 +1,6 @@
 # One shared search that changes enter and leave
 
-Status: built. [The manual](../../docs/batches.md#the-shared-search) describes the mechanism. It replaces the merges of [joint attempts](joint-attempts.md) and of
+Status: built. [The manual](../../docs/protocol.md#the-shared-search) describes the mechanism. It replaces the merges of [joint attempts](joint-attempts.md) and of
 [withdrawals](withdrawals-in-full-towns.md), and the restarts of [batches](batched-joins.md).
 
 ## The problem

@@ -1,6 +1,6 @@
 # Withdrawing channels by a deadline
 
-Status: built. [docs/withdrawals.md](../../docs/withdrawals.md) describes the behaviour.
+Status: built. [The manual](../../docs/operations.md#withdraw-channels-by-a-deadline) describes the behaviour.
 
 ## The problem
 

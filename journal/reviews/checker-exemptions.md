@@ -55,7 +55,7 @@ and the clients' replies. None is decided from an agent's store.
 
 ## The checker of the air
 
-P13 grants these through the limits in [the clearance page](../../docs/clearance.md#limits). The author of clearance wrote `testing/air`, and [a second reader](checker-review-0.7.0.md#second-review) has read it.
+P13 grants these through the limits in [the manual](../../docs/protocol.md#limits-of-clearance). The author of clearance wrote `testing/air`, and [a second reader](checker-review-0.7.0.md#second-review) has read it.
 
 | Exemption | Grant |
 | --- | --- |

@@ -192,7 +192,7 @@ The reviewer, a model, wrote none of these. Its own five corrections, named in t
 | 13fa8514, the script of the readmitted member | Equal | Only its wait for a session changed. It reproduces the bug at the parent commit, and neither in the control nor after the fix. |
 | c5a129cd | Looser, narrowed | It accepted any exit code of `revert --wait`. That was 0 in 120 runs on a contended core, and is required again. The new wait and assertion stay, and the test fails without the fix of `completion.py`. |
 | 9bc054fd, 0aa8dda9 | Stricter | The model expects no revived terms, and all its seeds must pass. The dropped seed 14300001702 now passes by timing, and a scripted expected failure replaces it. |
-| c3b1303d | Looser, narrowed | It dropped seed 15100002918, which still fails. Four scripted expected failures show that bug. The seed is back in a test that gives the leaders the names, and in `docs/fault-testing.md`. |
+| c3b1303d | Looser, narrowed | It dropped seed 15100002918, which still fails. Four scripted expected failures show that bug. The seed is back in a test that gives the leaders the names, and in `docs/testing.md`. |
 | f364fa8c | Looser, justified | By P4 a withdrawal that a client saved before the loss may come into force after it. The same history without the request, and a replacement that drops the acceptance, are still reported. It does not compare the request's content. |
 | 31f5576b | Looser, justified | The fixtures get a new authority, so their registries were another cooperative's. No test then read the deleted row, which `test_released_registry_names_the_cooperative_of_its_stores` now does. A real coordinator of 0.5.0 upgraded before, during and after a rotation. |
 | ea7afd92 | Equal | The saved addresses are still compared exactly, with the earlier ones kept. |

@@ -25,7 +25,7 @@ The first regression test of the cleanup passed on the old code, because it repe
 | SQLite | Read: no descriptor of a database is closed beside its connection, which would drop POSIX locks; a stale log is removed before a file is replaced; backups use the backup API; 998 parameters per statement. Existing tests cover a full disk and a killed process. |
 | OpenSSL | Read: a TLS 1.3 client waits for the preface, because it learns of a refused certificate only after its handshake; no session tickets; the authority has path length 0; no subject has a common name for host name checks to fall back on; serial numbers fit 20 bytes. |
 | cryptography | Run: AES-SIV raises `InvalidTag` for 0, 5 and 16 bytes. Read: the 32-byte keys give AES-128-SIV; token and nonce lengths are fixed by the decoders. |
-| python-sat | Run: 9,600 incremental budgeted calls on random clauses with MiniSat and CaDiCaL. Every model held, and Glucose confirmed all 5,498 cores. The wheel contains Lingeling, and a test now checks that nothing selects it. `docs/licences.md` omitted that agents also use CaDiCaL; its package list equals the installed dependencies. Lingeling's licence text is not in the wheel and was not read; pysat pull request 141 calls it incompatible with MIT. |
+| python-sat | Run: 9,600 incremental budgeted calls on random clauses with MiniSat and CaDiCaL. Every model held, and Glucose confirmed all 5,498 cores. The wheel contains Lingeling, and a test now checks that nothing selects it. `docs/architecture.md` omitted that agents also use CaDiCaL; its package list equals the installed dependencies. Lingeling's licence text is not in the wheel and was not read; pysat pull request 141 calls it incompatible with MIT. |
 
 ## Defaults that changed
 

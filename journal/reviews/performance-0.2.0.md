@@ -2,13 +2,13 @@
 
 The figures of the serial protocol. Commit a9e4e19 has their raw records and plots in `benchmarks/results`.
 
-Unless a row says otherwise: 20,000 operators, the `medium` [workload](../../docs/workloads.md), real processes with TLS and fsync, the
+Unless a row says otherwise: 20,000 operators, the `medium` [workload](../../docs/benchmarks.md), real processes with TLS and fsync, the
 reference WAN (100 ms round trip, 20 ms jitter, 1% loss, 1% reordering), and a verified answer. "One machine" is a 32-core
 AMD EPYC virtual machine with 128 GiB and Python 3.11.7, running 30 agent processes. Other jobs used at most 4 of its cores,
 except in a run marked *loaded*, where they used 10 to 40. Each figure names its commit. The baseline is c0b1590, and ae2b2c0
 is release 0.1.0.
 
-Refutations and public instances are in [search-results.md](../../docs/search-results.md).
+Refutations and public instances are in [the later measurements](../reviews/measurements-before-0.7.0.md).
 
 ## Cold solve
 
@@ -82,7 +82,7 @@ for the retuning row.
 ## Separate machines
 
 One-core machines, ten coordinators on three etcd members, and the WAN injected below TCP. One run of each, with
-`python -m benchmarks.machines` ([clusters.md](../../docs/clusters.md)). Processors differed by up to a factor of two, and traffic crossed
+`python -m benchmarks.machines` ([method](../../docs/benchmarks.md#separate-machines)). Processors differed by up to a factor of two, and traffic crossed
 tunnels that use the machines' own cores. A further machine ran the clients.
 
 | With a process and connections for each agent | 32 machines, 640 agents, f891056 | 999 machines, 20,000 agents, 3f89996 |

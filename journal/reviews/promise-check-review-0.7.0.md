@@ -32,7 +32,7 @@ a6b7b163 lets `checkers/completeness.py` accept `blocked` if `observed` changes 
 `--observation --faults --losses` reports "P6: opa2 is blocked, but the revisions of ('opa2',) fit the fixed channels", and so does seed 5 with `--radios` added.
 
 In both, the blocked revision is the agent's own save of the cut-over, and no cell has to move. The checker already accepted that only removals commit on such a link. But an operator chooses
-those other changes, and here it has chosen nothing. P6 says that a change which fits the fixed channels commits, and `docs/observation.md` says that a frozen member's neighbours move around it.
+those other changes, and here it has chosen nothing. P6 says that a change which fits the fixed channels commits, and `docs/operations.md` says that a frozen member's neighbours move around it.
 The exemption therefore hides a limit of the product. No channel or verdict is wrong. Whether the member's later saves also wait was not tested.
 
 ## The other commits
@@ -52,5 +52,5 @@ The exemption therefore hides a limit of the product. No channel or verdict is w
 | c6d35917 | Stricter | It adds two tests. Neither checks that the announcement precedes the step. |
 | 1139f0d4 | As strict | The assertion and the sizes are the same. The document is patched in, so the test does not cover a save that makes it large. |
 | 050c3a01 | Stricter | This verdict is from the resulting `checkers/observation.py`, and not from the whole diff. Its checks apply only to runs with a mode. |
-| d89ab7f9 | Looser, and justified | In the mode, a radio may be told only the target that it had when the mode began, as `docs/observation.md` says. P13 still checks that start. Band-plan rules are no longer conflicts, which is stricter. |
+| d89ab7f9 | Looser, and justified | In the mode, a radio may be told only the target that it had when the mode began, as `docs/operations.md` says. P13 still checks that start. Band-plan rules are no longer conflicts, which is stricter. |
 | a6b7b163 (`air/progress.py`, the lock, the workload) | Looser, and justified | A cell that stays observed may miss its target, and a lock wins after a lost disk, as P12 requires. No safety check changed. With radios, the mix no longer edits `current`, which is less coverage. |

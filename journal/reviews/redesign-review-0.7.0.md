@@ -12,7 +12,7 @@ The checker of the real processes evaluated every rule itself, and took the expe
 | Finding | Reproduction | State |
 | --- | --- | --- |
 | A hub's early moves remain after its revision is refuted or reverted. Their recorded cause is the search, and not the edit (P9). | `test_revision_that_never_commits_retunes_no_cell` | Open, and a known issue. It is the cost of vacating solved towns early. |
-| A neighbour's change stays `blocked` while a withdrawal of consent is held with a refuted edit of the same cell. Everybody is online. | b makes a refuted edit of a cell, and unshares that cell from a. Then a needs its channel. It is still blocked after 600 s, and commits once b corrects the edit. | The [protocol](../../docs/protocol.md#withdrawn-consent) specifies it, and it is older than the redesigns. It is now a known issue. |
+| A neighbour's change stays `blocked` while a withdrawal of consent is held with a refuted edit of the same cell. Everybody is online. | b makes a refuted edit of a cell, and unshares that cell from a. Then a needs its channel. It is still blocked after 600 s, and commits once b corrects the edit. | The [protocol](../../docs/protocol.md#locks-withdrawn-consent-and-the-band-plan) specifies it, and it is older than the redesigns. It is now a known issue. |
 | `POST /tables` answers 500, and changes nothing, if a header decodes to a lone surrogate. | The header `+2AA-` with the encoding `utf-7` | Not fixed. No spreadsheet writes such a file. |
 | The export's `waiting_for` can hold a neighbour's cell name with `;=`. A spreadsheet that splits the file at semicolons might read the rest as a formula. | From reading only. No spreadsheet program was tried. | Not fixed. The file is separated by commas, and each field is quoted. |
 

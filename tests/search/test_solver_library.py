@@ -37,7 +37,7 @@ def test_sigint_during_a_solver_call_reaches_the_agents_handler(solver_name):
 
 
 def test_only_solvers_under_the_mit_licence_are_selected():
-    """The wheel also contains Lingeling (docs/licences.md)."""
+    """The wheel also contains Lingeling (docs/architecture.md)."""
     names = {name for aliases in vars(SolverNames).values() if isinstance(aliases, tuple) for name in aliases}
     source = "".join(path.read_text() for path in Path(chanmesh.__file__).parent.rglob("*.py"))
     # "cadical" is the benchmarks' own name for the central solver.

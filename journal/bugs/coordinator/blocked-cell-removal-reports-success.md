@@ -3,7 +3,7 @@
 Found by a model. It was no regression.
 
 **Symptom.** A member's revision waits for an offline neighbour. `remove cell` says that it unbinds another neighbour's constraint and exits with 0, and `status` lists no pending withdrawal.
-That constraint still binds, and then retunes the cell. `unshare` in the same state says that the consent still holds and exits with 4, as `docs/consent.md` promises for an undecided withdrawal.
+That constraint still binds, and then retunes the cell. `unshare` in the same state says that the consent still holds and exits with 4, as `docs/guide.md` promises for an undecided withdrawal.
 
 **Cause.** `find_pending_withdrawals` (`agent/protections.py`) lists consent on a removed cell only while the state is `refuted`. A blocked revision also keeps the cell on the air indefinitely.
 

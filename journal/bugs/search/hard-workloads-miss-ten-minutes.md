@@ -1,6 +1,6 @@
 # The hardest large workloads miss the ten minutes (open)
 
-- **Found by** the benchmark matrix; `docs/search-results.md` lists the misses.
+- **Found by** the benchmark matrix; `journal/reviews/measurements-before-0.7.0.md` lists the misses.
 - **Symptom.** Dense cities, full towns from nothing or from a conflicting on-air plan, some additions to those, and withdrawals from all operators are undecided after 600 s.
 - **Cause.** The search needs more CPU time than there is. One city of 409 operators (`city-buildings`, seed 41) was solved after 129 simulated seconds,
   which took 457 CPU seconds on a loaded machine. The matrix has ten cities in one network.

@@ -19,7 +19,7 @@ def list_unbound_names(checker, old, new, peer, epoch):
 
 
 def check_guards(checker, operator):
-    """Check that no unconfirmed write has an effect that docs/consent.md guards."""
+    """Check that no unconfirmed write has an effect that docs/guide.md guards."""
     withdrawn = set()
     for previous, write in itertools.pairwise(checker.writes[operator]):
         old, new = previous["document"], write["document"]

@@ -1,4 +1,4 @@
-"""Which terms bind between two documents, by docs/consent.md."""
+"""Which terms bind between two documents, by docs/guide.md."""
 
 from scripts.promise_check.model.documents import (
     get_peer,
@@ -35,7 +35,7 @@ def list_bound_terms(declarer, other, is_certain=True):
 
 
 def find_bound_terms(declarer, name, other, is_certain=True):
-    """Return the terms that bind under constraint `name` of the document `declarer`, by docs/consent.md.
+    """Return the terms that bind under constraint `name` of the document `declarer`, by docs/guide.md.
 
     A client cannot always know whether a removal came into force before the name was used again. Earlier
     terms that depend on that bind only without `is_certain`.

@@ -1,4 +1,4 @@
-"""The observation mode, by docs/observation.md. It starts before the first save, so `current` is observed."""
+"""The observation mode, by docs/protocol.md. It starts before the first save, so `current` is observed."""
 
 from scripts.promise_check.model.documents import satisfies_relation
 

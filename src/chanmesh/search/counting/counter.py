@@ -1,4 +1,4 @@
-"""The entry point of counting for one agent in one attempt. See docs/counting.md for the protocol.
+"""The entry point of counting for one agent in one attempt. See docs/search.md for the protocol.
 
 Counting adds implied nogoods, and suggests each channel of a cell at most once. So completeness does not
 depend on it, and any of its state may be lost: a lost reply is a timeout, and a later `start` asks again.

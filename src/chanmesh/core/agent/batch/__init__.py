@@ -1,1 +1,1 @@
-"""An agent's part in a batch: many pending revisions in one search (docs/batches.md)."""
+"""An agent's part in a batch: many pending revisions in one search (docs/protocol.md)."""

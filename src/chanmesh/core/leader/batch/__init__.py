@@ -1,1 +1,1 @@
-"""Lets many pending revisions share one search (docs/batches.md)."""
+"""Lets many pending revisions share one search (docs/protocol.md)."""
