@@ -86,7 +86,7 @@ class Host:
         return self._control.policy
 
     def get_connectivity(self, operator: str) -> Connectivity:
-        """It lacks the paths to the neighbours, which take time in proportion to their number."""
+        """Return the coordinator's state for `operator`, without the costly paths to its neighbours."""
         return Connectivity(*self._control.get_state(operator))
 
     def get_metrics(self) -> dict[str, float]:

@@ -19,7 +19,7 @@ __all__ = ["Atom", "Membership", "StepChecker", "Terms"]
 CONFLICT_BUDGET = 5_000
 MINIMIZATION_CONFLICT_BUDGET = 100
 WORK_BUDGET = 100_000
-"""Of one call of `continue_step` or `find_core`, in about microseconds."""
+"""The work of one call of `continue_step` or `find_core`, in about microseconds."""
 MAX_ENCODING_COST = 250_000
 """The clauses of all rules that are encoded at once, and again of all constraints."""
 MAX_CLAUSE_COUNT = 750_000

@@ -66,9 +66,9 @@ class _Node:
     change_epoch: int = 0
     """No later epoch has changed the own targets, or a link of `edges`."""
     own_visit: _Visit | None = None
-    """That of its unanswered wave."""
+    """The visit of this node's own unanswered wave."""
     last_visit: _Visit | None = None
-    """That of the last wave that it forwarded."""
+    """The visit of the last wave that this node forwarded."""
     refusal_count: int = 0
     """The probes that it has refused for their token since its last wave."""
 

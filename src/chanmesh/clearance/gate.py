@@ -45,7 +45,7 @@ class Gate:
         self._wall_clock = wall_clock
         self._change_count = -1
         self.stale: dict[str, set[int] | None] = {}
-        """As in `OwnCells.find_stale_claims`."""
+        """The result of `OwnCells.find_stale_claims`."""
         self.groups = Groups({}, {}, ())
         self._unready: set[str] = set()
         self._conflicting: set[str] = set()

@@ -65,7 +65,7 @@ class StoredPolicy:
             self.latest = copy
 
     def save_changes(self, directory: Path) -> None:
-        """It may run in another thread than `replace_copy`."""
+        """Write `latest` to `directory`. This may run in another thread than `replace_copy`."""
         copy = self.latest
         try:
             write_private_file(directory / POLICY_COPY_FILE, msgspec.json.encode(copy) + b"\n")

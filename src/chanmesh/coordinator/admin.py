@@ -37,7 +37,7 @@ class Request(Struct, frozen=True, tag_field="request", tag=True, forbid_unknown
 
 class GetStatus(Request, frozen=True):
     lists_changes: bool = False
-    """Otherwise `changes` is empty. In a first night, the list has every member."""
+    """Whether the reply fills `changes`. In a first night, that list has every member."""
 
 
 class ListMembers(Request, frozen=True):
@@ -57,7 +57,7 @@ class Invite(Request, frozen=True):
 class Revoke(Request, frozen=True):
     operator: str
     is_forced: bool = False
-    """Also revoke a name that the registry does not know, as after its loss."""
+    """Whether to revoke `operator` even if the registry does not know the name, as after its loss."""
 
 
 class Solve(Request, frozen=True):

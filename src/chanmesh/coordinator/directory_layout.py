@@ -39,7 +39,7 @@ class CooperativeDirectory:
 
     @property
     def uplink_identity_path(self) -> Path:
-        """The same for its connection to the leader."""
+        """The replica's key and certificate for its connection to the leader."""
         return self.path / "uplink.pem"
 
     @property

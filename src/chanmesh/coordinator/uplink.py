@@ -69,7 +69,7 @@ class Detach(Struct, frozen=True, array_like=True, tag=2, gc=False):
 class Relay(Struct, array_like=True, tag=3):
     messages: list[tuple[str, AgentMessage]]
     is_bulk: bool = False
-    """They are of a kind that all members may send at once, so other events may overtake them."""
+    """Whether all members may send such `messages` at once, so that other events may overtake them."""
 
 
 class Call(Struct, array_like=True, tag=4):

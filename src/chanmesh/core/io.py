@@ -70,7 +70,7 @@ class AgentOutput(Struct, gc=False):
 
 class TickOutput(Struct, gc=False):
     datagrams: list[tuple[Sequence[str], Datagram]] = []
-    """They may leave at once."""
+    """The datagrams with their receivers. The driver may send them at once."""
     tick_at: float | None = None
     needs_step: bool = False
 

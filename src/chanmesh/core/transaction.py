@@ -21,7 +21,7 @@ class MemoryRows(dict[str, bytes]):
 
 
 class IndexedRows(MemoryRows):
-    """Its scans take time only for the rows that they return. Only `clear` may change it."""
+    """Rows whose scans take time only for the rows that they return. Only `clear` may change them."""
 
     def __init__(self, rows: Mapping[str, bytes]) -> None:
         super().__init__(rows)

@@ -37,7 +37,7 @@ class _OldEndUpdate(Struct, frozen=True, array_like=True):
 
 
 class _ConvertingReplayer(LogReplayer):
-    """Also opens the link updates that an earlier release left in the log, which have another key."""
+    """A replayer that also opens an earlier release's link updates in the log, which have another key."""
 
     old_ends: dict[str, Declaration] | None = None
     """While it is not None, it collects the neighbours' declarations from those of format 1."""

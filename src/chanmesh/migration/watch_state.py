@@ -5,7 +5,7 @@ import msgspec
 from chanmesh.model.result import Result
 
 _REPLAY_FIELDS = ("undelivered", "is_replay", "band_plan", "is_plan_unknown")
-"""They served the catch-up of `watch --exec`."""
+"""The obsolete fields with which `watch --exec` replayed missed changes."""
 
 
 def convert_watch_state(data: object) -> object:

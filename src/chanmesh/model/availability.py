@@ -40,7 +40,7 @@ class ChannelAvailability(Struct, frozen=True):
     free: tuple[Band, ...]
     """The channels of the band plan, or without one all channel numbers, that no constraint blocks."""
     fitting: tuple[Band, ...]
-    """Those of `free` that also violate no own rule."""
+    """The channels in `free` that also violate no own rule."""
     locked: int | None
     unchecked: tuple[str, ...]
     """The cell's saved constraints and acceptances whose neighbour has not shared that cell's channel."""

@@ -11,7 +11,10 @@ class Formula(Protocol):
         """Return the variable of each channel of `cell`."""
 
     def get_exclusive_variables(self, cell: str) -> Mapping[int, int]:
-        """The same, with exactly one true. Required where a clause has these variables unnegated."""
+        """Return a variable for each channel of `cell`, of which exactly one is true.
+
+        A clause that has these variables unnegated requires that.
+        """
 
     def add_variable(self) -> int: ...
 

@@ -33,7 +33,7 @@ def add_prefix(source: str, error: InputError) -> InputError:
 
 
 class ErrorCollector:
-    """It raises by itself at `limits.MAX_REPORTED_ERROR_COUNT` errors, which bounds the time of bad input."""
+    """Collects input errors, and raises them at `limits.MAX_REPORTED_ERROR_COUNT` to bound the time."""
 
     def __init__(self, errors: Iterable[InputError] = ()) -> None:
         self.errors: list[InputError] = []

@@ -67,7 +67,7 @@ class Instructions(Struct, frozen=True):
 
 
 class Confirmation(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    """It has exactly one of `channels`, `epoch` and `sequence`."""
+    """A statement of what is on the air. It has exactly one of `channels`, `epoch` and `sequence`."""
 
     channels: dict[str, Channel | None] | None = None
     """Cell to the channel that is on the air, whether or not it was cleared. None is off."""

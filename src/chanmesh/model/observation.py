@@ -23,11 +23,11 @@ class Conflict(Struct, frozen=True):
     """An entry that the channels on the air violate."""
 
     name: str
-    """As in `Result.conflicts`."""
+    """The entry's name, as `Result.conflicts` lists it."""
     channels: dict[str, int]
     """The channel of each of its cells. A neighbour's cell is "operator/cell"."""
     terms: Rule | None = None
-    """As its owner wrote it. None for a cell that is outside its own list, or off its lock."""
+    """The entry as its owner wrote it. None for a cell that is outside its own list, or off its lock."""
     neighbour: str | None = None
 
 

@@ -38,7 +38,7 @@ class Deadline(Struct, frozen=True):
 class PlanSchedule(Struct, frozen=True, omit_defaults=True):
     announcement: Announcement | None = None
     deadline: Deadline | None = None
-    """It has not passed, and precedes the start of `announcement`."""
+    """The pending deadline, which precedes the start of `announcement`."""
     transmit_plans: tuple[BandPlan, ...] = ()
     """The plans in force since the last deadline that has passed. Empty if none has passed."""
     is_observing: bool = False
@@ -76,7 +76,7 @@ class Withdrawal(Struct, frozen=True):
     deadline_at: float | None
     """None if it has no deadline, or that has passed."""
     plan: BandPlan
-    """It has the channels that remain."""
+    """The band plan with the channels that remain."""
     cells: dict[str, AffectedCell]
 
 

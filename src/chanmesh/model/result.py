@@ -144,7 +144,7 @@ class SecondCopy(Struct, frozen=True):
     time: float
     """When it was written, in seconds since 1970."""
     is_same_disk: bool
-    """It is on the store's file system, so one failure can destroy both."""
+    """Whether the copy is on the store's file system, so that one failure can destroy both."""
 
 
 class AgentStatus(Struct, frozen=True):
@@ -209,7 +209,7 @@ class AgentStatus(Struct, frozen=True):
     is_out_of_force: bool = False
     """The coordinator has confirmed that no revision is in force, not even a lost one."""
     held: dict[str, int] = {}
-    """As in the `Result` of `epoch`."""
+    """The held entries, as in the `Result` of `epoch`."""
     is_observing: bool = False
     """The cooperative is in the observation mode, as far as this agent knows."""
     second_copy: SecondCopy | None = None

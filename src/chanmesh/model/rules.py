@@ -461,7 +461,7 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_default
     transmitters: int = 2
     """2 checks the products 2a - b. 3 also checks a + b - c."""
     receivers: tuple[str, ...] = ()
-    """Those of `cells` that do not transmit."""
+    """The members of `cells` that do not transmit."""
 
     @cached_property
     def receiver_products(self) -> ReceiverProducts:

@@ -26,7 +26,7 @@ class Layout(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
 
 class TableFile(Struct, frozen=True, forbid_unknown_fields=True):
     name: str
-    """Its suffix selects the format."""
+    """The file's name, whose suffix selects the format."""
     content: bytes
 
 
@@ -45,4 +45,4 @@ class Conversion(Struct, frozen=True):
     errors: tuple[str, ...]
     notices: tuple[str, ...]
     headers: tuple[str, ...]
-    """Those of the tables, or of the rows that resemble a header, for `Layout.columns`."""
+    """The headers of the tables, or of the rows that resemble a header, for `Layout.columns`."""

@@ -110,7 +110,7 @@ class Connection(asyncio.Protocol):
         self.peer_build = Build()
         self.is_established = False
         self.read_count = 0
-        """It grows whenever bytes arrive."""
+        """The number of reads that have delivered bytes."""
         self.close_reason: str | None = None
         self.on_drain: Callable[[], None] | None = None
         """Called when the buffer has room again after `send` dropped a frame."""

@@ -24,7 +24,7 @@ class MeshOptions:
     fallback_delay_s: float = 0.3
     """If TCP has not connected in this time, the peer is asked to dial back. The dial continues."""
     handshake_fallback_delay_s: float = 1.0
-    """The same for the handshake's two round trips, since a proxy can accept TCP for a closed port."""
+    """Replaces `fallback_delay_s` for the handshake, since a proxy can accept TCP for a closed port."""
     dial_delay_s: float = 2.0
     """With nothing to send, the host with the higher id waits this long for the other to dial."""
     startup_s: float = 10.0

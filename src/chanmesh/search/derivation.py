@@ -40,7 +40,7 @@ class Footprint(Struct, frozen=True, array_like=True, gc=False, cache_hash=True)
     width: int = 0
     """Unless 0: channel c occupies the units from 2c - width up to, but excluding, 2c + width."""
     slots: Slots = ()
-    """Otherwise: the channels in the set `slots[i]` occupy unit i."""
+    """If `width` is 0, the channels in the set `slots[i]` occupy unit i."""
 
 
 class CountedCell(Struct, frozen=True, array_like=True, gc=False):
@@ -75,7 +75,7 @@ class Derivation(Struct, frozen=True, array_like=True, gc=False):
     codebooks: tuple[Codebook, ...] = ()
     """In a step of the concurrent spaces: the meaning of the coded literals that it needs to read."""
     claim_slots: tuple[Slots, ...] = ()
-    """Those that the aliases of its claim name, other than the blocks."""
+    """The slots that the aliases of this derivation's claim name, other than the blocks."""
 
     def compute_id(self, attempt_tag: bytes) -> bytes:
         """Return the id that `nogood` must have."""

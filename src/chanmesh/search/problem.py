@@ -173,7 +173,7 @@ class LocalProblem:
         self.initial_channels: Mapping[str, int] = {}
         """Each cell's committed channel, or else the one that it has on the air. It may be withdrawn."""
         self.initial_violated_arcs: dict[Arc, None] = {}
-        """Those that the cells' initial values violate."""
+        """The arcs that the cells' initial values violate."""
         self.initial_unchecked_cells: dict[Cell, None] = {}
         """The cells that have no initial value, or whose initial value may violate a rule."""
         self._removed_cells: dict[str, Cell] = {}

@@ -27,7 +27,10 @@ class ClaimReport(Struct, frozen=True, array_like=True, tag=33, gc=False):
     is_complete: bool = True
     """False while a channel is unknown, because the sender may then have forgotten removed cells too."""
     needs_ack: bool = False
-    """It has a channel that the earlier reports may exclude, so it is repeated until a `ClaimAck`."""
+    """Whether the report has a channel that earlier ones may exclude.
+
+    It is then repeated until a `ClaimAck`.
+    """
 
 
 class ClaimAck(Struct, frozen=True, array_like=True, tag=34, gc=False):

@@ -71,7 +71,7 @@ class ClaimedCell(Struct, frozen=True, array_like=True, gc=False):
     excluded: tuple[Alias, ...]
     """The cells that are never in the slot of the same block as it."""
     demand: Counter = 1
-    """It is always in at least this many of its slots."""
+    """The cell is always in at least this many of its slots."""
 
 
 class BlockClaim(Struct, frozen=True, gc=False):

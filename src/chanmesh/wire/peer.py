@@ -231,7 +231,7 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     written_epoch: Counter = 0
     """`stamp` and `written_epoch` date `receiver_end`, as in `EndOrigin`."""
     record_stamp: Annotated[bytes, Meta(max_length=32)] = b""
-    """As in `CopyRequest`."""
+    """This field has the meaning of `CopyRequest.record_stamp`."""
 
 
 class Ping(Struct, frozen=True, array_like=True, tag=7, gc=False):

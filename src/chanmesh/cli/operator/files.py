@@ -53,7 +53,7 @@ class InputFiles:
     paths: tuple[Path, ...]
     layout: Layout
     required_headers: tuple[str, ...]
-    """Those of `--column`. A saved layout may also have the headers of other files."""
+    """The headers that `--column` names. A saved layout may also have the headers of other files."""
     saved_layout_path: Path | None
 
 
@@ -180,7 +180,7 @@ def load_input(path: Path) -> object:
 class DocumentFile:
     document: Document
     sections: frozenset[str]
-    """Those that the file has, even if they are empty."""
+    """The names of the sections that the file has, even if they are empty."""
 
 
 def load_files(files: InputFiles) -> DocumentFile | list[Table]:

@@ -44,7 +44,7 @@ class Loss(NamedTuple):
 
 
 class Observation(NamedTuple):
-    """It has a `result`, a `loss` or both."""
+    """What one poll of the agent found: a `result`, a `loss` or both."""
 
     result: Result | None
     loss: Loss | None

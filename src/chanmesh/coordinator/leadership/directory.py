@@ -36,7 +36,7 @@ class DirectoryPublisher:
         self._members, self._get_presence = membership.members, get_presence
         self._state, self._local_directory = state, local_directory
         self._directory = dict(local_directory)
-        """Also has the changes of the steps that have yet to be published."""
+        """The directory, including the changes of the steps that have yet to be published."""
         self._unchecked = list(dict.fromkeys(local_directory) | dict.fromkeys(self._members))
         self._check_count = STEP_CHECK_COUNT if is_continued else len(self._unchecked)
 

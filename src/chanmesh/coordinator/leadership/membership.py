@@ -99,7 +99,7 @@ class Membership:
         self.revocations = Table(REVOCATION_TABLE, int, stored, writes)
         self.removals = Table(REMOVAL_TABLE, RemovalRecord, stored, writes)
         self.member_names = set(self.members)
-        """Also has the names that only a replica's copy knows."""
+        """The names in `members`, and the names that only a replica's copy knows."""
         self.get_next_epoch: Callable[[], int] = lambda: 1
         self.has_core_record: Callable[[str], bool] = lambda _: False
         self.list_offline_members: Callable[[], Iterable[str]] = tuple

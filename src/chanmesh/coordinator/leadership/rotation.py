@@ -37,7 +37,7 @@ Phase = Literal["announced", "renewing", "finished"]
 class Rotation(Struct, frozen=True):
     phase: Phase
     number: int
-    """Of the new issuer."""
+    """The number of the new issuer."""
     certificate_pem: bytes
     previous_pem: bytes = b""
     encrypted_key: bytes = b""

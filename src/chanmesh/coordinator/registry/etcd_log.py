@@ -21,7 +21,7 @@ from chanmesh.coordinator.registry.interface import FORMAT_VERSION, RegistryErro
 _PAGE_KEY_COUNT = 64
 """etcd builds a whole page in memory before it replies, and so many chunks are 32 MiB."""
 _MIN_PAGE_KEY_COUNT = 7
-"""So many chunks fit in 4 MiB, the largest reply that the gateway of some etcd 3.4 releases relays."""
+"""This many chunks fit in 4 MiB, the largest reply that the gateway of some etcd 3.4 releases relays."""
 _PART_ROW_COUNT = 1_000
 """After this many rows, the event loop gets a turn, because it also renews the lease."""
 

@@ -42,7 +42,7 @@ class HostServer:
         """The sessions with unverified claims."""
         self._enrolment_limit = RateLimit(limits.MAX_ENROLMENT_RATE)
         self._connections: dict[bytes, list[Connection]] = {}
-        """By the public key of the certificate, which is empty for anonymous connections."""
+        """The connections by their certificate's public key, which is empty for anonymous ones."""
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def verify_registrations(self) -> None:

@@ -151,7 +151,7 @@ class Replica:
         self._reissue_at = issued_at + _CERTIFICATE_REISSUE_INTERVAL_S
 
     def _apply_rotation(self, content: bytes) -> None:
-        """It waits for the disk, because no member may come to depend on a key that a crash could lose."""
+        """Apply the rotation in `content`, and wait for the disk so that a crash cannot lose its key."""
         try:
             if apply_rotation(
                 msgspec.msgpack.decode(content, type=Rotation), self.authority, self.directory.path

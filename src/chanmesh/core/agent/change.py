@@ -64,7 +64,10 @@ class _Change:
     relaxed_block_count: int = 0
     """The relaxed attempts beside a proof that have ended blocked."""
     variant_retry_count: int = 0
-    """That of the last refuted attempt at `revision` or a variant. The next variant needs equal timeouts."""
+    """The retry count of the last refuted attempt at `revision` or a variant.
+
+    The next variant needs equal timeouts.
+    """
     is_blocked: bool = False
     """The last attempt ended blocked, and none of `waiting_for` has become reachable since."""
 
@@ -118,7 +121,7 @@ class ChangeScheduler:
         self._yield_count = 0
         """Since the last commit. A save does not reset it, or continual saves would get only short turns."""
         self.relaxed_revisions: tuple[Revision, ...] = ()
-        """As in the last update. They get no relaxed attempt."""
+        """The last update's `relaxed_revisions`, which get no relaxed attempt."""
         self.batch_state: ChangeState | None = None
         """Unless it is None, a batch searches for the saved revision, which gets no attempt of its own."""
         self.shared_search_policy: SharedSearchPolicy | None = None

@@ -45,7 +45,7 @@ class CompletionSelector:
         The leader keeps no proof that the saved revision does not contain.
         """
         self._paused: list[tuple[object, UnsatCore]] = []
-        """Those proofs, each with the state for which it is not searched for again."""
+        """The paused proofs, each with the state for which it is not searched for again."""
         self._start_state: object = None
         """The state at the start of the last repair."""
 

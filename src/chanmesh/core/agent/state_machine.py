@@ -149,7 +149,7 @@ class Agent:
                 self._messages.append((sender, message))
 
     def receive_datagram(self, sender: str, datagram: Datagram) -> None:
-        """It needs no step, and may come while a write is in flight."""
+        """Pass `datagram` to its attempt. This needs no step, and is safe while a write is in flight."""
         if (state := self.attempts.open.get(datagram.attempt_number)) is not None:
             state.receive_datagram(sender, datagram)
 
@@ -186,12 +186,12 @@ class Agent:
 
     @property
     def declarations(self) -> DeclarationIndex:
-        """Those of the saved document."""
+        """The declarations of the saved document."""
         return self._committed.get_index(self.revisions.saved)
 
     @property
     def document_in_force(self) -> Document:
-        """It has its entries for deferred members, which are unbound, unless those are refuted."""
+        """The document in force, with its unbound entries for deferred members unless they are refuted."""
         revision = self._completions.select_unrefuted()
         return self.revisions.find_document(revision) or Document(self.operator, {})
 

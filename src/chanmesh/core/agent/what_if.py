@@ -63,7 +63,7 @@ class WhatIfTable:
         """The digest of the committed links and values on which they hold."""
         self._what_ifs: list[WhatIf] = []
         self._blocked = Table(context.transaction, "blocked_change/", str, tuple[str, ...])
-        """By the owner of a blocked change: the neighbours in its attempts."""
+        """For the owner of each blocked change, the neighbours in its attempts."""
         self._blocked_at = dict.fromkeys(self._blocked, context.wall_clock() or 0.0)
         """The wall time of its last attempt or of this start, because no retry reaches a stopped agent."""
         self._expiry_check_at = 0.0

@@ -24,7 +24,7 @@ class _Comparison:
 
     def __init__(self, earlier: DeclarationIndex) -> None:
         self.keys_by_peer: dict[str, list[GrantKey]] = {}
-        """It has no empty lists."""
+        """The withdrawn grants of each peer. No list is empty."""
         self.reduced_peers: dict[str, None] = {}
         """A superset of the peers that lose a grant other than `shown` and `declared`."""
         self._earlier = self._saved = earlier
@@ -58,7 +58,7 @@ class PendingWithdrawals:
         """The owner of `links` must call `invalidate_peer` for each entry that it changes."""
         self._links = links
         self._comparisons: dict[int, _Comparison] = {}
-        """By the `id` of the document or index, which the comparison keeps alive."""
+        """The comparisons by the `id` of the document or index, which the comparison keeps alive."""
 
     def invalidate_peer(self, peer: str) -> None:
         for comparison in self._comparisons.values():

@@ -24,7 +24,7 @@ from chanmesh.wire.declaration import Declaration
 DIGEST_BYTES = 12
 
 Entries = tuple[str, ...]
-"""Those of one link, oldest first."""
+"""The superseded entries of one link, oldest first."""
 
 
 def build_entry(name: str, terms: Constraint) -> str:

@@ -19,7 +19,7 @@ class Audit:
 
     def __init__(self, round_number: int = FIRST_AUDIT_ROUND) -> None:
         self.digests: dict[str, bytes] = {}
-        """Of each participant's last report."""
+        """The digest of each participant's last report."""
         self.depth = 0
         self.failed_at: str | None = None
         self._round = round_number
@@ -57,5 +57,5 @@ class RepeatedAudit:
         return audit.failed_at is None
 
     def get_status(self, proofs: Collection[int]) -> AuditStatus:
-        """It does not wait for a proof that is no longer among `proofs`."""
+        """Return the audit's status, without waiting for a proof that is no longer among `proofs`."""
         return replace(self._outcome, state="running") if self.remaining.keys() & proofs else self._outcome

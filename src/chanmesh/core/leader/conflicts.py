@@ -11,7 +11,7 @@ class ConflictTable:
 
     def __init__(self, transaction: Transaction) -> None:
         self._rows = Table(transaction, "conflicts/", str, int)
-        """By the two names in order, which a slash separates."""
+        """The conflict count of each link. The key is its two names in order, separated by a slash."""
         self.by_member: dict[str, dict[str, int]] = {}
         self.total_count = 0
         for key, count in self._rows.items():

@@ -64,6 +64,9 @@ class NeighbourTable:
             max_bytes -= len(row or previous or b"")
 
     def list_members_naming(self, operator: str) -> list[str]:
-        """It completes the inverse first, which takes seconds after a start with 100,000 members."""
+        """Return the members that name `operator`.
+
+        The first call completes the inverse index, which takes seconds with 100,000 members.
+        """
         self.index_rows(float("inf"))
         return sorted(self._naming.get(operator, ()))

@@ -58,7 +58,7 @@ class ProofTable:
         self._unchecked: set[int] = set()
         """The proofs that a participant has yet to check against the present band plan."""
         self._unchecked_offline: set[int] = set()
-        """Those for which that participant is offline."""
+        """The proofs in `_unchecked` whose participant is offline."""
         self._unconfirmed: set[str] = set()
         """The owners that are refuted only because of those, and only while they are offline."""
         self._paused_exclusions: dict[int, dict[str, bytes]] = {}
@@ -66,7 +66,7 @@ class ProofTable:
         self.audit: RepeatedAudit | None = None
         self.is_changed = True
         self._changed_operators: set[str] = set()
-        """Those whose roles, proofs or exclusions have changed since the last publication."""
+        """The operators whose roles, proofs or exclusions have changed since the last publication."""
         self._partial_count = inf
         """The publications since the last one that covered all proofs. `inf` makes the next one do so."""
         for proof in self.proofs.values():
@@ -328,7 +328,7 @@ class ProofTable:
         return refuted
 
     def _find_exclusions(self, owner: str, revision: Revision) -> dict[str, bytes] | None:
-        """They are the difference of the saved revision from the one that `owner` believes to be in force."""
+        """Return how `revision` differs for each neighbour from the one that `owner` believes in force."""
         sync, state_epoch = self._sessions.find_sync(owner), self._registry.get_record(owner).state_epoch
         for number in () if sync else self._list_failed_alone(owner):
             if (paused := self.proofs[number].paused) is not None and paused[0] == revision:

@@ -11,14 +11,14 @@ from chanmesh.wire.control import Revision
 
 class RelaxedSolution(NamedTuple):
     revisions: dict[str, Revision]
-    """Those of the initiators."""
+    """The revision of each initiator."""
     is_current: Callable[[], bool]
 
 
 class RelaxedSolutionTable:
     def __init__(self) -> None:
         self._solutions: dict[str, list[RelaxedSolution]] = {}
-        """By the least name of their initiators."""
+        """The solutions, keyed by the least name of their initiators."""
 
     def add_solution(self, solution: RelaxedSolution) -> None:
         first = min(solution.revisions, default="")

@@ -19,7 +19,7 @@ CONTRADICTED_EPOCH = -1
 
 
 class RegistryHeader(Struct):
-    """It is encoded as a map, so that every release can read `format_version`."""
+    """The registry's header row. It is encoded as a map, so every release can read `format_version`."""
 
     format_version: int
     cluster_id: int

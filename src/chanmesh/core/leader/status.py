@@ -101,7 +101,7 @@ class LeaderStatus(Struct, frozen=True):
     conflict_count: int = 0
     """How many constraints the observed channels violate."""
     conflicts: dict[str, int] = {}
-    """That number for each member that has any. A constraint counts at both of its ends."""
+    """The conflict count of each member that has any. A constraint counts at both of its ends."""
 
 
 def format_attempt_id(number: int) -> str:

@@ -59,7 +59,7 @@ class NogoodExchange:
         self._pinned_count = 0
         """The nogoods that the last eviction had to keep."""
         self._unused: list[StoredNogood] = []
-        """Those that the running eviction has yet to remove. Its end informs the peers."""
+        """The nogoods that the running eviction has yet to remove. The peers are told when it ends."""
         self._uninformed_peers: dict[Peer, None] = {}
         """The nogood peers that have yet to be told of an eviction, longest waiting first."""
         self._inform_at = -inf

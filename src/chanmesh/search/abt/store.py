@@ -37,7 +37,10 @@ class Literal:
 
 
 class StoredNogood(RankedClause):
-    """Its clause is the wide mask of each of `own_tokens`, which is empty if the token cannot be opened."""
+    """A received nogood.
+
+    Its clause is the wide mask of each of `own_tokens`, which is empty if the token cannot be opened.
+    """
 
     __slots__ = ("is_pinned", "last_used", "literals", "nogood", "own_tokens")
 
@@ -62,7 +65,7 @@ class NogoodStore:
         self.violated: dict[StoredNogood, None] = {}
         """The live nogoods whose clause the current values violate."""
         self.changed_violated: dict[StoredNogood, None] = {}
-        """Those of `violated` whose ranks or own values have changed since the owner last cleared this."""
+        """The nogoods in `violated` whose ranks or own values have changed since this was last cleared."""
         self.literals: dict[Peer, dict[bytes, Literal]] = {}
         self._changed: dict[StoredNogood, None] = {}
         self._ranks = ranks

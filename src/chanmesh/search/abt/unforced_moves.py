@@ -48,7 +48,7 @@ class UnforcedMoves:
         self._scope = scope
         self._solver_call_count = 0
         self._accepted_arcs: list[Arc] = []
-        """Those that the first decision left to their declarers, and that this agent has not tried since."""
+        """The arcs that the first decision left to their declarers, and that were not tried since."""
         self._yielded_arcs: set[Arc] = set()
         self._optional_move_arcs: set[Arc] = set()
         self._restoration_counts: dict[Cell, int] = {}

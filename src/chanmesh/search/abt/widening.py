@@ -26,7 +26,7 @@ class LiteralWidener:
     def __init__(self, scope: AttemptScope) -> None:
         self._scope = scope
         self._supported_arcs: set[Arc] = set()
-        """Those whose peer knows that one of its failed values has a support."""
+        """The arcs whose peer knows that one of its failed values has a support."""
         self._conflicts: dict[tuple[Arc, int], ChannelSet] = {}
 
     def widen_dead_end(self, dead_end: DeadEnd, nogoods: Iterable[StoredNogood]) -> DeadEnd:

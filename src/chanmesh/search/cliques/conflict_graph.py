@@ -33,7 +33,7 @@ from chanmesh.wire.fields import Slots
 _IMAGE_WORK = 4
 """The cost of mapping one channel through a rule, in the unit of `MAX_COUNTING_WORK`."""
 _MAX_SAMPLED_CELL_COUNT = 160
-"""Of a separation that the problem keeps whole, the graph has the cells with the shortest lists."""
+"""The graph has this many cells of a separation that is kept whole: those with the shortest lists."""
 
 
 def _count_rows(rule: BaseRule) -> int:

@@ -12,7 +12,7 @@ from chanmesh.search.cliques.conflict_graph import Edge, partition_channels
 from chanmesh.search.derivation import Footprint
 
 NO_FOOTPRINT = Footprint()
-"""It occupies nothing, so its cell is left out."""
+"""A footprint that occupies nothing, so its cell is left out."""
 
 
 def iterate_conjectures(

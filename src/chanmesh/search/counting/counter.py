@@ -39,7 +39,7 @@ class CliqueCounter:
         self._replies: dict[int, Replies] = {}
         self._requests: list[tuple[Owner, CountingRequest]] = []
         self._moved_requests: list[tuple[Owner, CountingRequest]] = []
-        """Those that caused a move in the last step. Their replies follow the new value."""
+        """The requests that caused a move in the last step. Their replies follow the new value."""
 
     def start(self, cells: Iterable[Cell], now: float) -> None:
         """Count around one of the contested own `cells`, so that a hub's counts do not flood its links.

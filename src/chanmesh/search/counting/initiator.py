@@ -44,7 +44,7 @@ Replies = dict[Owner, CountingReply]
 Ask = Callable[[Mapping[Owner, CountingRequest]], Generator[None, None, Replies]]
 """Sends each owner its request under a new id, and yields until they answer or time out."""
 Cells = dict[bytes, ClaimedCell]
-"""By their first aliases. The initiator's vertex is the first."""
+"""Cells by their first aliases. The initiator's vertex is the first."""
 
 
 class CliqueCount:

@@ -41,7 +41,7 @@ _PROMPT_CONFLICT_COUNT = 2
 _COUNTING_WAVE = 20
 """The lanes have solved about half of the dense towns by then."""
 _SOLVED_SUSPENSION_FACTOR = 4
-"""Of `max_suspension_s` while a solved cell has a conflict, since the region that ends it may take long."""
+"""Multiplies `max_suspension_s` while a solved cell has a conflict, since its region may take long."""
 
 
 class Suggestion(NamedTuple):

@@ -16,7 +16,7 @@ class AirEpoch(NamedTuple):
     time: float
     """When it was decided, or earlier."""
     documents: dict[str, JsonObject]
-    """Those in force."""
+    """Each operator's document in force."""
     targets: dict[Cell, int]
     deferred: frozenset[tuple[str, str]] = frozenset()
     """(operator, peer) for each link that the revision in force of `operator` defers."""
@@ -84,9 +84,9 @@ class AirLog:
     has_save_times: bool = False
     """Each time in `saves` is that at which the agent took the save, and not that of its request."""
     frozen_operators: set[str] = field(default_factory=set)
-    """Those that have lost a store, and whose agents give no channels for the last epoch."""
+    """The operators that have lost a store, and whose agents give no channels for the last epoch."""
     withdrawn_channels: frozenset[int] = frozenset()
-    """Those that the last band plan lacks."""
+    """The channels that the last band plan lacks."""
     band_plans: list[tuple[float, frozenset[int]]] = field(default_factory=list)
     """The time of each publication, with the channels that it lacks."""
     expirations: list[tuple[float, frozenset[int]]] = field(default_factory=list)

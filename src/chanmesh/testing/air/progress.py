@@ -73,7 +73,10 @@ def _is_removal_confirmed(event: Confirmation, timeline: Timeline) -> bool:
 
 
 class StopChecker:
-    """It needs agents that never restart, because a restart can leave a claim that no radio was told."""
+    """Checks the cells that went off.
+
+    It needs agents that never restart, because a restart can leave a claim that no radio was told.
+    """
 
     def __init__(self, log: AirLog, timeline: Timeline) -> None:
         self._log = log

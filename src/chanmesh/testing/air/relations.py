@@ -28,7 +28,7 @@ class Relation(NamedTuple):
 
 class EpochRelations(NamedTuple):
     constraints: dict[Hashable, Relation]
-    """Those that bind, and those that bound until one of their cells was removed."""
+    """The constraints that bind, and those that bound until one of their cells was removed."""
     rules: list[Relation]
     """A separation is split into pairs."""
     unbound_cells: set[Cell]

@@ -101,7 +101,8 @@ def _needs_frozen_vote(history: HistoryIndex, operator: str, frozen: Collection[
 def _check_blocked_change(
     history: HistoryIndex, refutations: RefutationChecker, event: Blocked, blocked: Mapping[str, Blocked]
 ) -> Iterator[Violation]:
-    """It names a member with fixed channels, or a change that does, and needs such a member to move."""
+    """Check that the blocked change names a member with fixed channels, or a change that does, and needs such
+    a member to move."""
     prefix = f"{event.operator}: revision {event.revision} is blocked by {list(event.waiting_for)}"
     lost = {
         operator: history.find_last_solved(operator, event.epoch, event.at)

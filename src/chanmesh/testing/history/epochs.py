@@ -18,7 +18,7 @@ class Report(NamedTuple):
 
     result: JsonObject
     in_force: Version | None
-    """Its held entries are as they are in force."""
+    """The version in force, in which each held entry is as it is in force."""
     refuted: Version | None
     invoked_at: float
     completed_at: float

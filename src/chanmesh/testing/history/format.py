@@ -85,7 +85,7 @@ class StoredVote(Struct, gc=False):
     channels: dict[str, int]
     identifier: str = ""
     held: dict[str, int] = {}
-    """As in a result."""
+    """The held entries, as in a result."""
 
 
 class InForce(Struct, frozen=True, array_like=True, gc=False):
@@ -105,7 +105,10 @@ class Decision(Struct, tag="decision", omit_defaults=True, gc=False):
     at: float
     epoch: int
     members: dict[str, InForce | None]
-    """Those that changed since this leader's previous decision, or all. None: nothing is in force."""
+    """The members that changed since this leader's previous decision, or all.
+
+    None means that nothing is in force.
+    """
     is_first: bool = False
     is_cold: bool = False
     """With `is_first`: the leader has started without continuity, and is not the cooperative's first."""
@@ -160,7 +163,7 @@ class Deferral(Struct, tag="deferral", gc=False):
 
     at: float
     blocked: list[Blocked]
-    """Its own status, and then those of the blocked members that it waits for."""
+    """The frozen member's own status, and then those of the blocked members that it waits for."""
 
 
 class Frozen(Struct, tag="frozen", gc=False):

@@ -16,7 +16,7 @@ from chanmesh.wire.control import Presence
 MAX_FAULT_DURATION_S = 40.0
 """Every fault has healed this long after it began."""
 MAX_OUTAGE_S = 150.0
-"""The same for the outages of the loss mix, which outlast every timeout of recovery."""
+"""Replaces `MAX_FAULT_DURATION_S` for the loss mix's outages, which outlast every timeout of recovery."""
 
 
 class FaultInjector:

@@ -29,7 +29,10 @@ MAX_TRANSACTION_S = 0.05
 class SavedRevision(NamedTuple):
     number: int
     document: JsonObject
-    """Its section `SUPERSEDED` has the earlier terms that must bind if the neighbour has accepted them."""
+    """The saved document.
+
+    Its section `SUPERSEDED` has the earlier terms that must bind if the neighbour has accepted them.
+    """
     save_index: int = -1
     """The index in `History.saves`, or -1 for no revision. A lost disk can make `number` ambiguous."""
     possible_terms: JsonObject = {}  # noqa: RUF012
@@ -264,7 +267,7 @@ class History:
     modes: list[tuple[float, bool]] = field(default_factory=list)
     """From each time on: whether the cooperative is in the observation mode."""
     heard_modes: dict[str, list[tuple[float, bool]]] = field(default_factory=dict)
-    """The same for each agent's copy."""
+    """For each agent, from each time on: whether its copy of the policy has the observation mode."""
     verdicts: dict[int, tuple[str, int]] = field(default_factory=dict)
     """The cooperative's verdict and number of conflicts in each epoch."""
     epoch_records: dict[int, EpochRecord] = field(default_factory=dict)

@@ -69,7 +69,7 @@ class Recorder(Observer):
         self._terms = TermsOracle(self.history)
         self._attempts = AttemptRecorder(self.history)
         self._save_indexes: dict[tuple[str, int, bytes], int] = {}
-        """By the operator, and the number and the identifier of the revision."""
+        """The index of each save, keyed by the operator and the revision's number and identifier."""
         self._served_indexes: dict[str, int] = {}
         """The index of the save whose document each agent serves."""
         self._asking: set[str] = set()

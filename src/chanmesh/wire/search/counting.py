@@ -36,7 +36,7 @@ class CellAnswer(Struct, frozen=True, array_like=True, gc=False):
 
 
 class CountingReply(Struct, frozen=True, array_like=True, tag=41, gc=False):
-    """It omits each cell that leaves the count."""
+    """The answer to a `CountingRequest`. It omits each cell that leaves the count."""
 
     id: Counter
     answers: tuple[CellAnswer, ...]

@@ -62,7 +62,7 @@ class LinkOverlay:
         self.attempt = attempt
         self.timer_factor = context.options.get_timer_factor(attempt.is_large)
         self.is_cold = attempt.is_global
-        """As in `AttemptContext`."""
+        """The value for `AttemptContext.is_cold`."""
         self.is_initiator = self._verifies_links = attempt.has_initiator(context.operator)
         self._postpones_links = False
         self.changed: dict[str, None] = {}

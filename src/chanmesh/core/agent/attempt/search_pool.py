@@ -32,7 +32,7 @@ from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import AttemptId
 
 MAX_IDLE_COUNT = 2
-"""As many are kept for each busy engine, and one for each queued attempt: a hub takes 0.4 s to build one."""
+"""The idle engines kept for each busy one, plus one for each queued attempt. A hub's takes 0.4 s to build."""
 SURPLUS_LIFETIME_S = 5.0
 """Further idle engines are discarded once there have been too many for this long."""
 EXEMPT_FRACTION = 1 / 6
@@ -115,7 +115,7 @@ class SearchPool(Struct):
     """The attempts that were queued while no further engine fitted into memory."""
     _discard_at: float = inf
     preempted: list[int] = []
-    """Those that have to yield, until the attempt table takes them."""
+    """The numbers of the attempts that have to yield, until the attempt table takes them."""
 
     def acquire_adapter(
         self, attempt: AttemptId, linked_peers: Iterable[str], requested_at: float, now: float

@@ -69,7 +69,7 @@ class VoteBuilder:
         self.unchecked: dict[str, None] = {}
         self._changes: dict[str, LinkChange] = {}
         self._link_votes: dict[str, LinkVote] = {}
-        """Those that were built for the present `_changes`."""
+        """The link votes that were built for the present `_changes`, by peer."""
         self._skipped: dict[str, SkipReason] = {}
         self._record_stamps: dict[str, bytes] = {}
         """For the unverified links whose new end fits the peer's recorded end."""

@@ -33,7 +33,11 @@ MAX_SNAPSHOT_COUNT = 32
 
 @dataclass(eq=False, slots=True)
 class Proof:
-    """Its first three fields are stored once the leader has accepted it. A restart before that voids it."""
+    """The own part of a proof.
+
+    `attempt`, `core` and `empty_nogood_id` are stored once the leader has accepted the proof. A restart
+    before that voids it.
+    """
 
     attempt: AttemptId
     core: UnsatCore

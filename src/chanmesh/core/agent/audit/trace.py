@@ -34,7 +34,7 @@ from chanmesh.wire.peer import (
 RETRY_INTERVAL_S = 1.5
 CHECKS_PER_STEP = 8
 DEAD_END_CHECK_COST = 1 / 32
-"""Of a check that needs no solver, as a fraction of one that does."""
+"""The cost of a check that needs no solver, as a fraction of one that does."""
 MAX_BATCH_SIZE = 200
 
 
@@ -54,7 +54,7 @@ class Trace:
 
         self.core = UnsatCore(free_peers=self._known.free_peers)
         self.result: AuditResult | None = None
-        """As of the last time that every received request was checked."""
+        """The result from the last time that every received request was checked."""
         known_ends = self._known.declarations  # They go first, because they have sealed most literals.
         ends = known_ends | self._context.committed.collect_verified_declarations() | known_ends
         self._verifier = ProofStepVerifier(

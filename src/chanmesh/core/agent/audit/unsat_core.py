@@ -80,7 +80,7 @@ class UnsatCore(Struct, array_like=True):
 
 
 def build_explanation(operator: str, epoch: int, revision: int, cores: list[UnsatCore]) -> Explanation:
-    """Of the entries with one name, it shows that of the last core."""
+    """Merge `cores` into one explanation. Among entries with one name, the last core's is shown."""
     rows = (item for core in cores for item in core.constraints.items())
     used = {(peer, each.name, each.is_own): each for peer, row in rows for each in row}
     constraints = [(key[0], used[key]) for key in sorted(used)]

@@ -37,7 +37,7 @@ class Checkpoint(BatchState):
         self._priority: Priority = (compute_weight(overlay.index.document),) if self.is_member else ()
         self._peer_priorities: dict[str, Priority] = {}
         self._solver: SearchEngine | None = None
-        """It has only the own rules, and runs if neither `current` nor the candidate satisfies them."""
+        """A search of only the own rules, for when neither `current` nor the candidate satisfies them."""
         self._report_at = inf
         """Finite once the leader has asked whom this agent waits for."""
         self._reported: tuple[str, ...] | None = None

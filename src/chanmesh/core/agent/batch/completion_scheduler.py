@@ -39,7 +39,7 @@ class CompletionScheduler:
         self._context = context
         self._attempts = attempts
         self.number = -1
-        """That of the last own completion."""
+        """The attempt number of the last own completion."""
         self.stuck_since = inf
         """Since when the search has had no work on the needed cells, although the goal is still pending."""
         self._early_moves = EarlyMoveScheduler(context, attempts)

@@ -14,7 +14,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.wire.peer import AttemptKind
 
 SETTLED_DELAY_FACTOR = 2
-"""Of `contention_delay_s`. A cell that no region has taken by then is unlikely to be retuned again."""
+"""Multiplies `contention_delay_s`. A cell that no region has taken by then is unlikely to move again."""
 _RETRY_BACKOFF = Backoff(1.0, 8.0)
 
 

@@ -16,7 +16,7 @@ FIRST_YIELD_COUNT = 3
 CONCURRENT_TURN_COUNT = 2
 """The members spread their turns at random, so that about this many of them have one at a time."""
 SOLE_MEMBER_FACTOR = 4
-"""Of the wait for a turn, which only repeats the shared search if that has no other member."""
+"""Multiplies a sole member's wait for a turn, because its turn only repeats the shared search."""
 FIRST_PROBE_DELAY_S = 8.0
 MAX_PROBE_COUNT = 4
 

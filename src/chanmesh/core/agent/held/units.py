@@ -24,7 +24,10 @@ _FIRST_NUMBERS = {"cells": -3, "rules": -2, "constraints": -1, "accepted": -1}
 
 
 class Unit(NamedTuple):
-    """Of two units in a proof, the greater is held: the later save, and within one save an acceptance."""
+    """Entries that are held together.
+
+    Among the units in a proof, the greatest is held: the later save, and within one save an acceptance.
+    """
 
     number: int
     """The revision that last changed the unit."""

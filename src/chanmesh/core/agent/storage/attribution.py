@@ -17,7 +17,7 @@ from chanmesh.search.interface import BoundConstraint
 from chanmesh.wire.declaration import Declaration
 
 _PRECEDENCE: tuple[NeighbourAction, ...] = ("conflict", "own_change", "change", "move")
-"""Of several violated constraints with one neighbour, the first action in this order is reported."""
+"""If several constraints with one neighbour are violated, the first action in this order is reported."""
 
 
 def _collect_terms(own: Declaration, peer: Declaration) -> set[BoundConstraint]:

@@ -96,7 +96,7 @@ class CommittedState:
         self.unreported_links: set[str] = set()
         """The keys of `link_digests` whose links are only `LinkState.UNREPORTED`."""
         self._verified_digests: dict[str, bytes] = {}
-        """Those of the last `LinkReport` whose links have not changed since."""
+        """The digests in the last `LinkReport`, for the links that have not changed since."""
         self.contradicting: set[str] = set()
         """The peers of the unverified links that the next repair suspends."""
         self._suspending: set[str] = set()
@@ -249,7 +249,10 @@ class CommittedState:
         return self.restrictions.restrict_document(revision, document, saved, values, kept_values)
 
     def _find_values_in_force(self) -> dict[str, int]:
-        """Of a lost state, return only the certain channels. A missed epoch may have moved others."""
+        """Return the channels in force.
+
+        For a lost state, return only those that no missed epoch can have moved.
+        """
         header = self.header
         if not self.tracker.lacks_state:
             return header.values

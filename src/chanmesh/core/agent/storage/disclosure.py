@@ -123,7 +123,7 @@ class BudgetStamp:
 class DisclosureLog:
     def __init__(self, transaction: Transaction) -> None:
         self._cells = dict(transaction.load_all(_CELL_PREFIX, _ShownChannels))
-        """They need not have the channels of the committed links."""
+        """The shown channels of each cell. These may omit the channels of the committed links."""
         self._prune_at_count = KEPT_REMOVED_CELL_COUNT
         self._transaction = transaction
         self.lost_at = transaction.load(_LOSS_KEY, float)
@@ -147,7 +147,7 @@ class DisclosureLog:
                     self.add_channel(peer, cell, channel)
 
     def prune_removed_cells(self, documents: Iterable[Document]) -> None:
-        """Of the cells outside `documents`, delete those that were shown longest ago."""
+        """Delete the rows of the cells outside `documents` that were shown longest ago."""
         if len(self._cells) <= self._prune_at_count:
             return
         present = set(self._transaction.disclosure_rows).union(

@@ -34,7 +34,7 @@ class PlanCheck(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Header(Struct, gc=False, omit_defaults=True):
-    """It is encoded as a map, so that every release can read `format_version`."""
+    """The store's header row. It is encoded as a map, so that every release can read `format_version`."""
 
     format_version: int
     secret: bytes

@@ -18,7 +18,7 @@ class Variant(Struct, frozen=True, array_like=True):
     held: dict[EntryKey, int]
     """For each entry that differs from that revision, the revision whose version it has."""
     versions: Document
-    """Those versions. The variant lacks an entry of `held` that is not here."""
+    """The versions that `held` names. The variant lacks an entry of `held` that is not here."""
     superseded: dict[str, tuple[str, ...]] = {}
     """The earlier terms for each neighbour with a constraint in `held` (`SupersededLog`)."""
     kept_cells: tuple[str, ...] = ()

@@ -31,7 +31,7 @@ class BatchAttempt(OpenAttempt):
     dropped: dict[str, set[str]] = field(default_factory=dict)
     """In a checkpoint: the agents that are asked whom they wait for, each with the detached ones of those."""
     awaited: dict[str, set[str]] = field(default_factory=dict)
-    """Their answers: the peers whose ends each agent without a vote lacks."""
+    """The answers of the agents in `dropped`: the peers whose ends each agent without a vote lacks."""
 
     @property
     def has_owner(self) -> bool:

@@ -35,7 +35,7 @@ class ContentionTable:
         self._sessions, self._attempts, self._proofs = tables.sessions, tables.attempts, tables.proofs
         self._changes, self._counters = tables.changes, tables.counters
         self._first_reports: dict[int, tuple[float, bool]] = {}
-        """By the number of an open attempt: when it first contended, and whether that was as a member's."""
+        """For each open attempt's number, when it first contended, and whether it was a member's then."""
         self._candidates: dict[str, float] = {}
         """The initiators that await a partner, each with the time of its last report."""
 

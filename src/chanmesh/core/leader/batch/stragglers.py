@@ -66,7 +66,7 @@ class StragglerTable:
                 report_counts[peer] += 1
 
         def is_straggler(name: str) -> bool:
-            """Of agents that cannot reach each other, it is the one that the most others wait for."""
+            """Return whether at least as many agents wait for `name` as for each peer that it waits for."""
             peers = checkpoint.awaited.get(name, set()) - checkpoint.detached.keys()
             return all(report_counts[name] >= report_counts[peer] for peer in peers)
 

@@ -51,7 +51,7 @@ _MAX_UNPACKED_SIZE = 2**20
 
 class Step(NamedTuple):
     changed_members: list[CellLanes]
-    """Those that have moved or earned a channel."""
+    """The members that have moved or earned a channel."""
     blocking_cells: list[CellId]
     answers: dict[CellLanes, Answers]
 
@@ -60,7 +60,7 @@ class _View(NamedTuple):
     """The lanes at the start of a step."""
 
     planes: Planes
-    """Those that the terms refer to."""
+    """The planes that the terms refer to."""
     states: Planes
     """By state, numbered through all groups."""
     tie_violations: Planes | None

@@ -102,7 +102,7 @@ class CellLanes:
         self.slot.data = encode_codes(codes, len(self.shown.channels))
 
     def earn_channel(self, indices: Indices, lane_fractions: Costs) -> bool:
-        """As `ShownChannels.earn_channel`. No lane has the new code yet."""
+        """Call `ShownChannels.earn_channel`, and make room for the new code, which no lane has yet."""
         if has_earned := self.shown.earn_channel(indices, lane_fractions):
             size = count_code_bits(len(self.shown.channels)) * self._table.plane_size
             self.slot.data = self.slot.data.ljust(size, b"\0")

@@ -64,7 +64,7 @@ class Slot:
     channels: tuple[int | None, ...] = ()
     """By code."""
     wave: int = 0
-    """That of the cell's last item."""
+    """The wave of the cell's last item."""
     answers: bytes = b""
     """`LaneValues.answers` of the cell's last item: one plane for each of `channels`, or none."""
 

@@ -16,7 +16,7 @@ class LaneEdge(NamedTuple):
     rule: BaseRule
     position: int
     neighbours: tuple[CellId, ...]
-    """Its other cells, in order."""
+    """The other cells of `rule`, in order."""
 
     def compute_mask(self, cell: Cell, channels: Sequence[int | None]) -> int:
         """Return the channels of `cell` that violate the rule while `neighbours` have `channels`."""

@@ -59,9 +59,9 @@ class MemberEdge:
     slot: Slot
     is_tie: bool
     channels: tuple[int | None, ...]
-    """Those of `slot` for which `weights` is filled."""
+    """The channels of `slot` for which `weights` is filled."""
     weights: Costs
-    """By the neighbour's code and the group's state. 0 is no violation."""
+    """The weights by the neighbour's code and the group's state. 0 is no violation."""
     tuple_count: int = 0
     """The violations in `weights`."""
 
@@ -70,7 +70,7 @@ class MemberEdge:
 class JointEdge:
     edge: LaneEdge
     position: int
-    """That of its member in the group."""
+    """The position of the edge's member in the group."""
     compute_penalties: PenaltyFunction
     is_graded: bool
     """Whether its penalties are numbers, and not flags."""

@@ -24,7 +24,7 @@ class _Edge(NamedTuple):
     entry: JointEdge
     other_positions: Indices
     first_row: int
-    """It has a row for each grade and channel index."""
+    """The first of this edge's rows. It has one for each grade and channel index."""
 
 
 @dataclass(slots=True, eq=False)

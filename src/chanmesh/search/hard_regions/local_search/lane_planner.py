@@ -13,7 +13,7 @@ from chanmesh.wire.search.regions import Echo
 _RESTORING_WAVE_COUNT = 8
 """The unsolved waves in which a dense region always restores. Most changes are solved by then."""
 _RESTORING_PERIOD = 4
-"""It then restores in one of this many waves, which solves a hard town in three quarters of the time."""
+"""After those waves, a region restores in one of this many, which solves a hard town 25% sooner."""
 _MAX_DOUBLING_DELAY_S = 0.2
 """With a longer delay, the CPU or the links limit the ticks, and more lanes would lengthen them."""
 _MAX_RESTART_CELL_COUNT = 320
@@ -47,7 +47,7 @@ class LanePlanner:
         self._timely_wave_count = 0
         """The unsolved waves of the dense region whose delay was at most `_MAX_DOUBLING_DELAY_S`."""
         self._unsolved_wave_count = 0
-        """Of the dense region, since its last solution or restart."""
+        """The unsolved waves of the dense region, since its last solution or restart."""
         self._is_restarted = False
         """Whether the lanes have restarted since their last solution."""
         self._is_restoring = True

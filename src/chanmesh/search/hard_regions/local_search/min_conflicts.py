@@ -14,11 +14,11 @@ from chanmesh.search.problem import Arc, Cell
 from chanmesh.search.scope import AttemptScope
 
 _VIOLATION_COST = 8 * CONFLICT_COST
-"""Of a constraint of weight 1. It exceeds the cost of moving a cell with 200 constraints."""
+"""The cost of violating a constraint of weight 1. It exceeds that of moving a cell with 200 constraints."""
 _SIZE_OFFSET = 256
 """A constraint with an operator of this weight starts at twice the cost of one with the smallest."""
 _NODE_COUNT = 3
-"""Of an ejection chain: enough for a duplex pair."""
+"""The node budget of an ejection chain, which is enough for a duplex pair."""
 _SOLVED_WEIGHT = 1_000
 
 

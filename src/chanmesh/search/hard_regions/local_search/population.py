@@ -48,7 +48,7 @@ class Population:
         self._has_imported = False
         self._is_restoring = True
         self._table = CodeTable()
-        """It has the own members, and the other members next to them."""
+        """The codes of the own members, and of the other members next to them."""
         self._costs: Costs = np.zeros(self.lane_count, np.float32)
         """By lane: the sum over the steps. It is positive if any had a conflict or a channel to restore."""
         self._groups: dict[CellLanes, Group] = {}

@@ -14,7 +14,7 @@ IMPROVEMENT_WAVE_COUNT = 3
 
 class BestLane(NamedTuple):
     sources: bytes
-    """Its index, encoded."""
+    """The best lane's index, encoded."""
     cost: int
     retuning_count: int
 

@@ -32,7 +32,7 @@ from chanmesh.search.options import LaneOptions
 
 MIN_DEPTH, _MAX_DEPTH = 2, 12
 _DEEPENING_FRACTION = 0.4
-"""Of the choices. The depth rises while this many reach it, and falls unless half as many reach 1 less."""
+"""The depth rises while this fraction of the choices reach it, and falls unless half as many reach 1 less."""
 
 
 class TermList(NamedTuple):
@@ -45,7 +45,7 @@ class TermList(NamedTuple):
     """Into the flattened `Weights.tuple_weights`."""
     edge_rows: Indices
     factors: Costs
-    """Of the product of those two weights."""
+    """For each term, the factor on the product of its tuple weight and its edge weight."""
 
 
 class Terms:

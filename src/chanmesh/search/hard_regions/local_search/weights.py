@@ -19,7 +19,7 @@ from chanmesh.search.hard_regions.local_search.groups import Group
 from chanmesh.search.options import LaneOptions
 
 _MAX_TUPLE_WEIGHT, _MAX_EDGE_WEIGHT = 1e5, 300
-"""They keep the sums of an echo within 32 bits."""
+"""These limits on the weights keep the sums of an echo within 32 bits."""
 
 
 class Weights:

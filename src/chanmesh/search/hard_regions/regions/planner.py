@@ -12,7 +12,10 @@ from chanmesh.search.ticker import round_interval
 from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan, Reach
 
 _LATE_FRACTION = 0.25
-"""Of the frames, which miss their receiver's next tick. At 0.4 a town takes 1.6 times the ticks."""
+"""The fraction of the frames that may miss their receiver's next tick.
+
+At 0.4 a town takes 1.6 times the ticks.
+"""
 _MIN_PROBE_COUNT = 200
 """Fewer probes measure the delay only if no cell joined, because the two ends of a new link differ."""
 _HANDOVER_FACTOR = 4
@@ -26,7 +29,7 @@ class Planner:
         options = self._options = scope.options
         self._random = random
         self._size_limit: float = options.regions.size_limit
-        """It grows with each failure."""
+        """The most cells that the region may have. The limit grows with each failure."""
         self._contested_at = self._had_room_at = now
         self._spaces = SpaceSchedule(scope, random, now)
         self._lanes = LanePlanner(options.lanes)

@@ -22,7 +22,7 @@ class NogoodRouter:
         self._table = table
         self._pending: list[tuple[Nogood, Sequence[Literal]]] = []
         self._known_ids: set[bytes] = set()
-        """Those of the nogoods that the members hold."""
+        """The ids of the nogoods that the members hold."""
 
     def receive_nogoods(self, nogoods: Iterable[Nogood]) -> None:
         for nogood in nogoods:

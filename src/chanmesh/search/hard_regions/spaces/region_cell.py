@@ -44,7 +44,7 @@ class RegionCell:
             for arc in cell.arcs
             if arc.peer in scope.offline_peers
         ]
-        """Those that do not come from `relations`."""
+        """The reasons that do not come from `relations`."""
         self.indices: list[int] = []
         """The index in the domain of each code."""
         self._frozen_mask = 0

@@ -7,7 +7,10 @@ from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search.regions import Plan
 
 _DENSE_DELAY_FACTOR = 5
-"""Of `space_delay_s`. The lanes solve most changes in a town by then, and their weights mark its core."""
+"""Multiplies `space_delay_s`.
+
+The lanes solve most changes in a town by then, and their weights mark its core.
+"""
 _TOWN_CELL_COUNT = 160
 """The delay of a larger region grows with the square of its size, as the lanes' CPU time does."""
 _MAX_DELAY_FACTOR = 18
@@ -15,13 +18,14 @@ _STRETCHED_TICK_S, _STRETCHED_WAVE_S, _MAX_OVERLOAD_S = 0.25, 2.5, 300.0
 """The spaces of 70 towns lengthened their waves from 3 to 20 s (journal/decisions/coupled-regions.md)."""
 _PERIOD_FACTOR = 3
 _CHANGE_PERIOD_FACTOR = 5
-"""Of `space_period_s`, for the first period in a change. That refutes nine in ten overfull towns."""
+"""Multiplies `space_period_s` for the first period in a change. That refutes nine in ten overfull towns."""
 _MAX_ON_AIR_FACTOR, _CELLS_PER_ON_AIR_FACTOR = 8, 12
-"""Of the delay in a first night or a withdrawal, whose hardest towns need that long with wide lanes."""
+"""These scale the delay in a first night or a withdrawal, whose hardest towns need that long with wide
+lanes."""
 _BUSY_WAVE_COUNT = 8
 """The CPU counts as busy for this many waves after the root's was, which is only a sample of the members'."""
 _PAUSE_FACTOR = 3
-"""Of `space_period_s`. Wide lanes solve half of the hard towns in such a pause."""
+"""Multiplies `space_period_s` for a pause. Wide lanes solve half of the hard towns in such a pause."""
 _MAX_ROUND_FACTOR = 16
 
 

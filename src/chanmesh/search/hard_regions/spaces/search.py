@@ -30,7 +30,7 @@ class SpaceSearch:
         self._cells: Mapping[Cell, Iterable[Peer]] = {}
         self._neighbours: Container[tuple[str, str]] = ()
         self._members: dict[Cell, RegionCell] = {}
-        """Those of `_cells` that are shared, the highest first."""
+        """The shared cells among `_cells`, the highest first."""
         self._table = VariableTable(scope, region)
         self._router = NogoodRouter(scope, self._table)
         self._rules = OwnRules(scope, {})

@@ -32,11 +32,11 @@ class Variable:
     owner: str
     handle: bytes
     bit: int
-    """Its bit in a set of this agent's variables."""
+    """The variable's bit in a set of this agent's variables."""
     rank: int = 0
-    """Its position in the order, the highest first. 0 is unknown."""
+    """The variable's position in the order, the highest first. 0 is unknown."""
     score: float = 0.0
-    """Its activity at the last round, relative to the size of its domain."""
+    """The variable's activity at the last round, relative to the size of its domain."""
     codebook: Codebook | None = None
     values: list[int] = field(default_factory=list)
     """For each code, the spaces in which it has that value."""

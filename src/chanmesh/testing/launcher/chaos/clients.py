@@ -57,7 +57,7 @@ class _Writer:
     backlog: deque[tuple[JsonObject, ChangeTiming]] = field(default_factory=deque)
     needs_replacement: bool = False
     defers_offline: bool = False
-    """Its replacement has waited for another frozen member, so the operator applies it without that vote."""
+    """Whether the replacement has waited for another frozen member, and is now applied without its vote."""
     blocked_at: float = math.inf
     """Since when its replacement has been blocked, after the last repair."""
     is_suspended: bool = False

@@ -17,7 +17,7 @@ from chanmesh.testing.launcher.polling import join_tasks
 from chanmesh.testing.workloads.files import Change
 
 WINDOW = "00:00-00:01 UTC"
-"""It is closed during nearly every test, until a change removes it."""
+"""A retuning window that is closed during nearly every test, until a change removes it."""
 POLL_TIMEOUT_S = 5.0
 RING_INTERVAL_S = 8.0
 """A further ring of cells starts to rotate this often."""

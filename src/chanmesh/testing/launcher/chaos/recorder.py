@@ -114,7 +114,7 @@ class Recorder:
         self._append_event(Fault(self.get_time(), "registry_loss", is_registry_lost=True))
 
     def record_decisions(self, decisions: Iterable[Decision]) -> None:
-        """Their times are those of this machine's monotonic clock."""
+        """Record `decisions`, whose times are those of this machine's monotonic clock."""
         for decision in decisions:
             self._append_event(msgspec.structs.replace(decision, at=decision.at - self._started_at))
 

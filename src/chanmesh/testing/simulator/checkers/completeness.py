@@ -170,7 +170,10 @@ def _find_committable_set(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
 
 
 def _remove_frozen_members(snapshot: Snapshot) -> dict[str, JsonObject]:
-    """Their next documents can have any channels, rules and consent, so no constraint with them counts."""
+    """Return the documents in force, without those of frozen members.
+
+    Their next documents can have any channels, rules and consent, so no constraint with them counts.
+    """
     documents = _list_documents_in_force(snapshot, is_strictest=False)
     return {name: document for name, document in documents.items() if name not in snapshot.frozen}
 

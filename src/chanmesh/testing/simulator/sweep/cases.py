@@ -47,7 +47,7 @@ _RESTARTS = parse_script(
     "registry.restart registry.restart registry.failover registry.confirm registry.nightly"
 )
 _DELAYS_S = (0.0, 0.004, 0.012, 0.02, 0.03, 0.05, 0.08, 0.3, 1.2, 3.0)
-"""They end a step before its fsync, before and after its commit, and within a cold start."""
+"""These delays end a step before its fsync, before and after its commit, and within a cold start."""
 _COMMIT_DELAYS_S = (0.016, 0.02, 0.024, 0.028, 0.032, 0.036, 0.04, 0.05)
 """A commit with a neighbour's vote is decided, and then applied, around these delays after its save."""
 

@@ -25,7 +25,7 @@ class SweepSummary:
     sequence_count: int = 0
     duration_s: float = 0.0
     failure_counts: Counter[str] = field(default_factory=Counter)
-    """By the kind of the first violation."""
+    """The number of failed scripts for each kind of first violation."""
     failures: dict[str, str] = field(default_factory=dict)
     """Minimized scripts, each with its first violation."""
     script_counts: Counter[str] = field(default_factory=Counter)

@@ -11,10 +11,10 @@ from chanmesh.errors import InputError
 
 REGISTRY = "registry"
 RADIOS = "radios"
-"""Its only step is `radios.start:SEED`, which gives every member radios that are slow and can fail."""
+"""The actor of the step `radios.start:SEED`, which gives every member radios that are slow and can fail."""
 MEMBERS = ("a", "b", "c")
 NEWCOMER = "d"
-"""It is no member until its step `join`."""
+"""An operator that is no member until its step `join`."""
 
 OWN_EDITS = ("move", "narrow", "free", "lock", "typo", "typo-lock")
 LINK_EDITS = ("claim", "declare", "edit", "remove", "accept", "share", "mirror", "withdraw", "typo-withdraw")

@@ -44,7 +44,7 @@ def _compute_source_digest(*modules: ModuleType) -> str:
 
 class GrowthCache(NamedTuple):
     directory: Path | None = None
-    """Its files are pickles, which must be trusted like code. None keeps nothing."""
+    """The cache directory, or None for no cache. Its files are pickles, which must be trusted like code."""
     process_count: int = 1
 
     def grow_areas(self, areas: Sequence[Area[GrownT]]) -> list[GrownT]:
