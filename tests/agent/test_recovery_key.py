@@ -1,4 +1,5 @@
 import contextlib
+import os
 
 import pytest
 
@@ -78,3 +79,11 @@ def test_join_names_the_owner_of_another_operators_directory(directory):
     complete_join(directory, "a", KEY, is_first=False)
     with pytest.raises(InputError, match="belongs to 'a'"):
         select_join_key(directory, "b", None)
+
+
+def test_key_file_that_a_start_writes_is_synced(directory, monkeypatch):
+    """After a power loss and the loss of the store, an empty file would stop the agent."""
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino))
+    start_store(directory)
+    assert (directory.path / recovery_key.KEY_FILE).stat().st_ino in synced_inodes

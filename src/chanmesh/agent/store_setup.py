@@ -42,7 +42,7 @@ def open_store(directory: OperatorDirectory, operator: str, is_first: bool = Fal
         store.close()
         raise
     try:
-        save_key_file(directory.path, operator, key, is_durable=False)  # The next start would repair it.
+        save_key_file(directory.path, operator, key)
     except OSError as error:
         logger.error("cannot write the recovery key", extra={"operator": operator, "error": str(error)})
     return store, key
@@ -51,9 +51,11 @@ def open_store(directory: OperatorDirectory, operator: str, is_first: bool = Fal
 def create_first_store(directory: OperatorDirectory, operator: str) -> None:
     """Give the new `directory` an unmarked store, without the log and the checkpoint that a commit costs.
 
-    The agent writes the key file at its start.
+    The key file is not synced, because only test clusters call this.
     """
-    rows = build_join_rows(create_recovery_key(os.urandom), is_first=True)
+    key = create_recovery_key(os.urandom)
+    save_key_file(directory.path, operator, key, is_durable=False)
+    rows = build_join_rows(key, is_first=True)
     create_store(directory.store_path, operator, pki.read_cooperative_id(directory.path), rows.items())
 
 
