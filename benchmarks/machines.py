@@ -67,6 +67,8 @@ PHASES = (
 TAIL_S = 15.0
 """An addition that has no verdict this long after the stream counts as blocked."""
 STATUS_INTERVAL_S = 2.0
+RECONNECTION_TIMEOUT_S = 60.0
+"""The recording ends this long after its duration even if members are faulty. The checker reports them."""
 MIN_OUTAGE_S = 2.0
 BULK_RATE = 400.0
 
@@ -284,7 +286,7 @@ async def record_faults(
                     counts.append((round(recorder.get_time(), 1), status.online_count))
                     click.echo(f"{counts[-1][0]} s: {status.online_count} online", err=True)
                 is_repaired = not status.offline and lost.issuperset(status.unavailable)
-                if recorder.get_time() > duration_s and is_repaired:
+                if recorder.get_time() > duration_s + (0 if is_repaired else RECONNECTION_TIMEOUT_S):
                     report["lost_store_count"] = len(lost)
                     return
                 await asyncio.sleep(STATUS_INTERVAL_S)
