@@ -15,6 +15,7 @@ from chanmesh.agent.store import StorageError, Store
 from chanmesh.cli.operator.watch_state import list_unenforced
 from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.control_protocol import band_plan_file
+from chanmesh.core.agent.storage.bounds_tracker import BoundsTracker
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.result import Result
@@ -598,8 +599,9 @@ def test_idle_cooperative_is_not_stale(alder):
     ],
     ids=["origin", "unit_changed_back", "first_plan"],
 )
+@pytest.mark.parametrize("is_recorded_late", [False, True])
 def test_printed_replay_never_has_the_frequencies_of_a_later_plan(
-    live, alder, first_plans, later_plans, expected
+    live, alder, monkeypatch, first_plans, later_plans, expected, is_recorded_late
 ):
     def publish_plans(plans):
         for unit_hz, origin_hz in plans:
@@ -609,9 +611,15 @@ def test_printed_replay_never_has_the_frequencies_of_a_later_plan(
 
     after = alder.get_result().epoch
     publish_plans(first_plans)
-    for channel in (2, 4):
-        set_channel(alder, "x", channel)
+    set_channel(alder, "x", 2)
+    epoch, record_plan = set_channel(alder, "x", 4), BoundsTracker.record_plan
+    if is_recorded_late:  # The first update after the plan already has the plan's own epoch.
+        monkeypatch.setattr(
+            BoundsTracker, "record_plan", lambda self, plan, at: at > epoch and record_plan(self, plan, at)
+        )
     publish_plans(later_plans)
+    if is_recorded_late:
+        poll_until(lambda: alder.get_result().epoch > epoch)
     set_channel(alder, "x", 5)
     *_, first_row = alder.run_command(f"watch --after {after} --count 1").splitlines()
     assert first_row.split() == expected.split()  # Channel 4 was still in force under the later plan.

@@ -115,6 +115,7 @@ class Feed:
         self._after = after
         self._confirmation_interval_s = confirmation_interval_s
         self._previous: Result | None = None
+        self._before_renumbering: Result | None = None
         self._timeout_s = SHORT_POLL_TIMEOUT_S
         self._status_due_at = 0.0
 
@@ -152,16 +153,33 @@ class Feed:
                 continue
             # The latest epoch can be below `after`, such as that of a state file from another cooperative.
             self._after = result.epoch if result.latest_epoch is None else max(self._after, result.epoch)
-            bounds, is_replay = status.replay_bounds, result.latest_epoch is not None
-            if is_replay and result.epoch < max(bounds.removal_epoch, bounds.renumbering_epoch):
-                continue
-            if is_replay and result.channels is None and status.last_known is not None:
-                continue  # A later result has the channels that this store had yet to regain.
-            predates_plan = is_replay and result.epoch < bounds.first_plan_epoch
-            loss = _find_loss(status, result)
-            yield Observation(
-                _mark_pending(result, status), loss, status.band_plan, predates_plan, started_at
-            )
+            for each in self._select_results(result):
+                predates_plan = (
+                    each.latest_epoch is not None and each.epoch < status.replay_bounds.first_plan_epoch
+                )
+                loss = _find_loss(status, each)
+                yield Observation(
+                    _mark_pending(each, status), loss, status.band_plan, predates_plan, started_at
+                )
+
+    def _select_results(self, result: Result) -> list[Result]:
+        """Of the results before another unit or origin, only the one in force at that epoch is replayed."""
+        bounds, earlier = self._status.replay_bounds, self._before_renumbering
+        self._before_renumbering = None
+        if result.latest_epoch is not None:
+            if result.epoch < bounds.removal_epoch:
+                return []
+            if result.channels is None and self._status.last_known is not None:
+                return []  # A later result has the channels that this store had yet to regain.
+            if result.epoch < bounds.renumbering_epoch:
+                self._before_renumbering = result
+                return []
+        if (
+            earlier is not None
+            and bounds.removal_epoch <= earlier.epoch < bounds.renumbering_epoch < result.epoch
+        ):
+            return [earlier, result]
+        return [result]
 
     @property
     def is_out_of_force(self) -> bool:
