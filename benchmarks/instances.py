@@ -1,4 +1,4 @@
-"""The public instances in ../shared/data, with the verdicts and CaDiCaL times that its README gives.
+"""The public instances in `DATA_DIRECTORY`, with the verdicts and CaDiCaL times that its README gives.
 
 `python -m benchmarks.instances` prints them as JSON Lines, with the arguments of `chanmesh import`.
 """

@@ -1,4 +1,4 @@
-"""Every relative link and anchor in README.md, CHANGELOG.md and docs/ resolves."""
+"""Every relative link and anchor in the Markdown files resolves, as does each page that the code names."""
 
 import re
 from collections import Counter
@@ -60,6 +60,27 @@ def find_broken_links(page):
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
 def test_relative_links_and_anchors_resolve(page):
     assert find_broken_links(page) == []
+
+
+@pytest.mark.parametrize("directory", ["journal", "scripts"])
+def test_links_outside_the_manual_resolve(directory):
+    broken_links = {str(page): find_broken_links(page) for page in (ROOT / directory).rglob("*.md")}
+    assert {page: targets for page, targets in broken_links.items() if targets} == {}
+
+
+def test_pages_that_the_code_names_exist():
+    paths = [
+        path
+        for directory in ("src", "benchmarks", "scripts", "models", "deploy", "examples")
+        for path in (ROOT / directory).rglob("*")
+        if path.suffix in {".py", ".pml", ".yml", ".service", ".toml", ".sh"}
+    ]
+    names = {
+        name
+        for path in paths
+        for name in re.findall(r"\b(?:docs|journal)/[\w./-]+\.md\b", path.read_text(encoding="utf-8"))
+    }
+    assert names and sorted(name for name in names if not (ROOT / name).exists()) == []
 
 
 def test_only_missing_files_and_anchors_are_reported(tmp_path):

@@ -90,7 +90,7 @@ A lost registry was not measured at 20,000 operators. The leader's share of the 
 ## Wrong guesses and costs
 
 - **`core` did not shrink.** The estimate was 600 to 800 lines less. The change deleted 898 lines and added 1,193: the copies, the eviction and the rules
-  for unreported names are new. It had 7,836 lines in 0.3.0, 8,392 just before this change, 8,561 after it and its first fixes, and 8,717 at the end of the round, although the conversion of old formats moved to `migration/`.
+  for unreported names are new. It had 7,836 lines in 0.3.0, 8,392 just before this change, 8,561 after it and its first fixes, and 8,717 after all its fixes, although the conversion of old formats moved to `migration/`.
 - A new leader commits only once every member has reconnected or 4 s have passed, so that one of them can reveal a rollback. A failover therefore
   takes up to 4 s longer while a member is offline.
 - After a registry loss, a name that was never a member stays in `unverified` until it is removed from the document.

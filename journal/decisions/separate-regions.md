@@ -178,7 +178,7 @@ Rules 1 and 2 were measured only together, and so were 4 and 5. A dash was not r
 
 In `linked-sectors`, each town had a result by 46 s. Then a cell reached `max_release_count`, and five towns merged.
 
-### What failed in this round
+### What failed in these changes
 
 | Variant | Result |
 | --- | --- |

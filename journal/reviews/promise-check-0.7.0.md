@@ -8,7 +8,7 @@ features on two or three real agents. That found five wrong answers and one unsa
 
 ## The promises
 
-The brief makes five promises, which are P1 to P6 of [the protocol](../../docs/protocol.md#promises). Its deadline of ten minutes is measured in
+The customer requires five promises, which are P1 to P6 of [the protocol](../../docs/protocol.md#promises). Its deadline of ten minutes is measured in
 [performance](../../docs/performance.md), and not here. The modules are in `scripts/promise_check/checks/`.
 
 | Promise | How a client observes it | Module |

@@ -2,17 +2,17 @@
 
 Status: done, with one script that has no replacement as strict. The judgements are model-labelled, by a tester that wrote neither redesign.
 
-Two sets of scripts each showed one bug on real processes: 139 in `../shared/bugs`, and 170 in `scripts/reproductions/history`. They were
+Two sets of scripts each showed one bug on real processes: 139 in a shared collection outside the repository, and 170 in `scripts/reproductions/history`. They were
 run once against the redesigned code, up to nine at a time on three cores. A script that stopped before its check was copied, adapted just enough to reach
 that check, and run again. The two scripts of `search/` that the stress test of 0.6.0 names, and those in `stress/`, were not run.
 The shared scripts outside `search/` were run again after the fixes below, with held saves. The project's own were run only before held saves.
 
 | Set | ok unchanged | Replaced | No replacement as strict |
 | --- | ---: | ---: | ---: |
-| `../shared/bugs`, 137 run | 112 | 24 | 1 |
+| The shared scripts, 137 run | 112 | 24 | 1 |
 
 Of the project's own 170, 135 were ok at once, 2 showed regressions, and 13 were ok after an adaptation. The other 20 expect what the redesign
-refuses or excludes. Only the shared helper that starts `watch` and the one that upgrades were changed for that first run.
+refuses or excludes. Only the shared function that starts `watch` and the one that upgrades were changed for that first run.
 
 ## Regressions
 
