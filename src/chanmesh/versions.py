@@ -5,7 +5,7 @@ from msgspec import Struct
 
 class Build(Struct, frozen=True, array_like=True, gc=False):
     release: str = ""
-    """Empty if a peer has not reported it."""
+    """The release, which is empty if a peer has not reported it."""
     protocol_version: int = 0
 
     def describe(self) -> str:

@@ -52,7 +52,7 @@ class HostSettings:
     advertise: str | None = None
     api_listen: str = "127.0.0.1:0"
     coordinators: tuple[str, ...] = ()
-    """In order of preference. If empty, the addresses in the data directory."""
+    """The coordinators' addresses, in order of preference. If empty, those in the data directory apply."""
     agent: AgentOptions = field(default_factory=AgentOptions)
     mesh: MeshOptions = field(default_factory=MeshOptions)
     mirror_directory: Path | None = None

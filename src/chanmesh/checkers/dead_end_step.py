@@ -20,7 +20,7 @@ class DeadEndChecker:
         """`domains` has the channels of each own cell. A mask has one bit for each of a cell's."""
         self._domains = domains
         self._entries: dict[tuple[str, str], dict[Hashable, Entry]] = {}
-        """By own cell and other cell."""
+        """The entries of each pair of an own cell and another cell."""
         self._conflict_masks: dict[tuple[Hashable, str, int], int] = {}
         self._premise_masks: dict[tuple[str, ReadableNogood], int] = {}
 

@@ -51,7 +51,7 @@ class StepChecker:
         self._formula = StepFormula(self.domains)
         self._encoded_keys: set[Hashable] = set()
         self._encoding_budgets = {True: MAX_ENCODING_COST, False: MAX_ENCODING_COST}
-        """By `StepEntry.is_rule`."""
+        """The remaining encoding budget, keyed by `StepEntry.is_rule`."""
         for cell in (cell for cell, domain in self.domains.items() if not domain):
             self._formula.get_atom(Membership(cell, ()))  # It adds the cell's empty at-least-one clause.
 

@@ -32,7 +32,7 @@ class ClaimExchange:
         self.unanswered: set[str] = set()
         """The peers that have not answered their first request, which is at most a second old."""
         self.disclosure_writes: dict[str, bytes] = {}
-        """Until the step's output takes them."""
+        """The writes of disclosure counts, until the step's output takes them."""
         self._requests = RetryQueue(RETRY_BACKOFF)
         self._repetitions = RetryQueue(RETRY_BACKOFF)
         self._unacknowledged = Table(self._transaction, UNACKNOWLEDGED_PREFIX, str, int)

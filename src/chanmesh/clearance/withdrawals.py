@@ -37,7 +37,7 @@ class WithdrawalTracker:
         self._cells = cells
         self._wall_clock = wall_clock
         self._isolated_at = inf
-        """From when the agent counts as cut off. Infinite while a leader answers."""
+        """The time from which the agent counts as cut off. It is infinite while a leader answers."""
         self._local = self._binding = NO_SCHEDULE
         """The schedule as the own clock advances it, and the one that switches cells off."""
         self.stops: dict[str, None] = {}

@@ -15,7 +15,7 @@ _SINGLE_REPLICA_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_ti
 _HANDSHAKE_TIMEOUT = Backoff(3.0, _SINGLE_REPLICA_OPTIONS.handshake_timeout_s, factor=1.3)
 """With several replicas, a host soon leaves the queue of a busy one. Only timeouts make it grow."""
 _ROUND_BACKOFF = Backoff(0.1, 3.0)
-"""Between two rounds over all replicas."""
+"""The delay between two rounds over all replicas."""
 _NEXT_REPLICA_BACKOFF = Backoff(0.05, 0.05)
 _INCOMPATIBLE_BACKOFF = Backoff(1.0, 30.0)
 

@@ -16,4 +16,4 @@ class Policy(Struct, frozen=True):
     issuer_number: int = 1
     """A member renews a certificate from an earlier authority at once."""
     copy_signature: bytes = b""
-    """For `PolicyCopy`. Each replica adds it."""
+    """The signature for `PolicyCopy`. Each replica adds it."""

@@ -11,7 +11,7 @@ from chanmesh.model.observation import CooperativeMode
 from chanmesh.model.plan_schedule import NO_SCHEDULE, PlanSchedule
 
 BACKUP_TIMEOUT_S = 600.0
-"""For the rows to reach a following replica. The members' logs alone can hold 256 MiB."""
+"""The time for the rows to reach a following replica. The members' logs alone can hold 256 MiB."""
 DEFAULT_INVITATION_LIFETIME_S = 7 * 86_400
 CHANGE_STATES: tuple[str, ...] = get_args(get_type_hints(ChangeStatus)["state"])
 
@@ -198,7 +198,7 @@ class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     outdated_replicas: dict[str, str]
     """The host and release of each replica that the leader has recently refused for its protocol version."""
     trends: dict[str, SearchTrend]
-    """By attempt id. An attempt that is younger than a second may have none."""
+    """The trend of each attempt, by id. An attempt that is younger than a second may have none."""
     unbound: dict[str, int]
     """For each member that has any, the number of its constraints in force that do not bind."""
     overdue: dict[str, OverdueRetunings]

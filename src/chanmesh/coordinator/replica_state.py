@@ -34,7 +34,7 @@ _CREATE_TABLE = """
 """
 
 _Writes = dict[tuple[str, str], object]
-"""By table and key."""
+"""The values to write, by table and key."""
 
 
 class ReplicaList(NamedTuple):

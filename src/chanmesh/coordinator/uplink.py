@@ -36,7 +36,10 @@ class Hello(Struct, array_like=True, tag=0):
     rotation: bytes
     """The encoded `Rotation` that the replica's own authority files show."""
     has_directory: bool = False
-    """From an earlier leader. The replica then opens sessions without waiting for the new one's."""
+    """Whether the replica has an earlier leader's directory.
+
+    It then opens sessions without waiting for the new one's.
+    """
 
 
 class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):

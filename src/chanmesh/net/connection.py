@@ -84,7 +84,7 @@ class ConnectionOptions:
     heartbeat_timeout_s: int = 4
     handshake_timeout_s: int = 30
     connect_timeout_s: float = 10
-    """For TCP. The kernel doubles its interval between attempts, so a longer wait would delay recovery."""
+    """The TCP timeout. The kernel doubles its interval between attempts, so a longer one delays recovery."""
     is_handshake_urgent: bool = False
     """The handshake does not queue behind others."""
     is_deferrable: bool = False

@@ -88,7 +88,7 @@ class PeerConnector:
         self._dial_task: asyncio.Task[None] | None = None
         self._relay_task: asyncio.Task[None] | None = None
         self._request_timer: asyncio.TimerHandle | None = None
-        """Set while this host repeats its connection request."""
+        """The timer that repeats this host's connection request, if one is open."""
         self._requested_until = 0.0
         self._dial_error = ""
         self._relay_error = ""

@@ -62,7 +62,7 @@ class PeerHost:
 
     @property
     def relay_address(self) -> str:
-        """Empty unless `connection` is relayed."""
+        """The relay's address, which is empty unless `connection` is relayed."""
         return self._connector.relay_address if self.connection is not None else ""
 
     def describe_failure(self) -> str:

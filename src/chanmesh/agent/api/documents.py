@@ -35,7 +35,10 @@ THREADED_EDIT_BYTES = 2_048
 THREADED_EDIT_ATTEMPT_COUNT = 3
 """After this many concurrent saves, the converted patch is applied on the event loop."""
 _WRITE_FLAGS = {"PUT": ("defer_offline",), "PATCH": ("unshare",)}
-"""By method. `unshare` changes nothing, because the saved document has every acceptance."""
+"""The query flags of each method.
+
+`unshare` changes nothing, because the saved document has every acceptance.
+"""
 
 
 def _parse_replacement(operator: str, data: object) -> Edit:

@@ -86,7 +86,7 @@ class MirrorWriter:
             raise
 
     def _create_directory(self) -> None:
-        """Only at its first use. Later, a missing directory means that its disk is not mounted."""
+        """Create the mirror directory at its first use. Later, a missing one means an unmounted disk."""
         directory, marker = self._file.path.parent, self._directory.path / _USED_DIRECTORY_FILE
         if not (self._write_id or (marker.exists() and marker.read_bytes() == bytes(directory))):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)

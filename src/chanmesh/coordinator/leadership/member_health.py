@@ -135,7 +135,7 @@ class MemberHealth:
         self._activity.setdefault("leader", now)
         self._has_inherited_sessions = True
         self._index: HealthIndex | None = None
-        """From the first summary on."""
+        """The index of the members' conditions, or None before the first summary."""
 
     def record_disconnection(self, operator: str, seen_at: float) -> None:
         member = self._members.get(operator)

@@ -70,7 +70,7 @@ class Invitation(Struct, frozen=True, array_like=True):
     expires_at: float
     is_replacement: bool
     public_key: bytes = b""
-    """Set once the token is used."""
+    """The enrolled key, which is empty until the token is used."""
     generation: int = 0
     """Fixed in advance, so that a revocation also covers a used token that an old registry accepts again."""
     issuer_number: int = 1

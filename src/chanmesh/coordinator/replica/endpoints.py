@@ -45,7 +45,7 @@ class Endpoints:
         get_leadership: Callable[[], Leadership | None],
     ) -> None:
         self.tls_context = TlsContext(authority.certificate_pem, is_client_certificate_optional=True)
-        """For all of this replica's connections. An enrolling operator has no certificate yet."""
+        """The context of all this replica's connections. An enrolling operator has no certificate yet."""
         self.hosts = HostServer(authority, router, counters)
         self.relay = RelayServer(router.revocations.is_revoked, counters)
         self.listener = Listener(

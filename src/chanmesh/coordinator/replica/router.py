@@ -44,7 +44,7 @@ _UNKNOWN_ENTRY = wire.DirectoryEntry()
 class Host:
     connection: Connection
     identity: Identity
-    """From the host's TLS certificate."""
+    """The identity in the host's TLS certificate."""
     claims: dict[str, uplink.Attach] = field(default_factory=dict)
     sessions: set[str] = field(default_factory=set)
     """The claimed operators that the present leader has accepted."""

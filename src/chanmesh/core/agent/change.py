@@ -119,7 +119,10 @@ class ChangeScheduler:
         self._relaxes_repair = False
         """A blocked repair alternates with a relaxed one, which finds a contradiction among the others."""
         self._yield_count = 0
-        """Since the last commit. A save does not reset it, or continual saves would get only short turns."""
+        """The yields since the last commit.
+
+        A save does not reset this, or continual saves would get only short turns.
+        """
         self.relaxed_revisions: tuple[Revision, ...] = ()
         """The last update's `relaxed_revisions`, which get no relaxed attempt."""
         self.batch_state: ChangeState | None = None

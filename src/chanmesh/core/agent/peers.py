@@ -40,7 +40,7 @@ class PeerDirectory:
         """The peers that have been sent a ping, each with the time at which it counts as unresponsive."""
         self._watched: set[str] = set()
         self.new_watched: list[str] = []
-        """Until the step's output takes them."""
+        """The newly watched peers, until the step's output takes them."""
 
     def watch_peers(self, peers: Iterable[str]) -> None:
         for peer in peers:

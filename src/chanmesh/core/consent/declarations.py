@@ -76,7 +76,7 @@ class DeclarationIndex:
         self._suspended = suspended
         self.superseded = superseded = {} if superseded is None else superseded
         self.declarations: dict[str, Declaration] = {}
-        """For the peers with which the document shares a cell. Each of them needs a link."""
+        """The declaration to each peer with which the document shares a cell. Each of them needs a link."""
         self.peers_by_cell: dict[str, list[str]] = {}
         self._refusals: dict[str, Declaration] = {}
         """The declarations that only decline. They need no link, but travel on one that the peer needs."""

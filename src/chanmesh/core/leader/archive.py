@@ -73,7 +73,7 @@ class EpochArchive:
     def __init__(self, transaction: Transaction, wall_clock: Callable[[], float]) -> None:
         self._wall_clock = wall_clock
         self._pages = Table(transaction, "archive/page/", int, _Page)
-        """By first epoch."""
+        """The archive's pages, keyed by their first epoch."""
         self._rows = Table(transaction, "archive/row/", int, _Row)
         self._page_bytes = sum(len(page.compressed_rows) for page in self._pages.values())
         self._name_count = sum(row.count_names() for row in self._rows.values())

@@ -40,7 +40,7 @@ class OpenAttempt:
     detached: dict[str, None] = field(default_factory=dict)
     """The members without which a large attempt goes on."""
     busy_until: dict[str, float] = field(default_factory=dict)
-    """Until when each member that has reported a backlog is not detached for its silence."""
+    """For each member that has reported a backlog, the time until which silence does not detach it."""
     waiting_for: dict[str, tuple[str, ...]] = field(default_factory=dict)
     """The peers that each agent has last asked to detach."""
     detach_requests: list[str] = field(default_factory=list)

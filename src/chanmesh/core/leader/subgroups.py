@@ -60,7 +60,7 @@ class SubgroupScheduler:
     def __init__(self) -> None:
         self._turns: dict[Group, _Turns] = {}
         self._tried_at: dict[Group, float] = {}
-        """In order of time."""
+        """The time at which each group was last tried, oldest first."""
 
     @property
     def has_components(self) -> bool:

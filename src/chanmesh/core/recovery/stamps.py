@@ -19,7 +19,7 @@ class StampLog:
     def __init__(self, transaction: Transaction, random_bytes: Callable[[int], bytes]) -> None:
         self._transaction = transaction
         self._last_stamps = Table(transaction, STAMP_PREFIX, bytes.fromhex, bytes)
-        """By boot id."""
+        """The last stamp of each start, keyed by boot id."""
         self._boot_id = random_bytes(BOOT_ID_BYTES)
         self._issued_count = 0
         self.adoption_epoch = transaction.load(ADOPTION_KEY, int) or 0

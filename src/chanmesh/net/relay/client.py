@@ -27,7 +27,7 @@ _JOIN_TIMEOUT_S = 60.0
 class Relay(NamedTuple):
     address: str
     host_id: bytes = b""
-    """Empty for the relay inside a coordinator replica."""
+    """The relay's host id, which is empty for the relay inside a coordinator replica."""
 
 
 def rank_relays(relays: Sequence[Relay], host_id: bytes, peer_id: bytes) -> list[Relay]:
@@ -122,7 +122,7 @@ class _RelayLink:
             raise pki.CertificateError("the relay's certificate was revoked")
 
     def _has_revoked_certificate(self, certificate: bytes) -> bool:
-        """Only a dedicated relay is a member."""
+        """Return whether a dedicated relay's `certificate` is revoked. A replica's relay is no member."""
         return bool(self._relay.host_id) and self._is_revoked(pki.parse_identity(certificate))
 
     def _handle_frame(self, frame: bytes) -> None:

@@ -56,7 +56,7 @@ class CliqueCount:
         self._alias = next(iter(graph.get_aliases(vertex)))
         self._owners: dict[bytes, Owner] = {self._alias: None}
         self._edges: dict[bytes, Edge] = {}
-        """To the other operators' cells. A rule never shapes a block, because that would describe it."""
+        """The edges to other operators' cells. A rule never shapes a block, which would describe it."""
         for alias, (peer, edge, sibling) in graph.get_neighbours(vertex).items():
             if sibling is None:
                 self._owners[alias], self._edges[alias] = peer, edge

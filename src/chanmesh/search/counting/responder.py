@@ -19,7 +19,7 @@ from chanmesh.wire.search.counting import CellAnswer, CountingReply, CountingReq
 class SelectedCell(NamedTuple):
     vertex: Vertex
     cell: ClaimedCell
-    """With the exclusions that hold."""
+    """The cell, with the exclusions that hold."""
     slots: Slots = ()
     excluded_slots: Sequence[tuple[bytes, Slots]] = ()
     """For the aliases in `cell.excluded`: the slots that each never shares with it."""

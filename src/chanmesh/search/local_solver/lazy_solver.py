@@ -25,7 +25,7 @@ from chanmesh.search.problem import Cell, Clause, LocalProblem
 _MAX_CORE_COUNT = 256
 """The cached cores. One decision of backtracking repeats its earlier queries before it resumes the last."""
 _MAX_COUNTING_INTERVAL = 16
-"""In slices."""
+"""The longest interval between two counts, in solver slices."""
 
 
 class _Exclusion(NamedTuple):

@@ -72,9 +72,9 @@ Event = Order | Tuning | Completion | Confirmation
 @dataclass(slots=True)
 class AirLog:
     epochs: list[AirEpoch] = field(default_factory=list)
-    """In order of their numbers."""
+    """The epochs, in order of their numbers."""
     events: list[Event] = field(default_factory=list)
-    """In order of time."""
+    """The events, in order of time."""
     statements: list[Confirmation] = field(default_factory=list)
     """Each confirmation at the time of its request. A crash can undo one before its reply."""
     losses: list[tuple[float, str]] = field(default_factory=list)

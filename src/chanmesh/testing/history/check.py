@@ -46,7 +46,7 @@ class HistoryReport(Struct):
     counts: dict[str, int]
     """What the history contains and how much of it could be checked."""
     convergence_s: float | None
-    """From the last repair until every agent had reported an epoch that covers all its changes."""
+    """The time from the last repair until every agent had reported an epoch that covers all its changes."""
 
 
 def _create_refutation_checker(history: HistoryIndex, solver_timeout_s: float) -> RefutationChecker:

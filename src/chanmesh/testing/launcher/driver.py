@@ -54,7 +54,7 @@ class SolveOutcome(Struct, frozen=True):
     results: list[Result]
     """Each polled agent's answer for the solve's epoch."""
     latencies_s: list[float]
-    """From the start until each of those answers. In a contradictory scenario, until that was known."""
+    """The time from the start until each answer or, in a contradictory scenario, until that was known."""
     started_at: float
     """`time.monotonic()` at the solve request, or at the first save."""
 
@@ -69,7 +69,7 @@ class ChangeOutcome(Struct, frozen=True):
     result: Result
     """The owner's first answer that commits or refutes `revision` or a later one."""
     latency_s: float
-    """From the scheduled time until `result`."""
+    """The time from the change's scheduled submission until `result`."""
 
 
 class ClusterDriver:

@@ -92,7 +92,7 @@ class Administrator:
             self._cluster.leader.request_step()
 
     def _advance_schedule(self) -> None:
-        """Only a leader takes a step."""
+        """Advance the band plan's schedule, but only while a leader is serving."""
         history, now = self._history, self._scheduler.now
         for state in self._state.iterate_steps(now) if self._cluster.leader.is_serving else ():
             if self._deadline_at <= now:

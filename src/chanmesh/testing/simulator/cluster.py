@@ -28,7 +28,7 @@ class Timing:
     registry_s: float = 0.0039
     """One registry transaction or linearizable read."""
     lookup_s: float = 0.05
-    """From a directory lookup or a presence change until the agent has the answer."""
+    """The time from a directory lookup or a presence change until the agent has the answer."""
     max_step_message_count: int | None = None
     """An overloaded driver passes the further messages to later steps, and reports a backlog."""
     vote_grant_s: float = 0.0

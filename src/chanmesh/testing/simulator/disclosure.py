@@ -36,9 +36,9 @@ class DisclosureDecoder(Observer):
     def __init__(self) -> None:
         self._channels: defaultdict[SharedCell, dict[int, str]] = defaultdict(dict)
         self._declarations: defaultdict[str, dict[str, Declaration]] = defaultdict(dict)
-        """By sender and receiver."""
+        """The declarations, keyed by sender and receiver."""
         self._sealers: dict[bytes, str] = {}
-        """By pseudonym."""
+        """The operator behind each pseudonym."""
         self._opened: set[bytes] = set()
         self._unopened: defaultdict[str, list[tuple[bytes, Nogood]]] = defaultdict(list)
         """By receiver: the nogoods that overtook their sealer's half of the key, with their tags."""

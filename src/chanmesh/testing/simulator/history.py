@@ -232,7 +232,7 @@ class History:
     saves: dict[str, list[Save]] = field(default_factory=dict)
     epochs: list[Epoch] = field(default_factory=list)
     attempts: dict[bytes, Attempt] = field(default_factory=dict)
-    """By tag."""
+    """The attempts, keyed by tag."""
     link_keys: dict[str, dict[bytes, str]] = field(default_factory=dict)
     """For each operator, every key that can seal a literal about its cells, with the link's other end."""
     results: dict[tuple[str, int], list[Result]] = field(default_factory=dict)
@@ -241,7 +241,7 @@ class History:
     """The keys of `results` that a crash erased before their fsync, so that no read could return them."""
     reads: list[Read] = field(default_factory=list)
     refusals: list[Refusal] = field(default_factory=list)
-    """Without those of epochs that more than `history_length` changes have displaced."""
+    """The refusals, except those of epochs that more than `history_length` changes have displaced."""
     restarts: list[Restart] = field(default_factory=list)
     refused_files: dict[str, tuple[float, JsonObject]] = field(default_factory=dict)
     """The last file of each operator that its agent refused as invalid even after a correction, and when."""

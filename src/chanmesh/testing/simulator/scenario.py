@@ -49,7 +49,7 @@ class ScenarioOptions:
 @dataclass(frozen=True, slots=True)
 class ScenarioOutcome:
     results: list[Result]
-    """Empty if the run ended undecided."""
+    """Each agent's result. The list is empty if the run ended undecided."""
     documents: list[Document]
     """The documents after the changes."""
     report: dict[str, Any]

@@ -28,7 +28,7 @@ class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):
 
 class CellAnswer(Struct, frozen=True, array_like=True, gc=False):
     cell: ClaimedCell
-    """With the exclusions that hold."""
+    """The cell, with the exclusions that hold."""
     values: Annotated[tuple[Channel, ...], Meta(max_length=limits.MAX_CHANNEL_COUNT)]
     """The values that the cell has held on this link."""
     claimed: ClaimedCell

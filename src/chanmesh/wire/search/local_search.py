@@ -23,7 +23,10 @@ class LaneValues(Struct, frozen=True, array_like=True, tag=20, gc=False):
     region: Counter
     cell: CellName
     channels: Annotated[tuple[Channel | None, ...], Meta(min_length=1, max_length=MAX_LANE_CHANNEL_COUNT)]
-    """In the order of their first use. None, like a code beyond the end, is a channel that is withheld."""
+    """The channels in the order of their first use.
+
+    None, like a code beyond the end, is a withheld channel.
+    """
     codes: Annotated[bytes, Meta(max_length=MAX_LANE_COUNT)] = b""
     """One *plane* for each bit of the code, the lowest first. A plane has one bit for each lane, the first in
     the highest bit of the first byte, and is repeated if there are more lanes. There is none if all lanes

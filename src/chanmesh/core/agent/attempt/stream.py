@@ -35,7 +35,7 @@ class ReliableStream(Struct, eq=False, gc=False):
     silent_since: float = 0.0
     """While a frame is unacknowledged: since when the peer has acknowledged nothing."""
     ack_delay_s: float = 0.0
-    """For how long the last acknowledgement was awaited."""
+    """The time for which the last acknowledgement was awaited."""
     retransmit_count: int = 0
     probe_count: int = 0
     """The tail loss probes since the last acknowledgement. They leave the window open."""
@@ -46,7 +46,7 @@ class ReliableStream(Struct, eq=False, gc=False):
     queued: Payload = {}
     unacknowledged: list[tuple[int, Payload]] = []
     is_resending: bool = False
-    """Set it to have the next frame repeat everything that is unacknowledged."""
+    """Whether the next frame must repeat everything that is unacknowledged."""
     _pace_s: float = 0.0
     _window: int = MAX_WINDOW_FRAMES
     """With this many unacknowledged frames, or after a timeout, new entries only coalesce in `queued`."""

@@ -72,7 +72,7 @@ class VoteBuilder:
         """The link votes that were built for the present `_changes`, by peer."""
         self._skipped: dict[str, SkipReason] = {}
         self._record_stamps: dict[str, bytes] = {}
-        """For the unverified links whose new end fits the peer's recorded end."""
+        """The peer's record stamp, for each unverified link whose new end fits the peer's recorded end."""
         self._checked_values: Mapping[str, int] | None = None
         self.is_revised = True
         """The checked state differs from that of the last vote."""

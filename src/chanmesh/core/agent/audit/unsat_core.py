@@ -37,7 +37,7 @@ class UnsatCore(Struct, array_like=True):
     cells: dict[str, Cell] = {}
     rules: dict[str, Rule] = {}
     constraints: dict[str, list[UsedConstraint]] = {}
-    """By neighbour."""
+    """The constraints that the proof used, by neighbour."""
     declarations: dict[str, Declaration] = {}
     """The neighbours' ends in the refuted attempt, at least for the keys of `constraints`."""
     free_peers: tuple[str, ...] = ()

@@ -22,7 +22,7 @@ class FeedEntry(NamedTuple):
 class CommitFeed:
     def __init__(self) -> None:
         self.entries: list[FeedEntry] = []
-        """Until the reader takes them."""
+        """The new entries, until the reader takes them."""
         self.lost_cells: dict[str, list[str]] = {}
         """The shared cells of a lost state that a vote has replaced, with their neighbours. As `entries`."""
         self._links: dict[str, Link | None] = {}

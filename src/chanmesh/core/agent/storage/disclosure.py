@@ -27,7 +27,7 @@ RESTORED_WITH_DISCLOSURE = b"disclosure"
 _CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY = "disclosure/", "what-if/", "disclosure-loss"
 _ORIGIN_KEY, _STAMP_KEY = "disclosure-origin", "what-if-stamp"
 _UNKNOWN_ANSWER_COUNT = 1 << 40
-"""Above every limit."""
+"""An answer count above every limit of the what-if budget."""
 KEPT_REMOVED_CELL_COUNT = 1_000
 """A cell that is added again under the name of one of so many removed cells continues its counts."""
 _PRUNE_INTERVAL_CELL_COUNT = 100

@@ -24,7 +24,7 @@ class RevisionLog:
         self.rows = DocumentRows(transaction)
         self.loaded_numbers = tuple(self.rows.documents)
         self.variants = Table(transaction, VARIANT_PREFIX, int, Variant)
-        """By `Revision.variant`."""
+        """The stored variants, keyed by `Revision.variant`."""
         self._reduced: dict[Revision, Document] = {}
         self._requests = Table(transaction, "idempotency/", int, tuple[str, bytes])
         """The key and fingerprint of the request that saved each revision."""

@@ -14,7 +14,7 @@ from chanmesh.core.options import FIRST_TURN_S
 from chanmesh.wire.control import Outcome
 
 CANDIDATE_TIMEOUT_S = 12.0
-"""Above the longest interval between an agent's progress reports."""
+"""This timeout exceeds the longest interval between an agent's progress reports."""
 YIELD_AGE_FACTOR = 1.5
 """An own attempt runs until this multiple of its age at the first contention, since it may end first."""
 

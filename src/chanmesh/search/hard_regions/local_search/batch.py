@@ -144,7 +144,7 @@ class Batch:
             keys += states.state_costs
         order = keys.argsort(axis=1)
         self._ordered_states = (order + states.first_states).T
-        """By position and group."""
+        """The ordered states, indexed by position and group."""
         positions = order.argsort(axis=1) * self._shape[0] + np.arange(self._shape[0])[:, None]
         self._positions = np.add.outer((0, order.size), positions.ravel())
         """By state: its two rows among the candidates of `_choose_states`."""

@@ -62,7 +62,7 @@ class Slot:
     data: bytes
     """One plane for each bit of the code, the lowest first."""
     channels: tuple[int | None, ...] = ()
-    """By code."""
+    """The channel of each code."""
     wave: int = 0
     """The wave of the cell's last item."""
     answers: bytes = b""
@@ -73,7 +73,7 @@ class CodeTable:
     def __init__(self) -> None:
         self.slots: dict[CellId, Slot] = {}
         self.plane_size = 1
-        """In bytes."""
+        """The size of one plane, in bytes."""
         self.constant_planes = b"\0\xff"
         self._sources: Indices = np.arange(8)
         """For each lane, the lane of the previous wave that it copies."""
@@ -156,7 +156,7 @@ class CodeReader:
         self.row_count = 2 + int(code_counts.sum())
         has_bit, bit_rows = bits < bit_counts, bit_counts.cumsum() - bit_counts + 2 + bits
         self._bit_rows: Indices = np.where(has_bit, bit_rows, NO_LANE_ROW)
-        """By bit and slot."""
+        """The row of each bit and slot."""
         codes = np.arange(2, self.row_count) - first_rows.repeat(code_counts)
         complement_offset = 2 + int(bit_counts.sum())
         self._index: Indices = np.empty((len(bits), self.row_count), np.intp)

@@ -101,7 +101,7 @@ class Group:
         edge_count = self.first_numbers[-1] + 1
         self.member_edges: dict[int, MemberEdge] = {}
         self.joint_edges: dict[int, JointEdge] = {}
-        """By edge number. A soft edge is in neither."""
+        """The two tables of edges are keyed by edge number. A soft edge is in neither."""
         self.is_blocked: Flags = np.zeros((edge_count, self.state_count), np.bool_)
         """By edge number and state: whether a fixed edge is violated."""
         self.state_weights: Costs = np.ones((edge_count, self.state_count), np.float32)

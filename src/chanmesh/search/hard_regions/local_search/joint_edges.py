@@ -34,7 +34,7 @@ class _Rule:
     cell_indices: Indices
     """By position in the rule: the index among the decoded slots, or 0 for a frozen cell."""
     channels: Channels
-    """By position and code."""
+    """The channels, indexed by position and code."""
     codes: Codes | None = None
     """By position and lane: those for which the violations hold."""
 
@@ -62,7 +62,7 @@ class JointEdges:
         ]
         self._bit_rows: Indices = np.zeros((0, 0), np.intp)
         self._is_violated: Flags = np.zeros((0, 0), np.bool_)
-        """By row and lane."""
+        """The violations, indexed by row and lane."""
 
     def iterate_slots(self) -> Iterator[Slot]:
         sources = (each for rule in self._rules for each in rule.edges[0].entry.sources)

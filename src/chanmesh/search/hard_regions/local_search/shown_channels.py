@@ -24,13 +24,13 @@ class ShownChannels:
     def __init__(self, scope: AttemptScope, cell: Cell, first_index: int) -> None:
         """The channel at `first_index` is one that the cell has had as its candidate value."""
         self.channels: tuple[int, ...] = ()
-        """By code."""
+        """The channel of each code."""
         self.indices: list[int] = []
         """By code: the channel's index in the domain."""
         self.codes: Codes = np.zeros(len(cell.channels), np.uint8)
-        """By channel index. It is 0 for a channel that is not shown."""
+        """The code of each channel index. It is 0 for a channel that is not shown."""
         self.is_shown: Flags = np.zeros(len(cell.channels), np.bool_)
-        """By channel index."""
+        """For each channel index, whether that channel is shown."""
         self.is_earning = True
         """Whether conflicts earn further channels."""
         self._budget = scope.disclosure

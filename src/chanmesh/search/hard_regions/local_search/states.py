@@ -68,7 +68,7 @@ class States:
         """The rows of the codes of the members' initial channels."""
         self._bit_masks: Planes = np.zeros(0, np.uint8)
         self._bit_counts: list[int] = []
-        """By member."""
+        """The number of code bits of each member."""
         self._key: list[object] = []
 
     def update_codes(self, reader: CodeReader) -> None:

@@ -42,7 +42,7 @@ class TermList(NamedTuple):
     """Numbered through all groups."""
     planes: Indices
     weight_indices: Indices
-    """Into the flattened `Weights.tuple_weights`."""
+    """For each term, an index into the flattened `Weights.tuple_weights`."""
     edge_rows: Indices
     factors: Costs
     """For each term, the factor on the product of its tuple weight and its edge weight."""

@@ -37,7 +37,10 @@ class Weights:
         row_count = len(self.row_groups)
         code_count = sum([len(each.weights) for group in groups for each in group.member_edges.values()])
         self.tuple_weights: Costs = np.zeros((row_count + code_count, state_count), np.float32)
-        """By row and state. After the edge rows, a member edge has one for each code of its neighbour."""
+        """The weights by row and state.
+
+        After the edge rows, a member edge has one row for each code of its neighbour.
+        """
         self._state_weights = self.tuple_weights[:row_count]
         self._is_blocked: Flags = np.zeros((row_count, state_count), np.bool_)
         blocks, first_row = [], row_count

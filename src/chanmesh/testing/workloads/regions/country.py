@@ -32,7 +32,7 @@ CROWDED_TOWN_RATIO = 1.2
 """Crowded towns for each full town of a country, which gives 36 additions at 20,000 operators."""
 ADDITION_DURATION_S = 120.0
 WITHDRAWN_CHANNELS = (17, 18, 19)
-"""Above the band of every model and of the rural network."""
+"""These channels are above the band of every model and of the rural network."""
 WITHDRAWAL_DURATION_S = 30.0
 RURAL_SWEEP_COUNT, TOWN_SWEEP_COUNT = 2, 200
 """Random moves tried for each cell, to make the plan before a withdrawal unrelated to the one after it."""

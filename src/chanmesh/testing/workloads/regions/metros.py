@@ -27,7 +27,7 @@ class Sector(NamedTuple):
     mast: Site
     azimuth: float
     width: int
-    """In slots."""
+    """The carrier's width, in slots."""
     domain: Sequence[int]
 
 

@@ -22,7 +22,7 @@ OPEN_OCCUPANCY = 0.4, 0.75
 CORRIDOR_OCCUPANCY = 0.5
 """At about this fraction of a full town's density, a corridor rejects as many candidates as a city."""
 CORRIDOR_WIDTH = 1.5
-"""In interference radii."""
+"""The corridor's width, in interference radii."""
 
 
 class Growth:
