@@ -79,7 +79,8 @@ def take_channel_after_restore():
     return cooperative
 
 
-def take_channel_after_silent_rollback():
+def take_channel_after_silent_rollback(has_poll=False):
+    """With `has_poll`, a client that knows no earlier run asks the old store for one, and does not retune."""
     cooperative = create_radio_pair()
     cooperative.set_client("b", "absent")
     cooperative.move_cell("b", 3)
@@ -90,6 +91,9 @@ def take_channel_after_silent_rollback():
     cooperative.roll_back_store("b", backup)
     cooperative.start_agent("b")
     cooperative.move_cell("b", 4)
+    if has_poll:
+        cooperative.get_clearance("b").issue_run(())
+        cooperative.sync_store("b")
     cooperative.move_cell("a", 2)  # It waits for the restored claim, so it asks for a report.
     cooperative.move_cell("a", 3)
     return cooperative
@@ -262,7 +266,12 @@ RULES = {
     ),
     "target_before_first_client_is_claimed": (
         take_channel_after_silent_rollback,
-        remove_claims("unwitnessed_targets"),
+        replace_attribute(OwnCells, "_take_inherited", lambda *_: False),
+        "conflict",
+    ),
+    "target_from_before_the_start_outlasts_a_poll": (
+        lambda: take_channel_after_silent_rollback(has_poll=True),
+        replace_attribute(OwnCells, "_take_inherited", lambda *_: False),
         "conflict",
     ),
     "cold_start_voids_reports": (

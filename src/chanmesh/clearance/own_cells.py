@@ -74,8 +74,11 @@ class OwnCells:
         self.state = state or NO_STATE
         self.state_epoch = epoch
         """No later epoch has changed a target or a rule."""
-        self.is_witnessed = False
-        """Since the start, a client has compared its last run with the store's."""
+        self._inherited: set[str] | None = None
+        """The cells whose targets date from before the start, and are unconfirmed. None stands for all.
+
+        A store that has silently gone back may have issued those targets.
+        """
         self.change_count = 0
         self.retargeted_cells: dict[str, None] = {}
         """The cells whose blockers may have changed, until the reader takes them."""
@@ -174,15 +177,26 @@ class OwnCells:
         if old_target is None:  # It is added again before its removal was confirmed.
             self._removed.remove(cell)
             row = replace(row, manual_targets=_add_channels(row.manual_targets, current))
-        elif old_target != row.confirmed and self.header.mode == "manual":
+        elif old_target != row.confirmed and (self._take_inherited(cell) or self.header.mode == "manual"):
             row = replace(row, manual_targets=_add_channels(row.manual_targets, old_target))
-        elif old_target != row.confirmed and not self.is_witnessed:
-            row = replace(row, unwitnessed_targets=_add_channels(row.unwitnessed_targets, old_target))
         if cell in self.state.targets:
             return replace(row, is_unplanned=self.state.document.cells[cell].observed is not None)
         self._removed.put(cell, True)
         couplings = tuple(each for each in list_couplings(old.document) if cell in each.cells)
         return replace(row, peers=tuple(old.peers_by_cell.get(cell, ())), couplings=couplings)
+
+    def end_catch_up(self) -> None:
+        """The epochs from before the start are applied. Later calls change nothing."""
+        if self._inherited is None:
+            self._inherited = set(self.rows)
+
+    def _take_inherited(self, cell: str) -> bool:
+        """Return whether the target of `cell` dates from before the start. Its next one does not."""
+        if self._inherited is None:
+            return True
+        is_inherited = cell in self._inherited
+        self._inherited.discard(cell)
+        return is_inherited
 
     def _create_row(self, cell: str, current: int | None, is_renamed: bool) -> CellRow:
         if is_renamed or cell in self._removed:  # `current` may be old, so it is only a claim.
@@ -297,10 +311,6 @@ class OwnCells:
         """Compare the store with a client that has seen the runs up to `last_sequence`."""
         if last_sequence > self.header.sequence:
             self.mark_unknown(max(last_sequence, self._read_clock_ms()))
-        was_witnessed, self.is_witnessed = self.is_witnessed, True
-        for cell, row in () if was_witnessed else list(self.rows.items()):
-            if row.unwitnessed_targets:
-                self._update_row(cell, replace(row, unwitnessed_targets=()))
 
     def issue_instructions(self, channels: Mapping[str, int | None]) -> int:
         """Claim `channels` for a new run, and return its sequence."""
@@ -343,6 +353,7 @@ class OwnCells:
     def _confirm_channel(
         self, cell: str, row: CellRow, channel: int | None, remaining: tuple[Instruction, ...]
     ) -> None:
+        self._take_inherited(cell)
         is_new, peers = row.is_new and channel is None, row.peers
         confirmed = CellRow(channel, row.since, is_new, is_forced=row.is_forced, instructions=remaining)
         is_unplanned = channel is not None and (row.is_unplanned or channel not in row.collect_claims())

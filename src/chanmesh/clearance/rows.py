@@ -62,9 +62,7 @@ class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
     instructions: tuple[Instruction, ...] = ()
     """The unconfirmed ones, oldest first."""
     manual_targets: tuple[int, ...] = ()
-    """Earlier targets that the operator may have used without an instruction."""
-    unwitnessed_targets: tuple[int, ...] = ()
-    """Targets replaced between a start and its first client. A rolled-back store may have issued them."""
+    """Earlier targets that the operator may have used without an instruction that this store has."""
     peers: tuple[str, ...] = ()
     couplings: tuple[Coupling, ...] = ()
     """For a removed cell, `peers` are the neighbours that it was shared with, and these are its rules."""
@@ -87,7 +85,7 @@ class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
         """Return the channels that the cell may be on, unless `is_unknown`."""
         channels = (self.confirmed, *(each.channel for each in self.instructions))
         claims = {each for each in channels if each is not None}
-        return claims.union(self.manual_targets, self.unwitnessed_targets)
+        return claims.union(self.manual_targets)
 
 
 class PeerCell(Struct, frozen=True, array_like=True, gc=False):

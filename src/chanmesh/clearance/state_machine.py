@@ -307,6 +307,8 @@ class Clearance:
                 if cells.header.has_client:
                     self._changed_peers[peer] = True
             self._has_event = True
+        if view.is_current or view.is_absent:
+            cells.end_catch_up()
         if (lost_cells := view.take_lost_cells()) and cells.header.is_lost:
             cells.add_lost_cells(lost_cells)
         if cells.header.is_lost and view.is_current and (state := view.get_state()) is not None:
