@@ -431,3 +431,37 @@ def test_exported_current_confirms_no_open_retuning():
     cooperative.patch_document("a", {"cells": {"x": {"current": read_channels(cooperative)["a"]}}})
     cooperative.run_for(10)
     assert (cooperative.get_cell("a").on_air, cooperative.get_air()) == (1, {"a": 1, "b": 2})
+
+
+def start_violated_rule(rule, **cells):
+    """The cells in `cells` are fixed on their channels, and the rule `r` has them and the new cell x."""
+    document = create_document("a", rule.pop("channels"))
+    document["cells"] |= {name: {"channels": [each], "current": each} for name, each in cells.items()}
+    document["rules"] = {"r": rule | {"cells": [*cells, "x"]}}
+    cooperative = start_observation(document)
+    set_mode(cooperative, "enforce", 60)
+    assert read_conflicts(cooperative) == {"a": ("rules.r",)}
+    return cooperative
+
+
+@pytest.mark.parametrize(
+    ("rule", "cells", "expected_channel"),
+    [
+        ({"type": "separation", "distance": 2, "channels": [1, 2, 3, 5, 9]}, {"p": 1, "q": 2, "r": 5}, 9),
+        ({"type": "max_separation", "distance": 1, "channels": [1, 2, 3]}, {"p": 1, "q": 3}, 2),
+        ({"type": "max_distinct", "count": 1, "channels": [9, 2]}, {"p": 1, "q": 2}, 2),
+        ({"type": "intermodulation", "channels": [0, 3, 9]}, {"p": 1, "q": 2, "r": 3}, 9),
+    ],
+    ids=str,
+)
+def test_violated_rule_still_binds_a_cell_that_is_not_observed(rule, cells, expected_channel):
+    cooperative = start_violated_rule(dict(rule), **cells)
+    assert cooperative.get_air() == {"a": expected_channel}
+    cooperative.move_cell("a", rule["channels"][0])
+    assert (cooperative.get_air(), cooperative.list_air_violations()) == ({"a": expected_channel}, [])
+    cooperative.check_promises()
+
+
+def test_cell_does_not_start_on_a_product_of_two_groups_of_observed_cells():
+    cooperative = start_violated_rule({"type": "intermodulation", "channels": [5]}, p=1, q=2, r=3)
+    assert (cooperative.get_air(), cooperative.get_cell("a").may_transmit) == ({"a": None}, False)

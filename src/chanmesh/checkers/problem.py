@@ -4,7 +4,7 @@ This module restates the file format on purpose. It shares no logic with the age
 in theirs cannot hide itself.
 """
 
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from itertools import chain
 from typing import Any, NamedTuple
 
@@ -132,6 +132,8 @@ def build_problem(documents: Iterable[JsonObject]) -> Problem:
     channels = (cell.get("observed") for each in by_operator.values() for cell in each["cells"].values())
     if observed := {index: channel for index, channel in enumerate(channels) if channel is not None}:
         problem.relations[:] = [_mark_conflict(each, observed) for each in problem.relations]
+        conflicts = [each for each in problem.relations if CONFLICT in each.definition]
+        problem.relations.extend(part for each in conflicts for part in _split_conflict(each, observed))
     return problem
 
 
@@ -147,12 +149,43 @@ def _mark_conflict(relation: Relation, observed: dict[int, int]) -> Relation:
     }
     is_decided = len(channels) == len(relation.cells) or definition["type"] in (
         "separation",
+        "max_separation",
         "max_distinct",
         "intermodulation",
     )
     if not is_decided or is_satisfied(definition | {"cells": list(channels)}, list(channels.values())):
         return relation
     return relation._replace(definition=definition | {CONFLICT: True})
+
+
+def _split_conflict(relation: Relation, observed: dict[int, int]) -> Iterator[Relation]:
+    """A violated rule still binds its other cells, together with each group of observed cells that holds it.
+
+    Each observed cell is in the first such group. Under `max_distinct`, the others add no channel.
+    """
+    definition = {key: each for key, each in relation.definition.items() if key != CONFLICT}
+    indices = dict(zip(definition["cells"], relation.cells, strict=True))
+    channels = {name: observed[index] for name, index in indices.items() if index in observed}
+    if len(channels) == len(indices):
+        return
+    if definition["type"] == "max_distinct":
+        yield relation._replace(definition=definition | {"count": len(set(channels.values()))})
+        return
+    groups: list[list[str]] = [[]]
+    for name in channels:
+        for group in groups:
+            if is_satisfied(
+                definition | {"cells": [*group, name]}, [channels[each] for each in (*group, name)]
+            ):
+                group.append(name)
+                break
+        else:
+            groups.append([name])
+    for group in groups:
+        names = [name for name in indices if name in group or name not in channels]
+        yield relation._replace(
+            cells=tuple(map(indices.__getitem__, names)), definition=definition | {"cells": names}
+        )
 
 
 def list_conflicts(problem: Problem, document: JsonObject) -> list[str]:

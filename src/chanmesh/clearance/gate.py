@@ -62,7 +62,7 @@ class Gate:
             couplings = chain(list_couplings(cells.state.document), removed)
             self.groups = Groups(targets, self.stale, couplings)
         if any(row.is_new for row in cells.rows.values()):
-            self._saved_entries.compare_documents(cells.state.document, self._view.saved_document)
+            self._saved_entries.compare_documents(self._view.unrestricted_document, self._view.saved_document)
         self._conflicting = self._view.collect_conflicting_cells() if cells.rows else set()
         self._openings, wall_time, boundary = {}, self._wall_clock(), inf
         for cell in self.stale:  # A cell that is off may start at any time.
@@ -98,7 +98,7 @@ class Gate:
         # No cell is observed anew outside the band plan, so one that is stated to be there returns.
         is_outside = row.confirmed is not None and self._view.is_outside_band_plan(row.confirmed)
         is_staying = cell in self.stale and row.is_unplanned and not is_outside
-        return is_observed and (cell in self._conflicting or is_staying)
+        return cell in self._conflicting or (is_observed and is_staying)
 
     def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:
         if self._has_withdrawn_target(cell):

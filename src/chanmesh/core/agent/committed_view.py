@@ -12,6 +12,7 @@ from chanmesh.core.agent.storage.commit_feed import OwnState
 from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Document
+from chanmesh.model.observation import find_conflicting_cells
 from chanmesh.model.plan_schedule import ScheduledPlan
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import have_same_terms
@@ -127,9 +128,10 @@ class CommittedView:
         return self._context.observation.is_observing
 
     def collect_conflicting_cells(self) -> set[str]:
-        """Return the observed cells whose targets violate an own rule."""
-        conflicts = self._committed.find_own_conflicts().values()
-        return {cell for each in conflicts if each.terms is not None for cell in each.channels}
+        """Return the cells whose targets violate an own rule."""
+        return find_conflicting_cells(
+            self._committed.find_own_conflicts().values(), self._committed.header.values
+        )
 
     @property
     def has_leader(self) -> bool:
@@ -143,6 +145,12 @@ class CommittedView:
     @property
     def saved_document(self) -> Document:
         return self._context.revisions.saved_document
+
+    @property
+    def unrestricted_document(self) -> Document:
+        """That of the revision in force. Unlike `StateView.document`, it has the rules that are conflicts."""
+        document = self._context.revisions.find_document(self._committed.held_revision)
+        return document or self._committed.index.document
 
     def get_state(self) -> StateView | None:
         return _view_state(self._committed.get_own_state())
