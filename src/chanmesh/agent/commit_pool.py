@@ -28,6 +28,10 @@ class CommitPool:
         self._is_delivery_scheduled = False
         self._threads: list[threading.Thread] = []
         self._depth = 0
+        self._start_times: dict[Callable[[], None], float] = {}
+        """Of the commits that are running."""
+        self._progress_at = 0.0
+        """When a commit last started or ended."""
 
     def submit(self, commit: Callable[[], None], on_completion: Completion) -> None:
         """Run `commit` on a thread, and then `on_completion` on the event loop with its exception or None."""
@@ -38,6 +42,10 @@ class CommitPool:
             self._threads[-1].start()
         self._requests.put((commit, on_completion, time.monotonic()))
 
+    def get_progress_time(self, commit: Callable[[], None]) -> float:
+        """Return when `commit` started or, unless it is running, when the queue last advanced."""
+        return self._start_times.get(commit, self._progress_at)
+
     def close(self) -> None:
         for _ in self._threads:
             self._requests.put(None)
@@ -46,12 +54,15 @@ class CommitPool:
 
     def _run_commits(self) -> None:
         for commit, on_completion, submitted_at in iter(self._requests.get, None):
+            self._start_times[commit] = self._progress_at = time.monotonic()
+            failure = None
             try:
                 commit()
             except Exception as error:
-                self._results.append((on_completion, error, submitted_at))
-            else:
-                self._results.append((on_completion, None, submitted_at))
+                failure = error
+            self._progress_at = time.monotonic()
+            self._start_times.pop(commit, None)
+            self._results.append((on_completion, failure, submitted_at))
             if not self._is_delivery_scheduled:
                 self._is_delivery_scheduled = True
                 self._loop.call_soon_threadsafe(self._deliver_results)

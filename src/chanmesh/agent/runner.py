@@ -594,12 +594,18 @@ class AgentRunner:
         runtime.commit_pool.submit(self._store.commit, partial(self._finish_commit, output))
 
     def _report_stuck_commit(self) -> None:
-        """The core cannot step, so the runner tells the leader that the agent is unavailable."""
-        if self.core is not None and self._last_sync is not None and self._is_committing:
+        """The core cannot step, so the runner tells the leader that the agent is unavailable.
+
+        A commit in a queue that advances is only slow, and all co-hosted agents may be in that queue.
+        """
+        if self.core is None or self._last_sync is None or not self._is_committing:
+            return
+        runtime, now = self._runtime, time.monotonic()
+        if now >= (due_at := runtime.commit_pool.get_progress_time(self._store.commit) + COMMIT_TIMEOUT_S):
             self._send_unavailable_sync(self._last_sync)
             self.core.request_read()  # Its next step then reports the true state.
-            self._has_missed_step = True
-            self._runtime.scheduler.set_timer(self._commit_timeout_job, time.monotonic() + COMMIT_TIMEOUT_S)
+            self._has_missed_step, due_at = True, now + COMMIT_TIMEOUT_S
+        runtime.scheduler.set_timer(self._commit_timeout_job, due_at)
 
     def _send_unavailable_sync(self, sync: Sync) -> None:
         self._send_messages([], [msgspec.structs.replace(sync, is_available=False)])

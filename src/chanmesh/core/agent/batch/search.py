@@ -13,6 +13,7 @@ from math import inf
 from msgspec.structs import replace
 
 from chanmesh.backoff import Backoff
+from chanmesh.core.agent.attempt.state import MAX_PROGRESS_INTERVAL_S
 from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
 from chanmesh.core.agent.link.guard import satisfies_link
 from chanmesh.core.agent.link.state import build_end
@@ -49,6 +50,7 @@ class BatchSearch(BatchState):
         self._progress_at = min(self._progress_at, now + LASTING_S)
         self._audit_numbers: set[int] = set()
         self._was_behind = False
+        self._detachment_at = -inf
         self._item_senders: set[str] = set()
         self._restart_count, self._restarted_at = 0, -inf
         self._announced_restart_at = inf
@@ -86,6 +88,16 @@ class BatchSearch(BatchState):
         has_current = all(cell.current is not None for cell in self.index.document.cells.values())
         progress = super()._build_progress(is_auditing, waiting_for)
         return replace(progress, is_in_region=self._is_in_region, has_current=has_current)
+
+    def _request_detachment(self, now: float) -> None:
+        """While it has votes, the leader declines most requests. Each check of the timers repeats them."""
+        if not self._is_voting:
+            super()._request_detachment(now)
+        elif now >= self._detachment_at:
+            self._detachment_at = now + MAX_PROGRESS_INTERVAL_S
+            super()._request_detachment(now)
+        else:
+            self._blocking_peers = {}
 
     def _try_vote(self, now: float) -> float:
         return super()._try_vote(now) if self._is_voting else inf

@@ -80,10 +80,10 @@ class Batch:
         self.update_member(operator)
 
     def update_member(self, operator: str) -> None:
-        """The attempts wait for the vote of `operator` only while it is connected."""
+        """The attempts wait for the vote of `operator` only while it is available."""
         for attempt in self.list_attempts():
             attempt.listeners[operator] = None
-            if operator not in self._sessions.sessions:
+            if not self._sessions.is_available(operator):
                 self._attempts.excuse_voter(attempt, operator)
                 attempt.awaited.pop(operator, None)
             elif attempt.is_voting and attempt.needs_vote(operator) and operator not in attempt.votes:
@@ -133,21 +133,22 @@ class Batch:
         attempt.members, attempt.is_voting = self.members, self.phase < BatchPhase.COMPLETING
         attempt.listeners.update(self.members)
         if attempt.is_voting:
-            connected = filter(self._sessions.sessions.__contains__, self.members)
-            attempt.missing = {name: None for name in connected if name not in attempt.votes}
+            available = filter(self._sessions.is_available, self.members)
+            attempt.missing = {name: None for name in available if name not in attempt.votes}
 
     def on_attempt_closed(self, attempt: BatchAttempt, outcome: Outcome, now: float) -> None:
         is_search = attempt is self.search
         if not (is_search or attempt is self.checkpoint):
             return
         self.search, self.checkpoint = (None, self.checkpoint) if is_search else (self.search, None)
+        is_retried = self.is_joining and outcome is Outcome.ABORTED
         if outcome is Outcome.SOLVED and not is_search:
             self.advance_phase(BatchPhase.COMPLETING, now)
             for operator in [name for name in self.members if not self.is_incomplete(name)]:
                 self.release_member(operator, may_return=True)
             self.release_contradictory(self.members)
-        elif not (is_search and self.is_joining and outcome is Outcome.ABORTED):
-            self.release_all(outcome, may_return=outcome is Outcome.SOLVED)
+        elif not (is_search and is_retried):
+            self.release_all(outcome, may_return=outcome is Outcome.SOLVED or is_retried)
 
     def is_incomplete(self, operator: str) -> bool:
         return self._registry.is_in_force(operator) and operator in self._changes.pending
@@ -268,7 +269,7 @@ class Batch:
             len(checkpoint.detached) >= len(self.members)
             and checkpoint.detached.keys() >= self.members.keys()
         ):
-            self.release_all(Outcome.ABORTED)
+            self.release_all(Outcome.ABORTED, may_return=True)
 
     def _notify_waiters(self, checkpoint: BatchAttempt, waiters: dict[str, set[str]]) -> None:
         """Ask the agents without a vote whom they wait for, and tell all waiters whom to go on without."""

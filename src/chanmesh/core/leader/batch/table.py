@@ -57,9 +57,10 @@ class BatchTable:
                 batch.roster.follow_session(batch.search, operator, sync, now)
 
     def _belongs_to(self, batch: Batch, operator: str, sync: Sync) -> bool:
+        """An unavailable joiner stays, like a disconnected one. A slow disk can affect thousands at once."""
         if batch.phase is BatchPhase.COMPLETING:
             return operator in self._tables.changes.pending and sync.accepts_batch and sync.is_available
-        return not self._registry.is_in_force(operator) and accepts_joining(sync) and sync.is_available
+        return not self._registry.is_in_force(operator) and accepts_joining(sync)
 
     def _resume_member(self, operator: str, notice: BatchNotice, now: float) -> None:
         """Rebuild a batch of the previous leader. It decides nothing until its members have reconnected."""
@@ -176,7 +177,7 @@ class BatchTable:
 
     def _on_released(self, operator: str, may_return: bool) -> None:
         del self._by_member[operator]
-        if self._registry.is_in_force(operator) or operator not in self._sessions.sessions:
+        if self._registry.is_in_force(operator) or not self._sessions.is_available(operator):
             self._arrivals.remove_member(operator)
         elif may_return:
             self._released.append(operator)

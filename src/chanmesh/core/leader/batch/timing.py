@@ -25,6 +25,10 @@ MAX_BACKLOG_DELAY_S = 40.0
 """Until this age of the search, the votes have not stalled while an agent works through a backlog."""
 
 
+def is_crowded(search: BatchAttempt) -> bool:
+    return len(search.unassigned) > max(MIN_CROWDED_COUNT, CROWDED_FRACTION * len(search.members))
+
+
 class CheckpointTimer:
     def __init__(self, options: LeaderOptions, members: Sized, now: float) -> None:
         self._options, self._members = options, members
@@ -65,8 +69,7 @@ class CheckpointTimer:
             return False
         if search.has_proof:
             return has_stalled or search.is_lasting
-        is_crowded = len(search.unassigned) > max(MIN_CROWDED_COUNT, CROWDED_FRACTION * len(self._members))
-        delay_s = CROWDED_DELAY_S if is_crowded else self._options.checkpoint_delay_s
+        delay_s = CROWDED_DELAY_S if is_crowded(search) else self._options.checkpoint_delay_s
         return (has_stalled or search.is_lasting) and now >= search.opened_at + delay_s
 
     def defers_too_many(
