@@ -22,8 +22,11 @@ CHECK_INTERVAL_S = 10.0
 IDLE_CPU_FRACTION = 0.01
 SMALL_HEAP_BLOCK_COUNT = 400_000
 """A full collection of this many allocated blocks takes under 100 ms."""
+LARGE_HEAP_BLOCK_COUNT = 1_500_000
 BUSY_ALLOWANCE_BLOCK_COUNT = 3_000_000
 """About 250 MiB, which is more than a hub's search state."""
+BLOCKS_PER_AGENT = 1_000
+"""What a typical agent in force holds. A first night takes about twice that, and leaves few cycles."""
 
 
 def is_full_collection_due(block_count: int, baseline_block_count: int, cpu_fraction: float) -> bool:
@@ -38,9 +41,14 @@ def is_full_collection_due(block_count: int, baseline_block_count: int, cpu_frac
 class GarbageCollector:
     """Applies the policy within a `with` block in the event loop."""
 
-    def __init__(self, estimate_block_count: Callable[[], int] = int) -> None:
-        """`estimate_block_count` returns how many blocks may be live. Growth up to that causes no scan."""
-        self._estimate_block_count = estimate_block_count
+    def __init__(
+        self, estimate_block_count: Callable[[], int] = int, announce_pause: Callable[[], object] = int
+    ) -> None:
+        """`estimate_block_count` returns how many blocks may be live. Growth up to that causes no scan.
+
+        `announce_pause` is called before a full collection that may take over a second.
+        """
+        self._estimate_block_count, self._announce_pause = estimate_block_count, announce_pause
 
     def __enter__(self) -> None:
         self._previous_thresholds = gc.get_threshold()
@@ -65,6 +73,8 @@ class GarbageCollector:
         block_count = sys.getallocatedblocks()
         baseline_block_count = max(self._baseline_block_count, self._estimate_block_count())
         if is_full_collection_due(block_count, baseline_block_count, cpu_fraction):
+            if block_count >= LARGE_HEAP_BLOCK_COUNT:
+                self._announce_pause()
             gc.unfreeze()
             gc.collect()
             self._baseline_block_count = sys.getallocatedblocks()

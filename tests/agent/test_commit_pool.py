@@ -33,3 +33,21 @@ async def test_full_queue_pauses_background_jobs_until_a_commit_completes():
         is_disk_ready.set()
         await wait_until(lambda: len(order) == 2)
     assert order == [("step", False), ("background", True)]
+
+
+@run_async
+async def test_queued_commit_shares_the_progress_of_the_queue_and_a_running_one_does_not(monkeypatch):
+    monkeypatch.setattr("chanmesh.agent.commit_pool.THREAD_COUNT", 2)
+    gates, started = [threading.Event() for _ in range(4)], []
+    commits = [lambda gate=gate: (started.append(gate), gate.wait(60)) for gate in gates]
+    with contextlib.closing(CommitPool(Scheduler(), Counter())) as pool:
+        for commit in commits:
+            pool.submit(commit, lambda _: None)
+        await wait_until(lambda: len(started) == 2)
+        hung_at, queued_at = map(pool.get_progress_time, (commits[0], commits[3]))
+        gates[1].set()
+        await wait_until(lambda: len(started) == 3)
+        times = [pool.get_progress_time(commits[0]), pool.get_progress_time(commits[3])]
+        for gate in gates:
+            gate.set()
+    assert times[0] == hung_at and times[1] > queued_at

@@ -88,3 +88,29 @@ def test_inverse_of_the_neighbours_is_exact_whatever_was_indexed_when():
             assert table.list_members_naming(name) == [
                 each for each in NAMES if name in (expected.get(each) or ())
             ]
+
+
+def test_joiners_whose_disks_were_slow_still_commit_in_one_epoch():
+    script = start_batch()
+    for is_available in (False, True):
+        for name in NAMES[1:]:
+            update = script.updates[name]
+            fields = {"state": ChangeState.QUEUED, "accepts_batch": True, "is_available": is_available}
+            sequence, saved = update.sequence + 1, script.saved[name]
+            sync = Sync(
+                1, sequence, update.cluster_id, 0, 0, 0, saved, session_id=update.session_id, **fields
+            )
+            script.leader.receive(name, sync)
+        script.run_for(0.5)
+    for name in NAMES:
+        send_batch_vote(script, name)
+    assert {script.updates[name].state_epoch for name in NAMES} == {script.leader.epoch} != {0}
+
+
+def test_joiners_form_another_batch_if_their_checkpoint_times_out():
+    script = start_batch()
+    first_number = script.updates["op0"].batch.number
+    for _ in range(200):
+        script.run_for(0.1)
+    assert script.leader.counters["batch_count"] > 1
+    assert first_number not in {each.batch and each.batch.number for each in script.updates.values()}

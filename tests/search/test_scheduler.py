@@ -226,14 +226,22 @@ def test_every_agent_hears_of_a_divergence_once_from_each_neighbour_and_starts_n
     assert network.get_total("min_conflicts_tick_count") > 0 == network.get_total("region_count")
 
 
-@pytest.mark.parametrize(("member_count", "expected"), [(20_000, True), (100_000, False)])
-def test_divergence_needs_lasting_conflicts_in_a_larger_batch(member_count, expected):
-    documents = generate_workload("small-operators", 100, 1).documents
-    network = SearchNetwork(documents, SearchOptions(scheduler=EAGER_DIVERGENCE))
-    for fields in network.context_fields.values():
-        fields["get_member_count"] = lambda: member_count
-    network.start().run(3.9)
+@pytest.mark.parametrize(("kind", "expected"), [("small-operators", True), ("medium", False)])
+@pytest.mark.parametrize("step_s", [0.0, 20.0])
+def test_divergence_depends_on_the_network_and_not_on_the_speed_of_the_machines(
+    monkeypatch, kind, expected, step_s
+):
+    monkeypatch.setattr("chanmesh.search.stall._MIN_LEVEL", 0.1)
+    scheduler = SchedulerOptions(divergence_age_s=0, divergence_conflict_count=4)
+    documents = generate_workload(kind, 300, 1).documents
+    network = SearchNetwork(documents, SearchOptions(scheduler=scheduler), step_s=step_s).start()
+    network.run(3.0 + 20 * step_s)
     assert bool(network.item_counts["Divergence"]) is expected
+
+
+def test_slow_machines_do_not_stall_a_converging_solve():
+    network = SearchNetwork(generate_workload("tight", 300, 1).documents, step_s=20.0).start()
+    assert (network.run(10_000), network.get_total("stall_count")) == ("solved", 0)
 
 
 def test_a_contradiction_is_refuted_after_a_divergence():

@@ -127,7 +127,9 @@ def test_every_message_names_only_held_values_and_nothing_of_a_rule(audit):
         cooperative = exercise_protocol(documents, AgentOptions(search=SEARCHES[index % len(SEARCHES)]))
         save_refuted_link(cooperative, *list(documents)[-2:])
         assert audit.leaks == [], index
-    diverging = SchedulerOptions(divergence_age_s=0, divergence_conflict_count=1, divergence_duration_s=3)
+    diverging = SchedulerOptions(
+        divergence_age_s=0, divergence_conflict_count=1, divergence_move_factor=0, divergence_duration_s=3
+    )
     search = SearchOptions(has_counting=False, scheduler=diverging)
     clique = msgspec.to_builtins(build_clique(list("abcdef"), 5))
     cooperative = Cooperative(*clique, agent_options=AgentOptions(search=search), is_solved=False)

@@ -22,7 +22,7 @@ from chanmesh.cli.settings import (
     add_logging_options,
     add_setting,
 )
-from chanmesh.collector import GarbageCollector
+from chanmesh.collector import BLOCKS_PER_AGENT, GarbageCollector
 from chanmesh.core.options import AgentOptions
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.net.descriptors import raise_open_file_limit
@@ -102,7 +102,7 @@ async def _run_host(host: "Host") -> None:
             endpoints = host.endpoints
             fields = {"api": f"http://{endpoints.api_address}", "peer_address": endpoints.peer_address}
             logger.info("agent started", extra={**fields, "operator_count": len(host.runners)})
-            with GarbageCollector():
+            with GarbageCollector(lambda: BLOCKS_PER_AGENT * len(host.runners), host.announce_long_step):
                 await is_stopping.wait()
     logger.info("agent stopped")
 

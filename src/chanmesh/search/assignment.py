@@ -41,6 +41,8 @@ class Assignment:
         """The cells whose views changed since the local searches last took them."""
         self.initial_masks: dict[Arc, int] | None = None
         """Unless None: the mask that each arc had before its peer's cell first moved."""
+        self.peer_move_count = 0
+        """How often the mask of an arc has changed after its first view."""
         self.ranks = _Ranks()
         """A lower bound of each other agent's rank."""
         self.peer_weights = peer_weights
@@ -87,8 +89,10 @@ class Assignment:
     def update_arcs(self, previous_masks: Mapping[Arc, int | None]) -> None:
         """The arcs in `previous_masks` have new masks. A previous one is None if the view was unknown."""
         for arc, previous in previous_masks.items():
-            if previous is not None and self.initial_masks is not None:
-                self.initial_masks.setdefault(arc, previous)
+            if previous is not None:
+                self.peer_move_count += 1
+                if self.initial_masks is not None:
+                    self.initial_masks.setdefault(arc, previous)
             self.touched_cells[arc.cell] = None
             if arc.mask & self.values[arc.cell]:
                 self.violated_arcs[arc] = self.changed_arcs[arc] = None

@@ -57,8 +57,6 @@ class AttemptContext:
     """The cells whose `preferred` channels are those of a lost state. Any other cell moves before them."""
     is_shared: bool = False
     """It is the search of many changes."""
-    get_member_count: Callable[[], int] = lambda: 0
-    """The size of this agent's batch, or 0 outside one. A search can start before the final size arrives."""
 
     @property
     def has_many_towns(self) -> bool:

@@ -5,19 +5,21 @@ global attempt needs less: where a whole network diverges, each agent gets littl
 needs more work than a change, because every cell moves. A *crowded* cell, such as a town's, needs less.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from math import inf
 
 from chanmesh.model.rules import Separation
 from chanmesh.search.options import HUB_WEIGHT, SPARSE_ARC_COUNT
-from chanmesh.search.problem import Cell
+from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 
 _HUB_WEIGHT = 512
 """In a global attempt, an agent of this weight needs twice the level."""
 _MIN_LEVEL = 0.5
-_REFERENCE_MEMBER_COUNT = 20_000
-"""The age thresholds apply up to this batch size. They grow in proportion above it, as a hub's work does."""
+_FIRST_ROUND_S = 4.0
+"""The *first round* lasts until all but `_LATE_PEER_FRACTION` of the neighbours have sent values. Where it
+takes longer than this, the machines are slow, and `global_stall_age_s` grows in proportion."""
+_LATE_PEER_FRACTION = 0.1
 _MIN_COMPARABLE_WEIGHT, _MAX_WEIGHT_RATIO = 16, 8
 """A neighbour is comparable if it has at least this weight, and this agent at most this multiple of it."""
 _CROWDED_LEVEL = 3
@@ -30,10 +32,11 @@ _CROWDED_ARC_COUNT, _CROWDED_FRACTION = 16, 0.75
 class StallDetector:
     __slots__ = (
         "_activity",
-        "_conflicted_since",
         "_dead_end_counts",
+        "_first_round_s",
         "_may_stall_early",
         "_scope",
+        "_silent_peers",
         "_stall_level",
         "crowded_cell",
         "has_diverged",
@@ -48,7 +51,10 @@ class StallDetector:
         """The cell at which the last activity stalled a global attempt early. An agent has at most one."""
         self._may_stall_early = scope.context.is_cold
         self._scope = scope
-        self._stall_level = self._conflicted_since = inf
+        self._stall_level = inf
+        self._first_round_s = 0.0
+        self._silent_peers: Collection[Peer] = scope.problem.peers.values() if scope.context.is_cold else ()
+        """Includes those without a view. It is empty after the first round."""
         self._activity = 0.0
         """The constraints on the cells of all moves and dead ends, as a multiple of the agent's own."""
         self._dead_end_counts: dict[Cell, int] = {}
@@ -80,21 +86,25 @@ class StallDetector:
         """
         scope, options = self._scope, self._scope.options.scheduler
         min_count = options.divergence_conflict_count + scope.weight // HUB_WEIGHT
-        if len(scope.assignment.violated_arcs) < min_count:
-            self._conflicted_since = inf
-            return False
-        self._conflicted_since = min(self._conflicted_since, now)
         return (
-            now >= scope.started_at + options.divergence_age_s
-            # A hub of a larger batch exceeds `min_count` briefly whenever several of its cells move.
-            and now >= self._conflicted_since + (self._compute_time_scale() - 1) * options.divergence_age_s
+            len(scope.assignment.violated_arcs) >= min_count
+            # A hub of any network exceeds `min_count` until the neighbours have followed its own moves.
+            and scope.assignment.peer_move_count >= options.divergence_move_factor * scope.weight
+            and now >= scope.started_at + options.divergence_age_s
             and self.level >= _MIN_LEVEL
             and not (self.has_diverged or scope.preferred)
             and all(isinstance(rule, Separation) for rule in scope.problem.rules)
         )
 
-    def _compute_time_scale(self) -> float:
-        return max(1, self._scope.context.get_member_count() / _REFERENCE_MEMBER_COUNT)
+    def measure_first_round(self, now: float) -> None:
+        """Call it in each step."""
+        if self._silent_peers:
+            scope = self._scope
+            silent = [peer for peer in self._silent_peers if peer.view is None]
+            if len(silent) < len(self._silent_peers):
+                self._first_round_s = now - scope.started_at
+            is_over = len(silent) <= _LATE_PEER_FRACTION * len(scope.problem.peers)
+            self._silent_peers = () if is_over else silent
 
     def _is_crowded(self, cell: Cell) -> bool:
         """Return whether `cell` has many constraints, mostly with operators of a comparable weight.
@@ -129,7 +139,8 @@ class StallDetector:
             has_channels = len(scope.preferred) >= len(scope.problem.cells)
             level = min(1.0, options.global_stall_level) if has_channels else options.global_stall_level
             level *= 1 + scope.weight / _HUB_WEIGHT
-            age = (now - scope.started_at) / (options.global_stall_age_s * self._compute_time_scale())
+            slowdown = max(1.0, self._first_round_s / _FIRST_ROUND_S)
+            age = (now - scope.started_at) / (options.global_stall_age_s * slowdown)
             self._stall_level = max(_MIN_LEVEL, level / (1 + age**6))
         arc_count = sum([len(cell.arcs) for cell in (*failed_cells, *moved_cells)])
         self._activity += arc_count / (scope.weight + SPARSE_ARC_COUNT)

@@ -33,7 +33,6 @@ class AgentContext:
         operator, random_bytes, options = self.operator, self.random_bytes, self.options
         self.counters: Counter[str] = Counter()
         self.vote_count = 0
-        self.batch_member_count = 0
         self.leader_number = 0
         """The number of the last update. A session that begins after that update has a higher id."""
         self.has_event = True

@@ -78,7 +78,6 @@ class SearchRun:
             load,
             committed.collect_regained_cells(),
             attempt.is_batch,
-            lambda: context.batch_member_count,
         )
         self.search.begin_attempt(search_context, now)
 

@@ -134,7 +134,6 @@ class BatchMembership:
 
     def _set_notice(self, notice: BatchNotice | None, now: float) -> None:
         previous, self._batches.notice = self.notice, notice
-        self._context.batch_member_count = notice.member_count if notice else 0
         if notice is None or notice.phase is not BatchPhase.COMPLETING:
             self._turns = self._batches.goal = None
         elif self._turns is None:

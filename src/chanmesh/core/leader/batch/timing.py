@@ -23,6 +23,8 @@ MAX_SEARCHED_DEFERRING_FRACTION = 0.3
 """The same after a search, which then goes on. Its candidates were far from a solution."""
 MAX_BACKLOG_DELAY_S = 40.0
 """Until this age of the search, the votes have not stalled while an agent works through a backlog."""
+MAX_MINORITY_BACKLOG_DELAY_S = 300.0
+"""Replaces that under `MAJORITY_FRACTION`. On such slow machines, a checkpoint would only double the load."""
 
 
 def is_crowded(search: BatchAttempt) -> bool:
@@ -55,8 +57,10 @@ class CheckpointTimer:
 
     def get_stall_timeout(self, attempt: BatchAttempt) -> float:
         timeout_s = self._options.batch_stall_timeout_s + STALL_S_PER_MEMBER * len(self._members)
-        is_minority = len(attempt.missing) > (1 - MAJORITY_FRACTION) * len(self._members)
-        return timeout_s * (MINORITY_TIMEOUT_FACTOR if is_minority else 1)
+        return timeout_s * (MINORITY_TIMEOUT_FACTOR if self._has_minority(attempt) else 1)
+
+    def _has_minority(self, attempt: BatchAttempt) -> bool:
+        return len(attempt.missing) > (1 - MAJORITY_FRACTION) * len(self._members)
 
     def is_checkpoint_due(self, search: BatchAttempt, now: float) -> bool:
         """A search that is solved as a whole needs no second exchange of frames and votes.
@@ -64,7 +68,8 @@ class CheckpointTimer:
         Where much of the batch has no channels yet, a checkpoint would commit many that are soon replaced.
         """
         has_stalled = self.measure_idle_time(search, now) >= self.get_stall_timeout(search)
-        has_stalled &= not search.behind or now >= search.opened_at + MAX_BACKLOG_DELAY_S
+        backlog_s = MAX_MINORITY_BACKLOG_DELAY_S if self._has_minority(search) else MAX_BACKLOG_DELAY_S
+        has_stalled &= not search.behind or now >= search.opened_at + backlog_s
         if now < self._checkpoint_at:
             return False
         if search.has_proof:
