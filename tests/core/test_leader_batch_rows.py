@@ -2,11 +2,22 @@
 
 from random import Random
 
+import pytest
+
 from chanmesh.core.leader import StartKind
 from chanmesh.core.leader.neighbours import NeighbourTable
 from chanmesh.core.leader.transaction import RegistryTransaction
 from chanmesh.core.transaction import MemoryRows
-from chanmesh.wire.control import ChangeState, LinkVote, Revision, SealedRecord, StateSummary, Sync, Vote
+from chanmesh.wire.control import (
+    ChangeState,
+    LinkVote,
+    Progress,
+    Revision,
+    SealedRecord,
+    StateSummary,
+    Sync,
+    Vote,
+)
 from tests.support.scripted_leader import DIGEST, ScriptedLeader
 
 NAMES = [f"op{index}" for index in range(9)]
@@ -114,3 +125,15 @@ def test_joiners_form_another_batch_if_their_checkpoint_times_out():
         script.run_for(0.1)
     assert script.leader.counters["batch_count"] > 1
     assert first_number not in {each.batch and each.batch.number for each in script.updates.values()}
+
+
+@pytest.mark.parametrize(("conflict_count", "expected_count"), [(1, 0), (len(NAMES), 1)])
+def test_search_with_votes_detaches_an_offline_member_only_if_it_is_crowded(conflict_count, expected_count):
+    script = start_batch()
+    (search,) = script.updates["op0"].attempts
+    for name in NAMES[:conflict_count]:
+        script.leader.receive(name, Progress(search, has_conflict=True))
+    script.leader.on_disconnected("op1")
+    script.leader.receive("op0", Progress(search, has_conflict=True, waiting_for=("op1",)))
+    script.run_for(0.2)
+    assert script.leader.counters["detached_count"] == expected_count
