@@ -1,8 +1,8 @@
 # A newcomer's trial of the architecture page
 
-Status: done. The reader was a model that had not seen the project, so the judgements are model-labelled.
+Status: done. In each of the two trials, the reader was a model that had not seen the project, so the judgements are model-labelled.
 
-## Method
+## The first trial: a private rule
 
 The reader had only `README.md` and `docs/architecture.md`, at b644c5f9. It had two tasks:
 
@@ -13,7 +13,7 @@ Both succeeded. Every file in the path of a save existed, and its docstring or i
 At the first try, a scenario of two operators and four cells was solved with the distance 4 and refuted with 3, and `verify` accepted both results.
 The code was then discarded.
 
-## Where the reader got lost
+### Where the reader got lost
 
 | Point | Change to the page |
 | --- | --- |
@@ -30,6 +30,37 @@ The code was then discarded.
 A later comparison with the source found that the tables omitted `radio_client`, `core/agent/committed_view.py` and six files of `core/leader`.
 They also called `core/consent` and `core/recovery` shared, although the leader imports neither. Both are corrected.
 
+## The second trial: a shared constraint
+
+A new reader had the same two pages, at f38adfca, and asked nobody. It had to find the functions in the path of a save, and to add a type that
+two operators can share. Both tasks succeeded, but not with the reader's first choice, `parity`. It dropped that type after reading
+`model/channel_sets.py`, and added `forbidden_offset`: two channels do not differ by exactly `distance`.
+
+The type took 37 lines in four source files, and was then discarded. It was both the rule and the constraint of a scenario with two operators.
+
+| Check | Result |
+| --- | --- |
+| `chanmesh run` and `verify` on real processes | One scenario was solved and one refuted, each at the first try. `verify` accepted both. |
+| `test_rule_encodings.py` and `test_lazy_solver.py` | 33 tests passed. |
+| The new case of `test_limits.py` | It passed. |
+| `chanmesh simulate --seeds 1..500 --faults` | No seed failed. It took four CPU minutes. |
+
+### Where the second reader got lost
+
+| Point | Change to the pages |
+| --- | --- |
+| Nothing says that conflict sets are intervals over all 2³¹ channels, which rules out `parity`. | The recipe starts with that limit. |
+| `commit_votes` is named for the leader's check, but only records. The check is in `decisions.py`. | Step 5 names both. |
+| The search, the vote, the store's commit and the radio's instruction have only a directory or a file. | Each has a function. |
+| "Audit", "lease", "mirror" and "literal" are not defined, nor "nogood" and "domain", which the source of step 2 needs. The README does not define "cell", "document" or "town". | They are defined. |
+| `max_separation` is the example for "each step", but three of the four files of step 4 lack it. | `offset` is the example for two cells. |
+| "Extend `checkers/counting_step.py`" names no function, and the type needed no change there. The result of `_list_conflicts` is not stated. | Corrected. |
+| "Agents need all but the first" is wrong, because `dead_end_step.py` calls `is_satisfied`. | Corrected. |
+| The row of `iterate_violated` is clear only after reading the method. | It gives the simplest nogood. |
+| `limit_cases.py` has no tests, and the page does not say which file runs it. The private rules of `test_lazy_solver.py` come from `random_documents.py`, which is not named. | Step 4 has a table and the commands. |
+| `mirror_constraint`, the rounding of a distance, `has_fixed_arity` and `_invert_literal` also depend on the type. The reader found them with `grep`, and no check above failed without them. | The recipe names them. |
+| `chanmesh` is not on the path after `make`. The simulation prints nothing for minutes. `build_penalty_function` has no file, and CP-SAT no explanation. | Added. |
+
 ## Not tried
 
-The trial did not add a shared constraint, extend the tests and the simulator, or add the CP-SAT case. The revised page has had no new reader.
+Neither trial added the CP-SAT case. The second ran neither mypy nor `simulate --radios`. The revised page has had no new reader.
