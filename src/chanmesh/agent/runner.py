@@ -19,7 +19,7 @@ from typing import Protocol
 import msgspec
 
 from chanmesh.agent.commit_pool import CommitPool
-from chanmesh.agent.document_size import DocumentSize
+from chanmesh.agent.document_size import LARGE_MESSAGE_BYTES, DocumentSize
 from chanmesh.agent.memory import EngineLimit
 from chanmesh.agent.scheduler import Job, Scheduler
 from chanmesh.agent.store import StorageError, Store
@@ -207,6 +207,8 @@ class AgentRunner:
             self._runtime.metrics["inbox_dropped_message_count"] += 1
             return
         self._runtime.metrics["received_message_count"] += 1
+        if len(payload) >= LARGE_MESSAGE_BYTES:
+            self._runtime.transport.announce_long_step()
         self.inbox.append((sender, payload, time.monotonic()))
         self._inbox_bytes += len(payload)
         total.byte_count += len(payload) + _INBOX_ENTRY_BYTES
@@ -434,7 +436,7 @@ class AgentRunner:
             if core is None:
                 runtime.scheduler.set_timer(self._step_job, self._resume_at)
                 return
-            if self._document_size.is_large(core.document):
+            if self._document_size.is_large(core):
                 runtime.transport.announce_long_step()
             self._drain_inbox(core)
             core.load.inbox_delay_s = now - self.inbox[0][2] if self.inbox else 0.0

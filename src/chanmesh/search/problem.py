@@ -217,18 +217,19 @@ class LocalProblem:
 
     def _replace_rule(self, name: str, rule: Rule | None) -> dict[Cell, None]:
         """Return the cells of the rule `name`, before and after it becomes `rule`."""
-        parts = self._rule_parts.pop(name, ())
-        self._part_count -= len(parts)
-        removed_ids = set(map(id, parts))
-        changed = {self._get_or_create_cell(cell): None for part in parts for cell in part.cells}
-        for cell in changed:
-            cell.rules = [entry for entry in cell.rules if id(entry[0]) not in removed_ids]
+        changed: dict[Cell, None] = {}
+        if parts := self._rule_parts.pop(name, None):
+            self._part_count -= len(parts)
+            removed_ids = set(map(id, parts))
+            changed = {self._get_or_create_cell(cell): None for part in parts for cell in part.cells}
+            for cell in changed:
+                cell.rules = [entry for entry in cell.rules if id(entry[0]) not in removed_ids]
         if rule is not None:
             rule = copy(rule)  # Two names can share one rule object.
             is_split = self._part_count + comb(len(rule.cells), 2) <= MAX_SPLIT_RULE_COUNT
-            self._rule_parts[name] = list(rule.split()) if is_split else [rule]
-            self._part_count += len(self._rule_parts[name])
-            for part in self._rule_parts[name]:
+            parts = self._rule_parts[name] = list(rule.split()) if is_split else [rule]
+            self._part_count += len(parts)
+            for part in parts:
                 cells = tuple(map(self._get_or_create_cell, part.cells))
                 for index, cell in enumerate(cells):
                     cell.rules.append((part, index, cells))
@@ -243,7 +244,7 @@ class LocalProblem:
             name: cell for name, cell in known.items() if name not in entries and cell.arcs
         }
         # A channel may have been pruned because of a changed cell, through a chain of pruned cells.
-        pending = list(changed)
+        pending = list(changed) if any(cell not in changed for cell in self.cells.values()) else []
         while pending:
             for other in [other for _, _, cells in pending.pop().rules for other in cells]:
                 if other not in changed and len(other.channels) < len(entries[other.name].domain):
@@ -303,7 +304,9 @@ class LocalProblem:
             arc.cell.arcs[arc] = None
 
     def _get_or_create_cell(self, name: str) -> Cell:
-        return self.cells.get(name) or self._removed_cells.setdefault(name, Cell(name))
+        if (cell := self.cells.get(name) or self._removed_cells.get(name)) is None:
+            cell = self._removed_cells[name] = Cell(name)
+        return cell
 
     def set_view(self, peer: Peer, view: Mapping[str, int] | None) -> dict[Arc, int | None]:
         """Return the previous mask of each arc that changed, or None if its peer's channel was unknown."""

@@ -266,6 +266,8 @@ def _iterate_binary_rules(problem: LocalProblem) -> Iterator[BaseRule]:
 
 def _find_image(rule: BaseRule, index: int, channels: Sequence[int], other: Cell) -> tuple[int, ...]:
     """Return the channel of `other` that `rule` forces for each of `channels`, as far as it is one to one."""
+    if isinstance(rule, Separation) and len(other.channels) > max(2 * rule.distance, 1):
+        return ()  # It forbids fewer than `2 * distance` channels, so at least two remain.
     image: dict[int, None] = {}
     for channel in channels:
         allowed = complement_set(rule.get_conflicts(1 - index, (channel, channel)))
