@@ -81,6 +81,7 @@ def pin_cells(document: JsonObject, channels: Mapping[str, int], cells: Collecti
     pinned = {
         name: cell
         | {"channels": [each for each in get_domain(cell) if each == channels[name]], "locked": None}
+        | ({} if cell.get("observed") in (None, channels[name]) else {"observed": None})
         for name, cell in document["cells"].items()
         if name in cells and name in channels
     }

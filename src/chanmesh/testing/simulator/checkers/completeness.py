@@ -141,9 +141,6 @@ def _needs_frozen_vote(snapshot: Snapshot, operator: str, owners: set[str]) -> b
     if operator in snapshot.frozen or operator not in snapshot.states:
         return bool(peers)
     old = snapshot.states[operator].revision.document
-    marked = [{name for name, cell in each["cells"].items() if "observed" in cell} for each in (old, saved)]
-    if (marked[0] ^ marked[1]) & set(list_shared_cells(saved, peers)):
-        return True  # The neighbour's copy of the link says which cells are observed.
     return any(not is_removal(old, saved, peer) for peer in peers)
 
 
