@@ -465,3 +465,39 @@ def test_violated_rule_still_binds_a_cell_that_is_not_observed(rule, cells, expe
 def test_cell_does_not_start_on_a_product_of_two_groups_of_observed_cells():
     cooperative = start_violated_rule({"type": "intermodulation", "channels": [5]}, p=1, q=2, r=3)
     assert (cooperative.get_air(), cooperative.get_cell("a").may_transmit) == ({"a": None}, False)
+
+
+@pytest.mark.parametrize("mode", ["enforce", "observe"])
+def test_change_of_the_mode_commits_beside_a_frozen_member_without_its_record(mode):
+    documents = create_separated_pair()
+    cooperative = start_observation(*documents) if mode == "enforce" else RadioCooperative(*documents)
+    cooperative.lose_disk("b", has_key=False)
+    cooperative.lose_registry()
+    cooperative.start_agent("b")
+    cooperative.run_for(15)
+    set_mode(cooperative, mode, 60)
+    result = cooperative.read_latest("a")
+    assert (result.status, result.assignment, result.unverified) == ("incomplete", {"x": 1}, ("b",))
+    assert result.revision == cooperative.agents["a"].agent.saved_revision == 2
+    cooperative.confirm_document("b")
+    cooperative.run_for(60)
+    assert (cooperative.read_statuses(), read_channels(cooperative)) == ({"solved"}, {"a": 1, "b": 2})
+    cooperative.check_promises()
+
+
+def test_cut_over_of_a_conflict_with_a_frozen_member_without_its_record_is_blocked():
+    cooperative = create_observed_pair()
+    cooperative.lose_disk("b", has_key=False)
+    cooperative.lose_registry()
+    cooperative.start_agent("b")
+    set_mode(cooperative, "enforce", 60)
+    status = cooperative.agents["a"].agent.get_status()
+    assert (status.state, status.waiting_for, cooperative.read_latest("a").conflicts) == (
+        "blocked",
+        ("b",),
+        ("b",),
+    )
+    cooperative.confirm_document("b")
+    cooperative.run_for(60)
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()

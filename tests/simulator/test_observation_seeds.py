@@ -55,3 +55,15 @@ def test_retuned_member_that_is_recorded_as_an_initiator_is_found(monkeypatch):
         EpochArchive, "add_attempt", lambda self, first, second: add_attempt(self, second, first)
     )
     assert find_violation("has the initiators")
+
+
+@pytest.mark.parametrize(
+    ("seed", "mix"), [(41, {"has_losses": True, "has_radios": True}), (92, {"has_held_saves": True})], ids=str
+)
+def test_first_night_commits_no_revision_from_before_the_mode(seed, mix):
+    assert run_seed(seed, has_observation=True, **mix).violations == []
+
+
+@pytest.mark.parametrize("seed", [5, 15, 21, 95])
+def test_cut_over_beside_a_frozen_member_commits_exactly_if_it_fits(seed):
+    assert run_seed(seed, has_losses=True, has_observation=True).violations == []

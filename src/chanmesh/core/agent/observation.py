@@ -123,19 +123,19 @@ class ObservationFollower:
         """The neighbours rely on the regained channels. A lock may have held since `current` was true."""
         values, regained = self._committed.last_known_values, self._committed.collect_regained_cells()
 
-        # An old store of the present observation shows which cells are observed off their locks.
+        # In the present observation no lock has moved a cell, so an old store's channels are more recent.
         is_present = (
             self._row.first_number and self._row.plan_version == self._committed.restrictions.plan_version
         )
-        off_lock = self._revisions.saved_document.cells.items() if is_present else ()
-        known = {name: cell for name, cell in off_lock if cell.observed != cell.locked}
+        known = self._revisions.saved_document.cells if is_present else {}
 
         def select_channel(name: str, cell: Cell) -> int | None:
             if name in regained and name in values:
                 return values[name]
-            old = known.get(name)
-            is_off_lock = old is not None and old.observed is not None and old.locked == cell.locked
-            if cell.locked is not None and not is_off_lock:
+            if (old := known.get(name)) is not None and old.observed is not None:
+                is_corrected = cell.current not in (None, old.current) and cell.locked != old.observed
+                return cell.current if is_corrected else old.observed
+            if cell.locked is not None:
                 return cell.locked
             return values.get(name) if cell.current is None else cell.current
 
@@ -170,7 +170,8 @@ class ObservationFollower:
         document = self.mark_cells(revisions.saved_document)  # An earlier vote may have moved a cell.
         return None if document is revisions.saved_document else document
 
-    def record_save(self, revision: Revision) -> None:
+    def record_save(self, revision: Revision) -> bool:
+        """Return whether `revision` is the first of an observation, so that earlier ones must not commit."""
         row, saved = self._row, self._revisions.saved_document.cells
         confirmed = {
             name: channel
@@ -181,6 +182,7 @@ class ObservationFollower:
             first_number = revision.number if self.is_observing else 0
             row, self._is_released = _Row(self._committed.restrictions.plan_version, first_number), False
         self._store_row(replace(row, confirmed=confirmed))
+        return row.first_number == revision.number
 
     # The cut-over
 

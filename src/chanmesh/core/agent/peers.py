@@ -126,6 +126,10 @@ class PeerDirectory:
         recorded = self.recorded_ends.get(peer)
         return recorded.stamp if recorded and link and recorded.end == link.peer else b""
 
+    def lacks_record(self, peer: str) -> bool:
+        """Return whether `peer` has answered that it holds neither its state nor its record."""
+        return peer in self.recorded_ends and self.recorded_ends[peer] is None
+
     def is_absent(self, peer: str) -> bool:
         """Return whether `peer` has no revision in force."""
         return self.presence.get(peer) in (Presence.ABSENT, Presence.JOINING)

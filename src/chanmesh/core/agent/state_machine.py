@@ -284,7 +284,8 @@ class Agent:
         old_locks = find_held_locks(self.document, committed.header.values)
         committed.superseded.add_revision(number, document, not self.needs_replacement, committed.header)
         self.revisions.save(document, Revision(number, self._context.stamps.issue()), idempotency)
-        self.observation.record_save(self.revisions.saved)
+        if self.observation.record_save(self.revisions.saved):
+            self.attempts.leave_superseded_attempts(restarts_batch=True)
         if frozen is not None:
             self.attempts.leave_all_attempts()  # Only the latest replacement regains the earlier terms.
             self._tracker.record_replacement(number, defers_offline or frozen.defers_offline)

@@ -35,7 +35,7 @@ from chanmesh.wire.peer import DIGEST_MODULUS, AttemptKind
 
 
 def _removes_only_constraints(old: LinkEnd, new: LinkEnd) -> bool:
-    """Return whether `new` is `old` without some own constraints or consent, and without their cells.
+    """Return whether `new` is `old` without some own constraints or consent, or in another mode.
 
     Accepted terms bind in place of later ones once standing consent ends, so that removal keeps none.
     """
@@ -48,17 +48,11 @@ def _removes_only_constraints(old: LinkEnd, new: LinkEnd) -> bool:
     ]
     return (
         all(kept <= entries for kept, entries in sections)
-        and any(kept != entries for kept, entries in sections)
+        and (any(kept != entries for kept, entries in sections) or before.observed != after.observed)
         and map_values(new).items() <= map_values(old).items()
         and (old_standing - new_standing).isdisjoint(terms.cells[0] for _, terms in after.accepted)
         and not after.is_suspended
-        and set(before.observed).intersection(after.cells).issubset(after.observed)
     )
-
-
-def _is_removal(base: Link, own: LinkEnd) -> bool:
-    """Return whether `own` fits every end of the peer that the own end in force fits."""
-    return not own.values if base.own == UNKNOWN_END else _removes_only_constraints(base.own, own)
 
 
 class VoteBuilder:
@@ -147,6 +141,21 @@ class VoteBuilder:
             self._changes[peer] = change
         return True
 
+    def _is_removal(self, peer: str, base: Link, own: LinkEnd) -> bool:
+        """Return whether `own` fits every end of `peer` that the own end in force fits.
+
+        The cut-over enforces constraints, so it must fit the end in force of `peer`. If that member has
+        lost its state and its record, only the own copy is left of it.
+        """
+        if base.own == UNKNOWN_END:
+            return not own.values
+        unobserved = set(own.declaration.cells).difference(own.declaration.observed)
+        if not unobserved.isdisjoint(base.own.declaration.observed) and not (
+            self._context.peers.lacks_record(peer) and satisfies_link(own, base.peer)
+        ):
+            return False
+        return _removes_only_constraints(base.own, own)
+
     def _skip_link(
         self, peer: str, own: LinkEnd, base: Link | None, end: LinkEnd | None
     ) -> LinkChange | None:
@@ -161,7 +170,7 @@ class VoteBuilder:
                 self._skipped[peer] = SkipReason.UNNAMED if is_postponed else SkipReason.ABSENT
             return LinkChange(own) if is_named or own.values else None
         is_kept = has_same_effect(own.declaration, base.own.declaration) and own.values == base.own.values
-        if not (_is_removal(base, own) or is_kept):
+        if not (self._is_removal(peer, base, own) or is_kept):
             if end == base.peer and (stamp := self._context.peers.find_record_stamp(peer, base)):
                 self._record_stamps[peer] = stamp
             else:
@@ -179,7 +188,7 @@ class VoteBuilder:
             sealed = b""
             if self._attempt.kind is not AttemptKind.WHAT_IF:
                 sealed = seal_link_update(link.base, change.own, operator, self._attempt.tag)
-        elif change.peer is None and link.base is not None and _is_removal(link.base, change.own):
+        elif change.peer is None and link.base is not None and self._is_removal(peer, link.base, change.own):
             sealed = UNSEALED_UPDATE
         return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))
 
