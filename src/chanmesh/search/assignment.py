@@ -23,7 +23,7 @@ class _Ranks(dict[Peer, int]):
 
 
 class Assignment:
-    def __init__(self, problem: LocalProblem, peer_weights: dict[Peer, int]) -> None:
+    def __init__(self, problem: LocalProblem, peer_weights: dict[str, int]) -> None:
         self.problem = problem
         self.values = _Values({cell: cell.initial_value for cell in problem.cells.values()})
         """The mask of each cell's channel, or 0 without one."""

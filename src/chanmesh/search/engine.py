@@ -39,9 +39,14 @@ _COUNTER_NAMES = (
 
 class SearchEngine:
     def __init__(
-        self, operator: str, options: SearchOptions, seed: int, counters: Counter[str] | None = None
+        self,
+        operator: str,
+        options: SearchOptions,
+        seed: int,
+        counters: Counter[str] | None = None,
+        peer_weights: dict[str, int] | None = None,
     ) -> None:
-        """The search adds to `counters`, which an agent's engines share."""
+        """The search adds to `counters` and `peer_weights`, which an agent's engines share."""
         self.values: Mapping[str, int] | None = None
         self.counters = Counter[str]() if counters is None else counters
         self.counters.update(dict.fromkeys(_COUNTER_NAMES, 0))
@@ -50,7 +55,7 @@ class SearchEngine:
         self._seed = seed
         self._problem = LocalProblem()
         self._weight = 1
-        self._peer_weights: dict[Peer, int] = {}
+        self._peer_weights = {} if peer_weights is None else peer_weights
         """Besides `counters`, all that an attempt leaves to the next."""
         self._is_rebased = False
         """Whether `values` predates the last rebase."""
@@ -91,9 +96,10 @@ class SearchEngine:
         self._replace_link(peer, constraints, key)
 
     def remove_link(self, peer: str) -> None:
-        self._peer_weights.pop(self._replace_link(peer, (), None), None)
+        self._replace_link(peer, (), None)
+        self._peer_weights.pop(peer, None)
 
-    def _replace_link(self, name: str, constraints: Sequence[BoundConstraint], key: bytes | None) -> Peer:
+    def _replace_link(self, name: str, constraints: Sequence[BoundConstraint], key: bytes | None) -> None:
         if self._attempt is None:
             peer = self._problem.peers.get(name) or Peer(name)
             self._problem.set_link(peer, constraints, key)
@@ -102,7 +108,6 @@ class SearchEngine:
             self._attempt.scope.assignment.remove_arcs(peer.arcs)
             self._problem.set_link(peer, constraints, key)
             self._attempt.update_link(peer)
-        return peer
 
     def set_view(self, peer: str, values: Mapping[str, int] | None) -> None:
         previous_masks = self._problem.set_view(self._problem.peers[peer], values)

@@ -113,7 +113,7 @@ class StallDetector:
         """
         weights = self._scope.assignment.peer_weights
         min_weight = max(_MIN_COMPARABLE_WEIGHT, self._scope.weight / _MAX_WEIGHT_RATIO)
-        count = sum(weights.get(arc.peer, 0) >= min_weight for arc in cell.arcs)
+        count = sum(weights.get(arc.peer.name, 0) >= min_weight for arc in cell.arcs)
         return count >= max(_CROWDED_ARC_COUNT, _CROWDED_FRACTION * len(cell.arcs))
 
     def _prefers_region(self, cell: Cell) -> bool:

@@ -113,6 +113,8 @@ class SearchPool(Struct):
     """For each attempt that has an engine and can yield, oldest first: when its turn ends, and its rank."""
     _memory_waiters: dict[int, _Rank] = {}
     """The attempts that were queued while no further engine fitted into memory."""
+    _peer_weights: dict[str, int] = {}
+    """What any engine has learned. Without it, a hub's move displaces the cells of other hubs more often."""
     _discard_at: float = inf
     preempted: list[int] = []
     """The numbers of the attempts that have to yield, until the attempt table takes them."""
@@ -142,7 +144,9 @@ class SearchPool(Struct):
             adapter = self.idle.pop()
         else:
             seed = int.from_bytes(self._random_bytes(8))
-            engine = SearchEngine(self._operator, self._options.search, seed, self._counters)
+            engine = SearchEngine(
+                self._operator, self._options.search, seed, self._counters, self._peer_weights
+            )
             adapter = SearchAdapter(engine, linked_peers)
         self._busy[adapter] = number
         return adapter

@@ -73,7 +73,7 @@ class _WeightedRestrictions(Restrictions):
         # A larger operator's cell is harder to move, so its constraint starts with a higher weight.
         sizes = [
             _SIZE_OFFSET
-            + (self.assignment.peer_weights.get(key.peer, 0) if isinstance(key, Arc) else self._size)
+            + (self.assignment.peer_weights.get(key.peer.name, 0) if isinstance(key, Arc) else self._size)
             for key, _ in masks
         ]
         scale = len(sizes) / max(1, sum(sizes))
