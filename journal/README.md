@@ -77,6 +77,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The registry and the replicas](decisions/registry.md) | adopted |
 | [Connecting hosts without an inbound port](decisions/relay.md) | adopted |
 | [Changes without a verdict, and agents without an answer](decisions/replaced-stores.md) | adopted |
+| [Why restarts did not free the hardest towns](decisions/restarted-lanes.md) | built |
 | [The CPU time of a whole run](decisions/run-cpu.md) | partly built |
 | [From one machine to many](decisions/scale.md) | adopted |
 | [Breakout beside backtracking](decisions/search-breakout.md) | adopted |

@@ -53,6 +53,16 @@ def test_a_town_restores_ever_less_and_restarts_but_a_city_does_not_restart():
     assert {plan_wave(city_planner, cell_count=500).restart_count for _ in range(45)} == {0}
 
 
+def test_the_selection_prefers_few_retunings_only_until_a_restart():
+    planner = LanePlanner(OPTIONS)
+    total = Echo(1, 1, encode_integers(np.full(8, 1)), encode_integers(np.arange(8)), 8, cell_count=100)
+    has_copies = []
+    for _ in range(25):
+        planner.record_wave(total, is_solved=False, may_improve=True, is_dense=True)
+        has_copies.append(planner.plan_lanes(total).sources != encode_integers(np.arange(8)))
+    assert has_copies == [True] * 19 + [False] * 6
+
+
 def test_a_solution_is_improved_for_as_long_as_that_undoes_retunings():
     planner, states = LanePlanner(OPTIONS), []
     for retuning_count in (40, 40, 40, 30, 30, 30, 30):

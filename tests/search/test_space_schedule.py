@@ -43,7 +43,7 @@ def test_spaces_start_after_a_delay_and_stay_on(arguments, delay_s):
 
 
 @pytest.mark.parametrize(
-    ("is_cold", "expected"), [(False, [10, 50, 30, 150, 30, 30]), (True, [40, 10, 30, 30, 30, 90, 30, 40])]
+    ("is_cold", "expected"), [(False, [10, 50, 100, 140]), (True, [40, 10, 60, 30, 60, 90, 10])]
 )
 def test_spaces_of_a_dense_region_pause_between_growing_periods_on_a_busy_cpu(is_cold, expected):
     assert measure_periods(is_cold=is_cold, load=LoadMeter(1_000, is_cpu_busy=True)) == expected

@@ -106,7 +106,9 @@ class LanePlanner:
         if self._improvement_wave == 1:
             sources = find_best_lane(total.costs, total.retunings).sources * lane_count
         else:
-            sources = select_lanes(total.costs, total.retunings, lane_count, options)
+            # A preference for few retunings would lead restarted lanes back to the same near-solutions.
+            retunings = bytes(len(total.retunings)) if self._is_restarted else total.retunings
+            sources = select_lanes(total.costs, retunings, lane_count, options)
         probability = 0.0
         if self._improvement_wave == 1:
             probability = min(0.5, max(_RETURNS_PER_LANE / self._retuning_count, 1 / _CELLS_PER_RETURN))

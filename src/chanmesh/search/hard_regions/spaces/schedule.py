@@ -24,8 +24,9 @@ _MAX_ON_AIR_FACTOR, _CELLS_PER_ON_AIR_FACTOR = 8, 12
 lanes."""
 _BUSY_WAVE_COUNT = 8
 """The CPU counts as busy for this many waves after the root's was, which is only a sample of the members'."""
-_PAUSE_FACTOR = 3
-"""Multiplies `space_period_s` for a pause. Wide lanes solve half of the hard towns in such a pause."""
+_PAUSE_FACTOR, _MIN_PAUSE_FACTOR = 2, 6
+"""A pause is the first multiple of the period before it. It is at least the second of `space_period_s`, in
+which restarted wide lanes solve most hard towns (journal/decisions/restarted-lanes.md)."""
 _MAX_ROUND_FACTOR = 16
 
 
@@ -107,10 +108,9 @@ class SpaceSchedule:
                 return False
             self._start_age_s = age_s
         if self._end_age_s is not None and age_s >= self._end_age_s:
-            self._start_age_s, self._end_age_s = (
-                age_s + is_busy * _PAUSE_FACTOR * options.space_period_s,
-                None,
-            )
+            ended_period_s = self._period_s / _PERIOD_FACTOR
+            pause_s = max(_PAUSE_FACTOR * ended_period_s, _MIN_PAUSE_FACTOR * options.space_period_s)
+            self._start_age_s, self._end_age_s = age_s + is_busy * pause_s, None
         if self._end_age_s is None:
             if age_s < self._start_age_s or is_overloaded:
                 return False
