@@ -278,3 +278,27 @@ async def test_standby_with_a_slow_path_to_the_registry_deposes_no_leader(tmp_pa
         follower = cooperative.replicas[1 - index]
         await wait_until(lambda: len(answers) >= 2 or follower.counters["elections"])
         assert not follower.counters["elections"]
+
+
+@run_async
+async def test_replica_serves_its_hosts_while_it_loads_a_term(tmp_path, etcd, monkeypatch):
+    is_loading, is_released, create_term = threading.Event(), threading.Event(), server.Leadership
+
+    def create_slow_term(*arguments):
+        is_loading.set()
+        is_released.wait(30)
+        return create_term(*arguments)
+
+    async with Cooperative(tmp_path, 2, etcd) as cooperative:
+        leader = await cooperative.find_leader()
+        successor = cooperative.replicas[1 - leader]
+        await wait_until(successor.router.has_leader.is_set)
+        credentials = cooperative.provision("alder")
+        await cooperative.connect_host(credentials, coordinators=[cooperative.addresses[1 - leader]])
+        monkeypatch.setattr(server, "Leadership", create_slow_term)
+        await cooperative.stop_replica(leader)
+        await wait_until(is_loading.is_set)
+        was_loading = successor.leadership is None
+        is_released.set()
+        await wait_until(lambda: any(host.sessions for host in successor.router.hosts))
+        assert was_loading

@@ -4,13 +4,14 @@ from random import Random
 
 import pytest
 
-from chanmesh.core.leader import StartKind
+from chanmesh.core.leader import Leader, StartKind
 from chanmesh.core.leader.neighbours import NeighbourTable
 from chanmesh.core.leader.transaction import RegistryTransaction
 from chanmesh.core.transaction import MemoryRows
 from chanmesh.wire.control import (
     ChangeState,
     LinkVote,
+    Presence,
     Progress,
     Revision,
     SealedRecord,
@@ -137,3 +138,35 @@ def test_search_with_votes_detaches_an_offline_member_only_if_it_is_crowded(conf
     script.leader.receive("op0", Progress(search, has_conflict=True, waiting_for=("op1",)))
     script.run_for(0.2)
     assert script.leader.counters["detached_count"] == expected_count
+
+
+def test_agents_outside_the_batch_do_not_make_it_crowded():
+    script = start_batch()
+    (search,) = script.updates["op0"].attempts
+    for name in map(str.upper, NAMES):
+        script.send_sync(name)
+        script.leader.receive(name, Progress(search, has_conflict=True, is_in_region=True))
+    for _ in range(5):
+        script.run_for(1)
+    assert script.leader.counters["checkpoint_count"] == 1
+
+
+def test_large_commit_publishes_presence_and_frees_its_votes_in_shares(monkeypatch):
+    monkeypatch.setattr("chanmesh.core.leader.sessions.STEP_PRESENCE_COUNT", 2)
+    monkeypatch.setattr("chanmesh.core.leader.attempts.STEP_FREED_COUNT", 2)
+    script, step, steps = start_batch(), Leader.step, []
+    (search,) = script.leader._batches.iterate_attempts()
+    for name in NAMES[1:]:
+        send_batch_vote(script, name)
+
+    def record_step(leader, now):
+        output = step(leader, now)
+        steps.append((output.presence, len(search.votes) + len(search.vote_syncs)))
+        return output
+
+    monkeypatch.setattr(Leader, "step", record_step)
+    send_batch_vote(script, NAMES[0])
+    published = [item for presence, _ in steps for item in presence.items()]
+    assert sorted(published) == [(name, Presence.ONLINE) for name in NAMES]
+    assert max(len(presence) for presence, _ in steps) == 4
+    assert (steps[0][1], steps[-1][1]) == (2 * len(NAMES) - 2, 0)

@@ -68,8 +68,13 @@ class Leadership:
         local_directory: Mapping[str, DirectoryEntry],
         authority: Authority,
         start_kind: StartKind,
+        copies: uplink.Copies,
     ) -> None:
-        """`state` and `local_directory` are those of the replica that leads."""
+        """`state`, `local_directory` and `copies` are those of the replica that leads.
+
+        It may run in a thread while the replica has no uplink. Members can then change only the rows of
+        `state` that `copies` has, and the replica's `Hello` brings those changes.
+        """
         self._state = state
         self._address = address
         self._is_nightly_enabled = is_nightly_enabled
@@ -82,9 +87,9 @@ class Leadership:
         self._administration = administration = Administration(stored, self._writes, authority)
         self._membership, self._schedule = administration.membership, administration.schedule
         membership = self._membership
-        membership.add_member_names(state.member_names)
-        membership.changes.member_names = sorted(membership.member_names.difference(state.member_names))
-        membership.merge_revocations(state.generations, state.removals)
+        membership.add_member_names(copies.member_names)
+        membership.changes.member_names = sorted(membership.member_names.difference(copies.member_names))
+        membership.merge_revocations(copies.generations, copies.removals)
         membership.changes.unapplied_removals.clear()
         if state.has_copied_registry:
             membership.delete_inherited_invitations()

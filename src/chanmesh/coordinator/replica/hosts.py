@@ -30,7 +30,8 @@ HOST_OPTIONS = ConnectionOptions(heartbeat_interval_s=1, heartbeat_timeout_s=2)
 _CERTIFICATE_COST = 100
 """What verifying or issuing a certificate counts against a host's message rate."""
 _WATCH_COST = 0.02
-_CLAIMS_PER_ITERATION = 8
+_CLAIMS_PER_TURN = 8
+_MAX_VERIFICATION_SLICE_S = 0.02
 
 
 class HostServer:
@@ -46,7 +47,8 @@ class HostServer:
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def verify_registrations(self) -> None:
-        """Verify a few claims per event loop iteration, so that other work continues meanwhile."""
+        """Verify claims for half as long as the event loop's other work has taken, such as a leader's step."""
+        deadline = 0.0
         while True:
             session = await self.registrations.get()
             try:
@@ -54,7 +56,9 @@ class HostServer:
             except Exception as error:
                 logger.exception("cannot verify the claims", extra={"host": session.host.identity.name})
                 session.host.connection.close(str(error))
-            await asyncio.sleep(0)
+            if (now := time.monotonic()) >= deadline:
+                await asyncio.sleep(0)
+                deadline = time.monotonic() + min((time.monotonic() - now) / 2, _MAX_VERIFICATION_SLICE_S)
 
     def accept_host(self, connection: Connection, identity: pki.Identity) -> None:
         session = HostSession(self, Host(connection, identity))
@@ -224,7 +228,7 @@ class HostSession:
 
     def verify_next_claims(self) -> None:
         self._is_queued = False
-        self.verify_claims(list(islice(self._unverified, _CLAIMS_PER_ITERATION)))
+        self.verify_claims(list(islice(self._unverified, _CLAIMS_PER_TURN)))
         self._queue_verification()
 
     def _queue_verification(self) -> None:

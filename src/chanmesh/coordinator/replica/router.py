@@ -102,12 +102,15 @@ class Router:
 
     # The leader's side
 
+    def collect_copies(self) -> uplink.Copies:
+        state = self._state
+        tables = dict(state.generations), dict(state.removals), state.band_plan, list(state.member_names)
+        return uplink.Copies(*tables, state.epoch)
+
     def open_uplink(self, address: str, send_event: Callable[[uplink.Event], None]) -> None:
         self._send_event = send_event
-        state, rotation = self._state, msgspec.msgpack.encode(read_rotation(self._authority))
-        tables = dict(state.generations), dict(state.removals), state.band_plan, list(state.member_names)
-        copies = uplink.Copies(*tables, state.epoch)
-        send_event(uplink.Hello(address, get_build(), copies, rotation, bool(self.directory)))
+        rotation = msgspec.msgpack.encode(read_rotation(self._authority))
+        send_event(uplink.Hello(address, get_build(), self.collect_copies(), rotation, bool(self.directory)))
 
     def close_uplink(self) -> None:
         """End all sessions. The directory stays, so a change of leader marks nobody offline."""

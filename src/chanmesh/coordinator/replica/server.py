@@ -246,7 +246,9 @@ class Replica:
                 tasks.create_task(lease.keep_alive())
                 stored = await lease.read_rows()
                 options = self._options
-                self.leadership = leadership = Leadership(
+                # With 100,000 members it takes seconds, after which the hosts would leave a silent replica.
+                self.leadership = leadership = await asyncio.to_thread(
+                    Leadership,
                     lease,
                     stored,
                     self.address,
@@ -257,6 +259,7 @@ class Replica:
                     self.router.directory,
                     self.authority,
                     start_kind,
+                    self.router.collect_copies(),
                 )
                 fields = {"replica": self.address, "row_count": len(stored), "start": start_kind.name.lower()}
                 logger.info("leading", extra=fields)

@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -15,6 +16,8 @@ from chanmesh.wire.peer import AttemptId, AttemptKind
 KEPT_VOTE_NUMBER = 0
 """The number of a vote that has outlived its session. A newer vote or revision replaces it."""
 MAX_CLOSURE_COUNT = 100_000
+STEP_FREED_COUNT = 1_000
+"""Freeing 100,000 votes at once would hold the interpreter lock for so long that the lease becomes stale."""
 
 
 class AttemptTable:
@@ -32,6 +35,20 @@ class AttemptTable:
         self.relaxed_solutions = RelaxedSolutionTable()
         self._voted: dict[str, dict[OpenAttempt, Vote]] = {}
         self._initiated: dict[str, dict[OpenAttempt, None]] = {}
+        self.retired_tables: list[dict[str, Any]] = []
+        """The large tables that nothing reads any more. Steps free their entries in shares."""
+
+    def retire_table(self, table: dict[str, Any]) -> None:
+        if len(table) > STEP_FREED_COUNT:
+            self.retired_tables.append(table)
+
+    def free_retired_entries(self) -> None:
+        if self.retired_tables:
+            table = self.retired_tables[-1]
+            for _ in range(min(len(table), STEP_FREED_COUNT)):
+                table.popitem()
+            if not table:
+                self.retired_tables.pop()
 
     def get_votes(self, operator: str) -> Mapping[OpenAttempt, Vote]:
         return self._voted.get(operator, {})
@@ -116,7 +133,12 @@ class AttemptTable:
         """`attempt` stays open, but will never commit."""
         for operator in attempt.votes:
             del self._voted[operator][attempt]
+        self.retire_votes(attempt)
         attempt.votes, attempt.vote_syncs, attempt.missing = {}, {}, {}
+
+    def retire_votes(self, attempt: OpenAttempt) -> None:
+        self.retire_table(attempt.votes)
+        self.retire_table(attempt.vote_syncs)
 
     def withdraw_votes(self, operator: str, sync: Sync) -> None:
         for attempt, vote in list(self.get_votes(operator).items()):

@@ -18,7 +18,10 @@ def list_detached_for(operator: str, attempt: OpenAttempt, registry: RegistrySta
     detached = attempt.detached
     if len(detached) <= MAX_BROADCAST_COUNT:
         return tuple(detached)
-    neighbours = chain(registry.find_neighbours(operator) or (), registry.list_members_naming(operator))
-    related = chain((operator,), neighbours, attempt.waiting_for.get(operator, ()))
+    named, naming = (
+        registry.find_neighbours(operator),
+        registry.neighbours.list_indexed_members_naming(operator),
+    )
+    related = chain((operator,), named or (), naming, attempt.waiting_for.get(operator, ()))
     names = chain(islice(detached, MAX_BROADCAST_COUNT), filter(detached.__contains__, related))
     return tuple(dict.fromkeys(names))

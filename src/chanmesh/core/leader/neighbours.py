@@ -63,6 +63,11 @@ class NeighbourTable:
                 naming[peer].append(operator)
             max_bytes -= len(row or previous or b"")
 
+    def list_indexed_members_naming(self, operator: str) -> list[str]:
+        """Return advice that is incomplete or outdated for a large table, until `is_indexed`."""
+        self.index_rows()
+        return sorted(self._naming.get(operator, ()))
+
     def list_members_naming(self, operator: str) -> list[str]:
         """Return the members that name `operator`.
 

@@ -5,6 +5,7 @@ the leader always knows which ends are unmatched, and checks the whole set only 
 """
 
 from dataclasses import dataclass, field
+from math import inf
 
 from chanmesh.core.leader.commit import is_link_balanced
 from chanmesh.core.leader.open_attempt import OpenAttempt
@@ -21,9 +22,11 @@ class BatchAttempt(OpenAttempt):
     is_lasting: bool = False
     """An agent has reported a region."""
     unassigned: set[str] = field(default_factory=set)
-    """The agents that are still searching, and that have cells without a `current` channel."""
+    """The members that are still searching, and that have cells without a `current` channel."""
     behind: set[str] = field(default_factory=set)
     """The agents whose last report, since their last vote, says that they have a backlog of frames."""
+    spares_connected_until: float = -inf
+    """While the members apply the checkpoint's epoch, the search detaches no connected agent."""
     deferring: set[str] = field(default_factory=set)
     """The members whose votes have deferred a link."""
     unmatched: dict[str, set[str]] = field(default_factory=dict)
@@ -47,25 +50,27 @@ class BatchAttempt(OpenAttempt):
     def on_progress(self, operator: str, progress: Progress) -> None:
         (self.behind.add if progress.is_behind else self.behind.discard)(operator)
         self.is_lasting |= progress.is_in_region
-        if (progress.has_conflict or progress.is_in_region) and not progress.has_current:
+        is_searching = progress.has_conflict or progress.is_in_region
+        if is_searching and not progress.has_current and operator in self.members:
             self.unassigned.add(operator)
         else:
             self.unassigned.discard(operator)
 
     def on_vote_added(self, operator: str, vote: Vote) -> None:
-        votes = self.votes
         self.awaited.pop(operator, None)
         self.unassigned.discard(operator)
         self.behind.discard(operator)
         if vote.revision.deferred:
             self.deferring.add(operator)
+        unmatched, find_vote = set(), self.votes.get
         for peer, link in vote.links.items():
-            other = votes[peer].links.get(operator) if peer in votes else None
-            is_balanced = is_link_balanced(link, other)
-            if not is_balanced:
-                self._set_matched(operator, peer, False)
+            other = None if (peer_vote := find_vote(peer)) is None else peer_vote.links.get(operator)
+            if not (is_balanced := is_link_balanced(link, other)):
+                unmatched.add(peer)
             if other is not None:
                 self._set_matched(peer, operator, is_balanced)
+        if unmatched:
+            self.unmatched[operator] = unmatched
 
     def on_vote_withdrawn(self, operator: str, vote: Vote) -> None:
         self.unmatched.pop(operator, None)

@@ -25,6 +25,8 @@ STRAGGLER_INTERVAL_S_PER_MISSING = 0.000_1
 BURST_RATE = 200.0
 """A batch that gains this many members a second collects for up to `BURST_DELAY_FACTOR` times as long."""
 BURST_DELAY_FACTOR = 10
+APPLY_S_PER_MEMBER = 0.000_4
+"""Over twice what the leader and the hubs take to pass on and apply a checkpoint's epoch."""
 
 
 class Batch:
@@ -76,7 +78,7 @@ class Batch:
 
     def add_member(self, operator: str, now: float) -> None:
         self.members[operator], self._timer.progress_at = None, now
-        self._sessions.add_recipients((operator,))
+        self._sessions.add_recipient(operator)
         self.update_member(operator)
 
     def update_member(self, operator: str) -> None:
@@ -95,7 +97,8 @@ class Batch:
             self._attempts.withdraw_vote(attempt, operator)
             self._attempts.excuse_voter(attempt, operator)
             attempt.awaited.pop(operator, None)
-        self._sessions.add_recipients((operator,))
+            attempt.unassigned.discard(operator)
+        self._sessions.add_recipient(operator)
         self._on_released(operator, may_return)
 
     def release_all(self, outcome: Outcome, may_return: bool = False) -> None:
@@ -143,6 +146,8 @@ class Batch:
         self.search, self.checkpoint = (None, self.checkpoint) if is_search else (self.search, None)
         is_retried = self.is_joining and outcome is Outcome.ABORTED
         if outcome is Outcome.SOLVED and not is_search:
+            if self.search is not None:
+                self.search.spares_connected_until = now + APPLY_S_PER_MEMBER * len(self.members)
             self.advance_phase(BatchPhase.COMPLETING, now)
             for operator in [name for name in self.members if not self.is_incomplete(name)]:
                 self.release_member(operator, may_return=True)
@@ -167,6 +172,7 @@ class Batch:
             self._attempts.close_attempt(checkpoint, Outcome.ABORTED)
         if self.search is not None and self.search in attempts:
             self._attempts.discard_votes(self.search)
+            self._attempts.retire_table(self.search.unmatched)
             self.search.is_voting, self.search.unmatched = False, {}
 
     # Phases

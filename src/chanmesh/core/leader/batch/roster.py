@@ -66,7 +66,7 @@ class SearchRoster:
         self._needs_broadcast |= neighbours is None
         names = (
             *(neighbours or ()),
-            *registry.list_members_naming(operator),
+            *registry.neighbours.list_indexed_members_naming(operator),
             *registry.list_members_deferring(operator),
         )
         self._sessions.add_recipients((operator, *filter(search.listeners.__contains__, names)))
