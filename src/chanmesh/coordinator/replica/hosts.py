@@ -47,7 +47,7 @@ class HostServer:
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def verify_registrations(self) -> None:
-        """Verify claims for half as long as the event loop's other work has taken, such as a leader's step."""
+        """Verify claims for half as long as the event loop's other work took, such as a leader's step."""
         deadline = 0.0
         while True:
             session = await self.registrations.get()

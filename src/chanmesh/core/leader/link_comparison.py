@@ -64,14 +64,15 @@ class LinkComparison:
         previous, digests = self._reports.get(operator, _NO_REPORT), {}
         if previous.applied_epoch > report.applied_epoch:
             return
-        differing = []
-        for peer, digest in report.digests.items():
-            other_digest = self._reports.get(peer, _NO_REPORT).digests.get(operator)
+        differing, find_report, is_in_force = [], self._reports.get, self._registry.is_in_force
+        for name, digest in report.digests.items():
+            other = find_report(peer := intern(name))
+            other_digest = None if other is None else other.digests.get(operator)
             # The reports of all members stay in memory, so they share their names and equal digests.
-            digests[intern(peer)] = other_digest if other_digest == digest else digest
+            digests[peer] = other_digest if other_digest == digest else digest
             if other_digest is None:
                 self._holders[peer].add(operator)
-            if other_digest != digest and (peer in self._reports or not self._registry.is_in_force(peer)):
+            if other_digest != digest and (other is not None or not is_in_force(peer)):
                 differing.append(peer)
         for peer in sorted(self._holders.pop(operator, set()).union(previous.digests).difference(digests)):
             if operator in self._reports.get(peer, _NO_REPORT).digests:

@@ -5,11 +5,11 @@ from collections.abc import Iterator
 from math import inf
 
 from chanmesh.core.leader import verdicts
+from chanmesh.core.leader.batch.announcer import BatchAnnouncer
 from chanmesh.core.leader.batch.arrivals import ArrivalTable, accepts_joining
 from chanmesh.core.leader.batch.attempt import BatchAttempt
 from chanmesh.core.leader.batch.contention import ContentionTable
 from chanmesh.core.leader.batch.phases import Batch
-from chanmesh.core.leader.detachment import list_detached_for
 from chanmesh.core.leader.open_attempt import OpenAttempt
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.wire.control import BatchNotice, BatchPhase, Contention, Outcome, Sync
@@ -230,26 +230,5 @@ class BatchTable:
     def iterate_attempts(self) -> Iterator[BatchAttempt]:
         return (attempt for batch in self._batches.values() for attempt in batch.list_attempts())
 
-    def find_notice(self, operator: str) -> BatchNotice | None:
-        return None if (batch := self._by_member.get(operator)) is None else batch.notice
-
-    def list_announced(self, operator: str) -> list[AttemptId]:
-        """Return the attempts that `operator` joins without a frame: as a member, or after its return."""
-        announced = []
-        for batch in self._batches.values():
-            if operator in batch.members:
-                announced += [each.id for each in batch.list_attempts()]
-            elif operator in batch.roster.return_counts and self._registry.is_in_force(operator):
-                announced += [each.id for each in batch.list_attempts() if each is batch.search]
-        return announced
-
-    def collect_dropped_peers(self, operator: str) -> dict[int, tuple[str, ...]]:
-        """Return `Update.dropped`."""
-        dropped = {}
-        for batch in self._batches.values():
-            search = batch.search
-            if search and search.detached and (operator in search.listeners or operator in search.detached):
-                dropped[search.id.number] = list_detached_for(operator, search, self._registry)
-            if (checkpoint := batch.checkpoint) is not None and operator in checkpoint.dropped:
-                dropped[checkpoint.id.number] = tuple(sorted(checkpoint.dropped[operator]))
-        return dropped
+    def create_announcer(self) -> BatchAnnouncer:
+        return BatchAnnouncer(self._batches.values(), self._by_member, self._registry)
