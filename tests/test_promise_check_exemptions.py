@@ -194,6 +194,22 @@ def test_replaced_band_plan_does_not_excuse_the_refutation_of_a_later_revision()
     assert list(checker.violations) == ["P3 refutation outlives its proof"]
 
 
+def test_replaced_band_plan_does_not_excuse_the_refutation_of_a_reused_revision_number():
+    lost = [create_write("a", 1, [1]), create_write("a", 2, [2])]
+    replacement = create_write("a", 2, [2]) | {"index": 2, "invoked_s": 11, "completed_s": 11}
+    checker = create_checker(
+        {"a": {epoch: create_refutation(2) for epoch in (1, 2)}},
+        writes=[*lost, replacement],
+        losses=[{"operator": "a", "kind": "empty-disk", "time_s": 10.5}],
+        reads=[create_read("a", 1, 11), create_read("a", 2, 12)],
+        plans=create_plans(10),
+    )
+    checker.scan_times[id(checker.table[1]["a"])], checker.confirmed_refutations = 9, {}
+    assert find_refutation_core(checker, "a", 1, {})
+    find_refutation_core(checker, "a", 2, create_refutation(2))
+    assert list(checker.violations) == ["P3 refutation outlives its proof"]
+
+
 @pytest.mark.parametrize(
     ("move_epoch", "voter_count", "is_excused"), [(2, 2, True), (2, 1, False), (3, 2, False)]
 )

@@ -68,12 +68,14 @@ def find_refutation_core(checker, operator, epoch, previous):
     """Return the operators of a contradiction with the saved revision of `operator`, or report none."""
     answer = checker.table[epoch][operator]
     checker.counts["refutation_checks"] += 1
+    write = checker.get_write(operator, epoch, True)  # A replacement can reuse the number of a lost revision.
+    key = (operator, write and write["index"], answer["revision"])
     if core := checker.solve_epoch(epoch, saved := {operator: checker.get_document(operator, epoch, True)}):
-        checker.confirmed_refutations[operator, answer["revision"]] = epoch
+        checker.confirmed_refutations[key] = epoch
         return core | {operator}
     is_new = (previous.get("status"), previous.get("revision")) != ("unsatisfiable", answer["revision"])
     # The leader ends a refutation under a replaced band plan once its participants have reported again.
-    plan_epoch = None if is_new else checker.confirmed_refutations.get((operator, answer["revision"]))
+    plan_epoch = None if is_new else checker.confirmed_refutations.get(key)
     if (
         plan_epoch
         and may_await_reports(checker, epoch)
@@ -88,7 +90,7 @@ def find_refutation_core(checker, operator, epoch, previous):
 def check_epochs(checker):
     checker.moves, checker.additions = defaultdict(list), defaultdict(list)
     checker.confirmed_refutations = {}
-    """For each operator and revision, the last epoch in which the oracle has confirmed its refutation."""
+    """For each operator, write and revision, the last epoch in which the oracle confirmed its refutation."""
     previous, last_row, cores, was_complete, read_answers = {}, {}, {}, False, defaultdict(list)
     is_sparse = checker.history["has_sparse_scans"]
     for read in checker.reads if is_sparse else ():
