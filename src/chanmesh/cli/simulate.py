@@ -27,7 +27,7 @@ _OUTPUT_FILE = click.Path(dir_okay=False, writable=True, path_type=Path)
 _POSITIVE = NumberRange(0, 1e9, min_open=True)
 
 _FAULT_MODES = ("faults", "losses", "held", "liveness")
-_SEED_MODES = (*_FAULT_MODES, "radios", "withdrawals", "observation")
+_SEED_MODES = (*_FAULT_MODES, "radios", "withdrawals", "observation", "forms")
 
 
 @click.command(context_settings={"show_default": True})
@@ -66,6 +66,7 @@ _SEED_MODES = (*_FAULT_MODES, "radios", "withdrawals", "observation")
 @click.option("--radios", is_flag=True, help="With --seeds: retune radios, and check what is on the air.")
 @click.option("--withdrawals", is_flag=True, help="With --seeds: announce band plans, with deadlines.")
 @click.option("--observation", is_flag=True, help="With --seeds: enter the observation mode, and cut over.")
+@click.option("--forms", is_flag=True, help="With --seeds: also draw max_separation, ranges and receivers.")
 @click.option(
     "--sweep", is_flag=True, help="With --seeds: run every sequence of up to three losses for each."
 )
@@ -102,6 +103,8 @@ def simulate_command(
         _reject_flags(flags.keys() - {*_SEED_MODES, "processes", "trace", "report"}, "--seeds")
         if flags["liveness"]:
             _reject_flags(set(_SEED_MODES) - {"liveness"}, "--liveness")
+        if flags["radios"] and not (flags["losses"] or flags["held"]):
+            _reject_flags({"forms"}, "--radios alone")
         if flags["withdrawals"]:
             _reject_flags({"observation"}, "--withdrawals")
         _run_seeds(parse_seed_range(seeds), options, flags)
@@ -198,6 +201,7 @@ def _run_seeds(seeds: range, agent_options: AgentOptions, flags: dict[str, Any])
             flags["held"],
             flags["withdrawals"],
             flags["observation"],
+            flags["forms"],
         )
     _print_report(summary.build_report(), flags["report"])
     if summary.failures:

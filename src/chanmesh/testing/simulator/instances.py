@@ -26,6 +26,7 @@ class InstanceGenerator:
     """Holds the documents as they will be once every edit so far has been saved.
 
     With `is_colouring`, it starts from a graph 3-colouring over more operators, which needs a deep search.
+    `has_all_forms` adds `max_separation`, `ranges` in `forbidden`, and `receivers` in `intermodulation`.
     """
 
     def __init__(
@@ -34,7 +35,9 @@ class InstanceGenerator:
         is_colouring: bool = False,
         has_locks: bool = False,
         has_directions: bool = False,
+        has_all_forms: bool = False,
     ) -> None:
+        self._has_all_forms = has_all_forms
         self._has_directions = has_directions
         self._has_locks = has_locks
         self._is_colouring = is_colouring
@@ -193,10 +196,18 @@ class InstanceGenerator:
         types = ["separation"] * 4 + ["forbidden", "allowed"] + ["offset"] * (len(cells) == 2)
         if is_rule:
             types += ["max_distinct"] + ["intermodulation"] * 2 * (len(cells) > 2)
+        if self._has_all_forms:
+            types += (
+                ["max_separation"] * 2
+                + ["forbidden"]
+                + ["intermodulation"] * 4 * (is_rule and len(cells) > 2)
+            )
         relation: JsonObject = {"type": random.choice(types), "cells": cells}
         match relation["type"]:
             case "separation":
                 relation["distance"] = random.choice([1, 1, 1, 1, 2, 2, 3])
+            case "max_separation":
+                relation["distance"] = random.randint(0, channels[-1] - channels[0])
             case "offset":
                 relation["distance"] = abs(random.choice(channels) - random.choice(channels))
                 if self._has_directions and relation["distance"] and random.random() < 0.5:
@@ -204,6 +215,16 @@ class InstanceGenerator:
             case "intermodulation":
                 relation["distance"] = self._field_random.choice([1, 1, 2])
                 relation["transmitters"] = self._field_random.choice([2, 3])
+                if self._has_all_forms and random.random() < 0.7:
+                    relation["receivers"] = random.sample(cells, random.randint(1, len(cells) - 2))
+            case "forbidden" if self._has_all_forms and random.random() < 0.7:
+                relation["tuples"] = [
+                    random.choices(channels, k=len(cells)) for _ in range(random.randint(0, 2))
+                ]
+                relation["ranges"] = [
+                    [sorted(random.choices(channels, k=2)) for _ in cells]
+                    for _ in range(random.randint(1, 3))
+                ]
             case "max_distinct":
                 relation["count"] = random.randint(1, len(cells) - 1)
             case "forbidden" | "allowed":
@@ -326,7 +347,7 @@ class InstanceGenerator:
         cells = self._random.sample(names, self._random.randint(2, min(3, len(names))))
         name, rule = self._create_name("r"), self._create_relation(cells, is_rule=True)
         if rule.get("transmitters") == 3:
-            rule["cells"] = names[:4]
+            rule["cells"] = list(dict.fromkeys([*rule.get("receivers", ()), *names]))[:4]
         return {"rules": {name: rule}}
 
     def _remove_rule(self, document: JsonObject) -> JsonObject | None:

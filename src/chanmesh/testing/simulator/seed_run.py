@@ -48,6 +48,7 @@ class SeedRun:
         has_losses: bool = False,
         has_radios: bool = False,
         has_held_saves: bool = False,
+        has_all_forms: bool = False,
     ) -> None:
         """`has_losses` selects the loss mix, and `has_held_saves` the held mix. Each draws other events."""
         mix = "losses" if has_losses else has_faults
@@ -60,7 +61,8 @@ class SeedRun:
             Random(plan.getrandbits(64)),
             is_colouring=tuning.random() < 0.1,
             has_locks=tuning.random() < 0.25,
-            has_directions=has_losses,
+            has_directions=has_losses or has_all_forms,
+            has_all_forms=has_all_forms,
         )
         self.network = LossyNetwork(
             scheduler,

@@ -92,28 +92,22 @@ def run_seed(
     has_held_saves: bool = False,
     has_withdrawals: bool = False,
     has_observation: bool = False,
+    has_all_forms: bool = False,
 ) -> Outcome:
     arguments = (seed, has_faults, agent_options, trace)
+    mix = (has_losses, has_radios, has_held_saves, has_all_forms)
     is_radio_mix = has_radios and not (has_losses or has_held_saves)
     if has_withdrawals:
-        run = (
-            WithdrawalRadioRun(*arguments)
-            if is_radio_mix
-            else WithdrawalSeedRun(*arguments, has_losses, has_radios, has_held_saves)
-        )
+        run = WithdrawalRadioRun(*arguments) if is_radio_mix else WithdrawalSeedRun(*arguments, *mix)
         return check_run(run.add_withdrawals(Random(f"{seed} withdrawals")))
     if has_observation:
-        observed = (
-            ObservationRadioRun(*arguments)
-            if is_radio_mix
-            else ObservationSeedRun(*arguments, has_losses, has_radios, has_held_saves)
-        )
+        observed = ObservationRadioRun(*arguments) if is_radio_mix else ObservationSeedRun(*arguments, *mix)
         return check_run(observed.add_observation(Random(f"{seed} observation")))
     if is_radio_mix:
         return check_run(RadioRun(*arguments))
     if is_liveness:
         return check_run(LivenessRun(*arguments))
-    return check_run(SeedRun(*arguments, has_losses, has_radios, has_held_saves))
+    return check_run(SeedRun(*arguments, *mix))
 
 
 def check_run(run: Run) -> Outcome:
@@ -155,6 +149,7 @@ def run_seeds(
     has_held_saves: bool = False,
     has_withdrawals: bool = False,
     has_observation: bool = False,
+    has_all_forms: bool = False,
 ) -> Summary:
     summary, started_at = Summary(), perf_counter()
     run = partial(
@@ -168,6 +163,7 @@ def run_seeds(
         has_held_saves=has_held_saves,
         has_withdrawals=has_withdrawals,
         has_observation=has_observation,
+        has_all_forms=has_all_forms,
     )
     for seed, outcome in zip(seeds, map_over_processes(run, seeds, process_count), strict=True):
         summary.add_outcome(seed, outcome)
