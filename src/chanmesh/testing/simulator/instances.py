@@ -45,8 +45,6 @@ class InstanceGenerator:
         self._field_random = Random(repr(random.getstate()))
         """Draws the optional cell fields and the form of consent, without advancing `random`."""
         self._name_count = 0
-        self.edits_current = True
-        """False if an edit of `current` would misstate the channel of a simulated radio."""
         base = random.choice([0, 0, 0, 100, 2**31 - 12])
         self.channels = sorted(random.sample(range(base, base + 8), random.randint(3, 7)))
         self._max_cell_count = random.randint(1, 4)
@@ -321,21 +319,17 @@ class InstanceGenerator:
             patch[section] = {key: None for key, entry in document[section].items() if name in entry["cells"]}
         return patch
 
-    def _draw_tuning_edit(self, cell: JsonObject) -> JsonObject:
-        fields = self._draw_tuning(cell).items()
-        return {name: value for name, value in fields if self.edits_current or name != "current"}
-
     def _withdraw_channels(self, document: JsonObject) -> JsonObject | None:
         name, cell = self._random.choice(list(document["cells"].items()))
         if len(cell["channels"]) < 2:
             return None
         size = self._random.randint(1, len(cell["channels"]) - 1)
         patch = {"channels": self._random.sample(cell["channels"], size)}
-        return {"cells": {name: patch | self._draw_tuning_edit(patch)}}
+        return {"cells": {name: patch | self._draw_tuning(patch)}}
 
     def _set_tuning(self, document: JsonObject) -> JsonObject | None:
         name, cell = self._random.choice(list(document["cells"].items()))
-        return {"cells": {name: self._draw_tuning_edit(cell)}}
+        return {"cells": {name: self._draw_tuning(cell)}}
 
     def _add_channels(self, document: JsonObject) -> JsonObject | None:
         return {"cells": {self._random.choice(list(document["cells"])): {"channels": self.channels}}}

@@ -29,7 +29,6 @@ class ObservationSeedRun(SeedRun):
 
     def add_observation(self, random: Random) -> Self:
         self._administrator = _schedule_modes(self.cluster, self.recorder, random, self._LAST_REQUEST_AT)
-        self._generator.edits_current = self._fleet is None
         for document in self._generator.documents.values():
             for cell in document["cells"].values():
                 if random.random() < 0.85:

@@ -61,9 +61,10 @@ class Fleet:
         return self.stations[operator]
 
     def add_radios(self) -> None:
-        """A cell with `current` is on the air from the first epoch that has it."""
+        """A cell with `current` is on the air from the first epoch that has it, and follows a correction."""
         while self._epoch_count < len(self._history.epochs):
-            in_force, previous = self._history.epochs[self._epoch_count].in_force, self._currents
+            epoch, previous = self._history.epochs[self._epoch_count], self._currents
+            in_force = epoch.in_force
             self._epoch_count += 1
             self._currents = {
                 (operator, name): cell.get("current")
@@ -73,6 +74,10 @@ class Fleet:
             for (operator, name), current in self._currents.items():
                 if (operator, name) not in previous:
                     self._get_station(operator).add_radio(name, current)
+                elif current not in (None, previous[operator, name]) and current == in_force[
+                    operator
+                ].document["cells"][name].get("observed"):
+                    self._get_station(operator).retune_by_hand(name, current, epoch.number)
 
     def replace_client(self, operator: str) -> None:
         self._get_station(operator).behaviour = self._get_behaviour(operator)

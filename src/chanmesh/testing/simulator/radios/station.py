@@ -78,6 +78,11 @@ class Station:
         else:
             self.tune_radio(cell, current, 0, is_cleared=False)
 
+    def retune_by_hand(self, cell: str, channel: int | None, epoch: int) -> None:
+        """As `set --current` does, the operator also confirms the channel."""
+        self.tune_radio(cell, channel, epoch, is_cleared=False)
+        self.misstated_cells.add(cell)
+
     def tune_radio(self, cell: str, channel: int | None, epoch: int, is_cleared: bool) -> None:
         if self.air.get(cell) != channel:
             self._log.events.append(
