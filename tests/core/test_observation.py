@@ -501,3 +501,24 @@ def test_cut_over_of_a_conflict_with_a_frozen_member_without_its_record_is_block
     cooperative.run_for(60)
     assert cooperative.read_statuses() == {"solved"}
     cooperative.check_promises()
+
+
+def test_replacement_keeps_an_observed_channel_that_the_band_plan_has_withdrawn():
+    cooperative = start_observation(*create_separated_pair(), a="absent")
+    schedule_withdrawal(cooperative, frozenset({1}), None, None)
+    cooperative.run_for(15)
+    cooperative.lose_disk("a")
+    cooperative.start_agent("a")
+    cooperative.run_for(15)
+    cooperative.confirm_document("a")
+    cooperative.run_for(30)
+    result = cooperative.read_latest("a")
+    assert (cooperative.is_frozen("a"), result.channels, result.outside_band_plan) == (
+        False,
+        {"x": 1},
+        ("x",),
+    )
+    assert result.status == "unsatisfiable"
+    cooperative.check_promises()
+    confirm_channel(cooperative, 3, duration_s=15)
+    assert (cooperative.read_statuses(), read_channels(cooperative)) == ({"solved"}, {"a": 3, "b": 2})

@@ -47,7 +47,7 @@ from chanmesh.core.recovery.tracker import StoreTracker
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
-from chanmesh.model.observation import Conflict, find_own_conflicts
+from chanmesh.model.observation import Conflict, collect_observed, find_own_conflicts
 from chanmesh.model.restrictions import Restrictions
 from chanmesh.model.terms import get_terms
 from chanmesh.wire.control import NO_REVISION, LinkReport, RecoveryState, Revision, StateSummary
@@ -241,6 +241,10 @@ class CommittedState:
         else:
             in_force = header.values if self.is_in_force else {}
             kept_values = self.restrictions.find_immovable(document, in_force)
+            if self.tracker.lacks_state and (observed := collect_observed(document)):
+                # A replacement has no variant that could hold the move of a cell which stays on the air.
+                known = self.collect_regained_cells() & self.last_known_values.keys()
+                kept_values = {cell: header.values[cell] for cell in known if cell in observed}
             if variant is not None:
                 kept_values = kept_values | {
                     cell: in_force[cell] for cell in variant.kept_cells if cell in in_force
