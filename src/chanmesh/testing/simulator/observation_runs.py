@@ -29,6 +29,8 @@ class ObservationSeedRun(SeedRun):
 
     def add_observation(self, random: Random) -> Self:
         self._administrator = _schedule_modes(self.cluster, self.recorder, random, self._LAST_REQUEST_AT)
+        if self._fleet is not None:
+            self._fleet.follows_corrections = True
         for document in self._generator.documents.values():
             for cell in document["cells"].values():
                 if random.random() < 0.85:

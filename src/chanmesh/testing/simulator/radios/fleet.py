@@ -35,6 +35,8 @@ class Fleet:
         """Without `get_behaviour`, each station is drawn, and with `has_faults` its radios can fail."""
         self.log = history.air = AirLog(is_fault_free=not has_faults)
         self.stations: dict[str, Station] = {}
+        self.follows_corrections = False
+        """An operator that corrects the `current` of an observed cell has retuned its radio by hand."""
         self._cluster = cluster
         self._history = history
         self._random = random
@@ -61,7 +63,7 @@ class Fleet:
         return self.stations[operator]
 
     def add_radios(self) -> None:
-        """A cell with `current` is on the air from the first epoch that has it, and follows a correction."""
+        """A cell with `current` is on the air from the first epoch that has it."""
         while self._epoch_count < len(self._history.epochs):
             epoch, previous = self._history.epochs[self._epoch_count], self._currents
             in_force = epoch.in_force
@@ -72,11 +74,10 @@ class Fleet:
                 for name, cell in revision.document["cells"].items()
             }
             for (operator, name), current in self._currents.items():
+                is_observed = current == in_force[operator].document["cells"][name].get("observed", -1)
                 if (operator, name) not in previous:
                     self._get_station(operator).add_radio(name, current)
-                elif current not in (None, previous[operator, name]) and current == in_force[
-                    operator
-                ].document["cells"][name].get("observed"):
+                elif self.follows_corrections and is_observed and current != previous[operator, name]:
                     self._get_station(operator).retune_by_hand(name, current, epoch.number)
 
     def replace_client(self, operator: str) -> None:
