@@ -39,7 +39,7 @@ def test_cell_that_declares_a_constraint_may_move_in_the_observation_mode_only_i
     def create_revision(channel):
         cell = {"channels": [1, 2]} | ({"observed": channel} if is_observed else {})
         constraints = {"k": {"type": "separation", "cells": ["x", "b/x"], "distance": 1}}
-        return SimpleNamespace(document={"cells": {"x": cell}, "constraints": constraints})
+        return SimpleNamespace(document={"cells": {"x": cell}, "constraints": constraints}, save_index=-1)
 
     first, second = (
         Epoch(each, 0, 2.0 * each, {"a": create_revision(each)}, {}, {"a": {"x": each}}) for each in (1, 2)

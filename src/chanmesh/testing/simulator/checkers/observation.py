@@ -10,7 +10,7 @@ from math import inf
 from chanmesh.checkers.problem import CONFLICT, build_problem
 from chanmesh.testing.air.log import Confirmation, Order, Tuning
 from chanmesh.testing.simulator.fault_model import has_undetectable_fault
-from chanmesh.testing.simulator.history import MAX_TRANSACTION_S, Epoch, History
+from chanmesh.testing.simulator.history import MAX_TRANSACTION_S, Epoch, History, SavedRevision
 
 
 def check_observation(history: History) -> Iterator[str]:
@@ -43,11 +43,25 @@ def follows_confirmation(history: History, epoch: Epoch, operator: str, cell: st
     return any([each for each in channels if each is not None][-1:] == [channel] for channels in stated)
 
 
+def _find_correction(
+    history: History, operator: str, cell: str, old_revision: SavedRevision, revision: SavedRevision
+) -> int | None:
+    """Return the last new `current` of `cell` among the saves after `old_revision`, up to `revision`."""
+    for save, parent in pairwise(history.iterate_ancestors(operator, revision.save_index)):
+        if save.revision.save_index <= old_revision.save_index:
+            break
+        new, old = (each.revision.document["cells"].get(cell, {}).get("current") for each in (save, parent))
+        if new not in (None, old):
+            return int(new)
+    return None
+
+
 def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[str]:
     """A cell may follow its `current` or a confirmation. One that has neither is off, and may move."""
     for operator, channels in epoch.committed.items():
         states = history.list_current_states(operator, previous)
         since = states[-1].epoch.time if states else 0.0
+        voted_at = states[-1].epoch.vote_times.get(operator, since) if states else 0.0
         if has_undetectable_fault(history, operator, since, epoch.time) or history.was_revoked(
             operator, since, epoch.time
         ):
@@ -60,9 +74,13 @@ def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[st
             )
             if channels[name] in earlier or (is_stated and channels[name] == cell.get("current")):
                 continue
+            if states and channels[name] == _find_correction(
+                history, operator, name, states[-1].revision, epoch.in_force[operator]
+            ):
+                continue
             if follows_confirmation(history, epoch, operator, name):
                 continue
-            if history.was_disk_lost(operator, since, epoch.time) and (
+            if history.was_disk_lost(operator, voted_at, epoch.time) and (
                 cell.get("current") is None
                 or channels[name] in (cell["current"], cell.get("locked"))
                 or history.has_cold_start(0.0, epoch.time)
