@@ -105,6 +105,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Suspending a link instead of evicting a member](decisions/suspension-instead-of-eviction.md) | adopted |
 | [Refusing ambiguous tables instead of reading their prose](decisions/table-ambiguity.md) | adopted |
 | [Deciding an epoch](decisions/termination.md) | adopted |
+| [A test suite that passes on a slower machine](decisions/test-suite-speed.md) | adopted |
 | [Moving cells that are tied to each other](decisions/ties.md) | adopted |
 | [The cost of a town](decisions/town-cost.md) | adopted |
 | [The hardest towns](decisions/town-tail.md) | adopted |
