@@ -14,7 +14,7 @@ heavy tail of a static order, and the batched first night has moved them further
 | --- | --- | --- |
 | Messages, seed 1 | 22,362 | 70,517 |
 | Messages, seed 2 | 34,122 | 117,022 |
-| Messages, seeds 3 to 10 together | 26,568 | 25,263 |
+| Messages, seeds 3 to 10 together | 26,568 | 25,283 |
 
 The runs now have a budget of simulator events: 750,000 for the baseline, which had 780,000 in 60 CPU seconds, and 100,000 for the default search.
 Seed 2 uses 431,000 events and 479 of its 600 simulated seconds. No clock enters a seed's result unless `charges_cpu` is set.
