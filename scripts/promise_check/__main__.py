@@ -15,7 +15,7 @@ from pathlib import Path
 from scripts.promise_check.checks.run import check_history
 from scripts.promise_check.corruptions import check_corruptions
 from scripts.promise_check.recording.actions import MIXES
-from scripts.promise_check.recording.faults import LOSS_FAULTS, ORDINARY_FAULTS
+from scripts.promise_check.recording.faults import ALL_FAULTS, LOSS_FAULTS, ORDINARY_FAULTS
 from scripts.promise_check.recording.run import run_recorder
 
 RECORD_OPTIONS = {
@@ -29,14 +29,15 @@ RECORD_OPTIONS = {
     "first-save-s": (0.0, "spreads the first saves over this time, under the load and the faults"),
     "contradictory-fraction": (0.0, "of first documents that contradict a neighbour's or themselves"),
     "towns": (0, "groups of 20 operators whose cells need a long search"),
+    "hub-town-cells": (0, "cells of each of the two hubs in every town"),
     "rate": (20.0, "actions a second"),
     "read-rate": (40.0, "reads a second"),
     "fault-interval-s": (2.0, "mean time between two faults"),
     "control-fault-fraction": (0.32, "of faults that strike the leader, a replica or etcd"),
     "max-fault-s": (10.0, "longest fault"),
     "administration-interval-s": (5.0, "mean time between two actions of the cooperative"),
-    "administration": ("plan,nightly,cold,cancel,revoke,backup", "those actions; also: rotate,withdrawal"),
-    "faults": (ORDINARY_FAULTS, f"also: {LOSS_FAULTS}"),
+    "administration": ("plan,nightly,cold,cancel,revoke,backup", "also: rotate,withdrawal,towns"),
+    "faults": (ORDINARY_FAULTS, f"also: slow-etcd,{LOSS_FAULTS}"),
     "quiet-s": (2.5, "a checkpoint needs this time without an epoch"),
     "recovery-timeout-s": (90.0, "for every verdict after the faults, and again for every retuning"),
     "outage-s": (0.0, "keeps one process dead in each round, until no epoch follows for this time"),
@@ -98,7 +99,7 @@ def main():
         return check_corruptions(json.loads(arguments.history.read_text()))
     if arguments.channels < 3:  # A band plan withdraws either of the two highest channels.
         parser.error(f"--channels is {arguments.channels}; expected at least 3")
-    if unknown := set(arguments.faults.split(",")) - {"", *f"{ORDINARY_FAULTS},{LOSS_FAULTS}".split(",")}:
+    if unknown := set(arguments.faults.split(",")) - {"", *ALL_FAULTS.split(",")}:
         parser.error(f"--faults has the unknown kinds {sorted(unknown)}")
     actions, faults = set(arguments.administration.split(",")), set(arguments.faults.split(","))
     if arguments.observation and (

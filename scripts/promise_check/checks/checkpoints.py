@@ -5,6 +5,13 @@ from scripts.promise_check.model.consent import find_bound_terms, list_grants
 from scripts.promise_check.model.documents import get_peer, list_peers, list_shared_cells, normalize_entry
 from scripts.promise_check.model.oracle import has_solution_in_plan
 
+COVERAGE_COUNTERS = {
+    "datagrams": "datagram_count",
+    "completions": "completion_count",
+    "early_moves": "early_move_count",
+}
+"""They show that long and shared searches took part. An agent counts since its last start."""
+
 
 def list_entries(document, peer):
     entries = (*document["constraints"].items(), *document["accepted"].items())
@@ -60,11 +67,9 @@ def check_checkpoints(checker):
         checker.counts["max_recovery_s"] = max(
             checker.counts["max_recovery_s"], round(checkpoint["recovery_s"])
         )
-        # Lane datagrams show that long searches took part. An agent counts them since its last start.
-        datagram_count = sum(
-            each["counters"].get("datagram_count", 0) for each in checkpoint["/status"].values()
-        )
-        checker.counts["datagrams"] = max(checker.counts["datagrams"], datagram_count)
+        for name, counter in COVERAGE_COUNTERS.items():
+            count = sum(each["counters"].get(counter, 0) for each in checkpoint["/status"].values())
+            checker.counts[name] = max(checker.counts[name], count)
         if not checkpoint["is_converged"]:
             keys = ("state", "saved_revision", "waiting_for", "unverified")
             open_states = {

@@ -24,6 +24,7 @@ def run_checks(checker):
     checker.counts.update(f"fault_{fault['kind']}" for fault in checker.history["faults"])
     checker.counts.update(f"epochs_{summary['kind']}" for summary in checker.history["epochs"].values())
     checker.build_table()
+    checker.counts["terms"] = len(checker.term_starts)
     for operator in list(checker.writes):
         derive_earlier_terms(checker, operator)
     check_epochs(checker)

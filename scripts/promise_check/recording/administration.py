@@ -5,8 +5,12 @@ import contextlib
 import os
 
 from scripts.promise_check.cluster.processes import wait_until
+from scripts.promise_check.recording.actions import run_action
 from scripts.promise_check.recording.band_plans import publish_plan, withdraw_by_deadline
+from scripts.promise_check.recording.patches import restore_town_lists, scatter_town_cells
 from scripts.promise_check.recording.scans import scan_epochs
+
+TOWN_SAVE_INTERVAL_S = 12
 
 
 async def revoke_member(recorder):
@@ -23,6 +27,14 @@ async def revoke_member(recorder):
         )
 
 
+async def withdraw_town_channels(recorder):
+    """All operators of the towns save longer lists at once, and then the short ones, in a shared search."""
+    operators = sorted({operator for operator, _ in recorder.planted} - recorder.joiners)
+    for action in (scatter_town_cells, restore_town_lists):
+        await asyncio.gather(*(run_action(recorder, operator, action) for operator in operators))
+        await asyncio.sleep(TOWN_SAVE_INTERVAL_S)
+
+
 async def generate_administration(recorder):
     kinds = [kind for kind in recorder.arguments.administration.split(",") if kind]
     while kinds and recorder.is_loading:
@@ -34,6 +46,8 @@ async def generate_administration(recorder):
             await publish_plan(recorder)
         elif kind == "withdrawal":
             await withdraw_by_deadline(recorder)
+        elif kind == "towns":
+            await withdraw_town_channels(recorder)
         elif kind == "revoke" and len(recorder.revoked) < len(recorder.operators) // 10:
             await revoke_member(recorder)
         elif kind == "cancel" and (attempts := (await recorder.cluster.get_status()).get("attempts")):

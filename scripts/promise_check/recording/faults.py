@@ -17,6 +17,11 @@ LOSS_FAULTS = (
     "readmit,old-disk,snapshot-disk,empty-disk,key-disk,new-key-disk,mirror-disk,"
     "old-registry,empty-registry,restored-registry"
 )
+ALL_FAULTS = f"{ORDINARY_FAULTS},slow-etcd,{LOSS_FAULTS}"
+SLOW_ETCD_DELAY_S = 0.2
+"""Each way. The leader keeps its lease, and its steps queue up behind each transaction."""
+SLOW_ETCD_DURATION_S = 9
+"""Long enough for the leader to hand over to a standby."""
 
 
 async def inject_fault(recorder, kind):
@@ -31,6 +36,8 @@ async def inject_fault(recorder, kind):
             targets = [await cluster.find_leader() or targets[0]]
         elif choice > 0.8125 and cluster.etcd_members and kind in ("kill", "pause", "partition"):
             targets = [rng.choice(cluster.etcd_members)]
+    if kind == "slow-etcd":
+        targets, duration_s = [await cluster.find_leader() or cluster.coordinators[0]], SLOW_ETCD_DURATION_S
     if kind == "kill-all":
         targets, duration_s = (
             [each for each in cluster.processes.values() if each is not recorder.outage_process],
@@ -82,9 +89,11 @@ async def inject_fault(recorder, kind):
                 for step in fault["directions"]
             }
             stack.callback(cluster.proxies.remove_partition, cluster.proxies.add_partition(pairs))
-        elif kind == "delay":
-            for pair in {(process.name, name)[::step] for name in cluster.processes for step in (1, -1)}:
-                cluster.proxies.delays_s[pair] = rng.choice((0.02, 0.2, 0.8))
+        elif kind in ("delay", "slow-etcd"):
+            others = cluster.processes.values() if kind == "delay" else cluster.etcd_members
+            for pair in {(process.name, each.name)[::step] for each in others for step in (1, -1)}:
+                delays_s = (0.02, 0.2, 0.8) if kind == "delay" else (SLOW_ETCD_DELAY_S,)
+                cluster.proxies.delays_s[pair] = rng.choice(delays_s)
                 stack.callback(cluster.proxies.delays_s.pop, pair, None)
         elif kind == "readmit":
             await readmit_member(recorder, process, duration_s)

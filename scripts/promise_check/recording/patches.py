@@ -152,6 +152,24 @@ async def share_cell(recorder, operator, document):
         }
 
 
+async def share_with_any_operator(recorder, operator, document):
+    """The operator may be a new neighbour, which then declares a constraint on the cell at the same time."""
+    peer = recorder.rng.choice([each for each in recorder.operators if each != operator])
+
+    async def declare_constraint():
+        async with recorder.write_locks[peer]:
+            if recorder.revisions[peer] and peer not in recorder.revoked | recorder.offline:
+                cells = [select_cell(recorder, peer), f"{operator}/{cell}"]
+                entry = create_relation(recorder.rng, cells, recorder.arguments.channels)
+                await recorder.send_patch(peer, {"constraints": {f"k{next(recorder.counter)}": entry}})
+
+    if (cell := select_cell(recorder, operator)) in document["cells"]:
+        if recorder.rng.random() < 0.6:
+            recorder.start_task(declare_constraint())
+        peers = sorted({peer, *document["cells"][cell].get("shared_with", ())})
+        return {"cells": {cell: {"shared_with": peers}}}
+
+
 async def unshare_cell(recorder, operator, document):
     if peers := document["cells"].get(cell := select_cell(recorder, operator), {}).get("shared_with"):
         return {"cells": {cell: {"shared_with": sorted(set(peers) - {recorder.rng.choice(peers)})}}}
@@ -250,3 +268,19 @@ async def move_town_cell(recorder, operator, document):
                 cell: {"channels": sorted(channels | {planted}) if recorder.rng.random() < 0.7 else [planted]}
             }
         }
+
+
+async def restore_town_lists(recorder, operator, document):
+    """Give the town cells their first lists, which lack two channels and still have a solution."""
+    cells = recorder.initial[operator]["cells"]
+    names = (name for name in document["cells"] if (operator, name) in recorder.planted)
+    return {"cells": {name: {"channels": cells[name]["channels"]} for name in names}}
+
+
+async def scatter_town_cells(recorder, operator, document):
+    """Give the town cells all channels but their present ones. The planted solution stays possible."""
+    channels, cells = set(range(1, recorder.arguments.channels + 1)), {}
+    for name in (name for name in document["cells"] if (operator, name) in recorder.planted):
+        kept = channels - {recorder.channels[operator].get(name)} | {recorder.planted[operator, name]}
+        cells[name] = {"channels": sorted(kept)}
+    return {"cells": cells}

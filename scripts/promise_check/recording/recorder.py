@@ -27,7 +27,9 @@ class Recorder:
         self.arguments, self.cluster, self.get_time = arguments, cluster, cluster.get_time
         self.rng = random.Random(arguments.seed)
         self.initial = generate_documents(self.rng, arguments.operators, arguments.channels)
-        self.planted = add_towns(self.rng, self.initial, arguments.towns, arguments.channels)
+        self.planted = add_towns(
+            self.rng, self.initial, arguments.towns, arguments.channels, arguments.hub_town_cells
+        )
         add_contradictions(self.rng, self.initial, arguments.contradictory_fraction)
         self.operators = list(self.initial)
         self.documents = {operator: normalize_document({"operator": operator}) for operator in self.operators}

@@ -95,8 +95,11 @@ def add_contradictions(rng, documents, fraction):
         document["constraints"]["kx"] = {"type": "separation", "cells": cells, "distance": 1}
 
 
-def add_towns(rng, documents, town_count, channel_count):
-    """Give groups of operators cells whose solution backtracking alone does not find, and return it."""
+def add_towns(rng, documents, town_count, channel_count, hub_cell_count=0):
+    """Give groups of operators cells whose solution backtracking alone does not find, and return it.
+
+    Each of the two hubs gets `hub_cell_count` cells in every town.
+    """
     solution = {}
     operators, channels = list(documents)[2:], range(1, channel_count - 1)  # No band plan withdraws these.
     for town in range(town_count):
@@ -104,6 +107,8 @@ def add_towns(rng, documents, town_count, channel_count):
         planted = {
             (each, f"t{index}"): rng.choice(channels) for each in members for index in range(TOWN_CELL_COUNT)
         }
+        for hub, index in itertools.product(list(documents)[:2], range(hub_cell_count)):
+            planted[hub, f"t{town}-{index}"] = rng.choice(channels)
         solution |= planted
         for operator, cell in planted:
             documents[operator]["cells"][cell] = {"channels": list(channels), "shared_with": []}
@@ -115,7 +120,7 @@ def add_towns(rng, documents, town_count, channel_count):
         for number, pair in enumerate(rng.sample(pairs, min(pair_count, len(pairs)))):
             (operator, cell), (peer, peer_cell) = rng.sample(pair, 2)
             entry = {"type": "separation", "cells": [cell, f"{peer}/{peer_cell}"], "distance": 1}
-            documents[operator]["constraints"][f"t{number}"] = entry
+            documents[operator]["constraints"][f"t{town}-{number}"] = entry
             if operator not in (shared_with := documents[peer]["cells"][peer_cell]["shared_with"]):
                 shared_with.append(operator)
     return solution
