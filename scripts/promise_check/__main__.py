@@ -101,11 +101,6 @@ def main():
         parser.error(f"--channels is {arguments.channels}; expected at least 3")
     if unknown := set(arguments.faults.split(",")) - {"", *ALL_FAULTS.split(",")}:
         parser.error(f"--faults has the unknown kinds {sorted(unknown)}")
-    actions, faults = set(arguments.administration.split(",")), set(arguments.faults.split(","))
-    if arguments.observation and (
-        actions & {"plan", "withdrawal", "revoke"} or faults & {*LOSS_FAULTS.split(",")}
-    ):
-        parser.error("--observation needs --administration without plans and revocations, and no lost store")
     arguments.no_radios |= bool(arguments.upgrade_from)  # An upgrade assumes that no retuning is open.
     return record_and_check(arguments)
 

@@ -127,6 +127,20 @@ def check_conflicts(checker, start, uses_by_operator):
                     checker.report("P13 start into a conflict", f"{name} {terms}: {start} beside {other}")
 
 
+def check_own_rules(checker, start, own_uses):
+    """A start keeps each `separation` rule in force with the radios that its run leaves on the air."""
+    for name, rule in checker.get_document(start["operator"], start["epoch"])["rules"].items():
+        if rule["type"] != "separation" or start["cell"] not in rule["cells"]:
+            continue
+        cells = set(rule["cells"]).difference(start.get("run_cells", rule["cells"]))
+        for other in (each for each in own_uses if each["cell"] in cells):
+            is_on_air = other["told_s"] < start["told_s"] < other.get("end_s", inf)
+            if is_on_air and other["epoch"] <= start["epoch"] and is_use_stated(checker, other):
+                checker.counts["checked_own_pairs"] += 1
+                if not satisfies_relation(rule, (start["channel"], other["channel"])):
+                    checker.report("P13 start against an own rule", f"{name} {rule}: {start} beside {other}")
+
+
 def list_possible_documents(checker, start):
     """Return each document that may have been the saved one when `start` was cleared."""
     operator = start["operator"]
@@ -183,6 +197,7 @@ def check_starts(checker):
         if get_state(answer)[1].get(start["cell"]) != start["channel"]:
             checker.report("P13 start on another channel than the target", f"{start}; expected {answer}")
         check_conflicts(checker, start, uses_by_operator)
+        check_own_rules(checker, start, uses_by_operator[start["operator"]])
         if start["is_first"]:
             check_first_start(checker, start)
         elif start["previous_channel"] is not None:

@@ -114,7 +114,7 @@ class HistoryChecker:
         if not write.get("is_observed"):
             return write["document"]
         if id(write) not in self.marked_documents:
-            self.marked_documents[id(write)] = mark_observed(write["document"])
+            self.marked_documents[id(write)] = mark_observed(write["document"], write.get("regained"))
         return self.marked_documents[id(write)]
 
     def get_write(self, operator, epoch, is_saved=False):

@@ -20,7 +20,7 @@ def check_what_ifs(checker):
 def is_what_if_correct(checker, what_if, epoch):
     operator, answer, document = what_if["operator"], what_if["answer"], what_if["document"]
     if what_if.get("is_observed"):
-        document = mark_observed(document)
+        document = mark_observed(document, what_if.get("regained"))
     if held := answer.get("held"):  # The answer has these entries as they are in force.
         document, in_force = copy.deepcopy(document), checker.get_document(operator, epoch) or {}
         for section, name in (path.split(".", 1) for path in held):

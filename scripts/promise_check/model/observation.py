@@ -1,11 +1,17 @@
 """The observation mode, by docs/protocol.md. It starts before the first save, so `current` is observed."""
 
+from itertools import combinations
+
 from scripts.promise_check.model.documents import satisfies_relation
 
 
-def mark_observed(document):
+def mark_observed(document, regained=None):
+    """`regained` has the channels of the cells without `current` that are observed since a lost store."""
+    channels = (regained or {}) | {
+        name: cell["current"] for name, cell in document["cells"].items() if "current" in cell
+    }
     cells = {
-        name: cell | {"observed": cell["current"]} if "current" in cell else cell
+        name: cell | {"observed": channels[name]} if name in channels else cell
         for name, cell in document["cells"].items()
     }
     return document | {"cells": cells}
@@ -37,13 +43,28 @@ def list_own_conflicts(document):
     return conflicts
 
 
-def apply_observation(document):
-    """Return `document` with each observed cell fixed, and without the rules that are conflicts."""
+def iterate_enforced_rules(document, observed, is_certain):
+    """A conflict still binds its unobserved cells. The documents define that only for `separation`.
+
+    Any other conflict with such a cell is dropped with `is_certain`, and otherwise kept whole.
+    """
+    for name, rule in document["rules"].items():
+        if not is_rule_conflict(rule, observed):
+            yield name, rule
+        elif rule["type"] == "separation":
+            pairs = (pair for pair in combinations(rule["cells"], 2) if not observed.keys() >= {*pair})
+            yield from ((f"{name} {pair}", rule | {"cells": list(pair)}) for pair in pairs)
+        elif not (is_certain or observed.keys() >= {*rule["cells"]}):
+            yield name, rule
+
+
+def apply_observation(document, is_certain=True):
+    """Return `document` with each observed cell fixed, and without its conflicts among those cells."""
     if not (observed := get_observed(document)):
         return document
     cells = {
         name: document["cells"][name] | {"channels": [channel], "locked": channel}
         for name, channel in observed.items()
     }
-    rules = {name: rule for name, rule in document["rules"].items() if not is_rule_conflict(rule, observed)}
+    rules = dict(iterate_enforced_rules(document, observed, is_certain))
     return document | {"cells": document["cells"] | cells, "rules": rules}

@@ -68,7 +68,7 @@ def create_file(recorder, documents):
 
 async def send_concurrent_writes(recorder, operator, document):
     """Several clients edit the same revision, some conditionally, and some send their request twice."""
-    if operator in recorder.recoveries:
+    if operator in recorder.recoveries or recorder.may_have_regained_cells(operator):
         return
     rng, requests, in_force = recorder.rng, [], None
     actions = (
@@ -210,6 +210,7 @@ async def run_what_if(recorder, operator, document):
                     "operator": operator,
                     "patch": patch,
                     "is_observed": operator in recorder.observers,
+                    "regained": recorder.regained_channels[operator],
                     "document": apply_write(document, "PATCH", "/document", patch),
                     "answer": response.body,
                     "epochs": [before["epoch"], after["epoch"]],

@@ -5,6 +5,7 @@ import contextlib
 import os
 
 from scripts.promise_check.cluster.processes import wait_until
+from scripts.promise_check.model.observation import get_observed
 from scripts.promise_check.recording.actions import run_action
 from scripts.promise_check.recording.band_plans import publish_plan, withdraw_by_deadline
 from scripts.promise_check.recording.patches import restore_town_lists, scatter_town_cells
@@ -78,7 +79,7 @@ async def cut_over(recorder):
         async def read_enforced_document():
             response = await recorder.cluster.call_agent(operator, "GET", "/document")
             is_new = response.status == 200 and response.etag > recorder.revisions[operator]
-            return is_new and (response.etag, response.body)
+            return is_new and not get_observed(response.body) and (response.etag, response.body)
 
         revision, document = await wait_until(read_enforced_document, f"the cut-over of {operator}", 120)
         recorder.observers.discard(operator)

@@ -50,6 +50,7 @@ class Radios:
     async def retune_cells(self, operator, channels, **fields):
         """Return a key of `OUTCOME_WEIGHTS`. Each cell uses its old and its new channel until the end."""
         rng, on_air, outcome = self.recorder.rng, self.get_channels(operator), "done"
+        fields["run_cells"] = list(channels)
         uses = {
             cell: None if channel is None else self.begin_use(operator, cell, channel, **fields)
             for cell, channel in channels.items()

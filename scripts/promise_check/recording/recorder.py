@@ -9,6 +9,7 @@ from collections import defaultdict
 
 from scripts.promise_check.cluster.processes import wait_until
 from scripts.promise_check.model.documents import apply_write, normalize_document
+from scripts.promise_check.model.observation import get_observed
 from scripts.promise_check.recording.radios import Radios
 from scripts.promise_check.recording.workload import add_contradictions, add_towns, generate_documents
 
@@ -71,6 +72,8 @@ class Recorder:
         """The operators whose first save is scheduled."""
         self.observers = set(self.operators if arguments.observation else ())
         """The operators whose agents are in the observation mode."""
+        self.regained_channels = defaultdict(dict)
+        """The `observed` fields that each agent served last. The model predicts those with `current`."""
         self.radios = Radios(self)
 
     def start_task(self, coroutine):
@@ -92,6 +95,11 @@ class Recorder:
 
     def is_old_release(self, operator):
         return self.cluster.operator_processes[operator].command[0] != os.environ["CHANMESH"]
+
+    def may_have_regained_cells(self, operator):
+        """After a lost store, the agent also observes the cells without `current` that it has regained."""
+        losses = self.history["losses"]
+        return operator in self.observers and any(each["operator"] == operator for each in losses)
 
     def list_saved_documents(self, operator):
         return [
@@ -132,6 +140,8 @@ class Recorder:
         )
         if response.status != 200:
             return None
+        if self.may_have_regained_cells(operator) and not is_in_force:
+            self.regained_channels[operator] = get_observed({"cells": {}} | response.body)
         self.history["document_reads"].append(
             {
                 "operator": operator,
@@ -189,6 +199,8 @@ class Recorder:
             write["revision"] = response.body["revision"]
             self.start_task(self.read_assignment(operator, revision=write["revision"], timeout=10))
             self.start_task(self.read_assignment(operator))
+            if self.may_have_regained_cells(operator):
+                await wait_until(lambda: self.read_document(operator), "a document", 300)
         return write
 
     def record_write(self, write, document=None):
@@ -200,6 +212,7 @@ class Recorder:
             )
             write["document"] = self.documents[operator] = normalize_document(document)
             self.revisions[operator], write["is_observed"] = write["revision"], operator in self.observers
+            write["regained"] = self.regained_channels[operator]
         self.history["writes"].append(write)
 
     def record_observed_revision(self, operator, method, revision, document, invoked_s):
