@@ -48,6 +48,7 @@ RECORD_FLAGS = {
     "overlapping-losses": "also lose a disk while a neighbour or the registry recovers",
     "mirrors": "give every second agent process a mirror",
     "observation": "observe in the first round, and cut over at the start of the second",
+    "on-air": "give every first cell a `current`, so that a batch of 100 begins with its checkpoint",
     "no-radios": "only the watchers have radios, and P13 is not checked",
     "wan": "inject the reference delay, loss and reordering",
 }

@@ -11,13 +11,19 @@ from scripts.promise_check.cluster.processes import wait_until
 from scripts.promise_check.model.documents import apply_write, normalize_document
 from scripts.promise_check.model.observation import get_observed
 from scripts.promise_check.recording.radios import Radios
-from scripts.promise_check.recording.workload import add_contradictions, add_towns, generate_documents
+from scripts.promise_check.recording.workload import (
+    add_contradictions,
+    add_current_channels,
+    add_towns,
+    generate_documents,
+)
 
 MAX_EPOCH_GAP = 300  # Epoch numbers jump by more than this at a change of leader.
 MAX_SCANNED_OPERATOR_COUNT = 100
 """Up to this number of operators, each agent is asked for each epoch."""
 TERM_END_COUNT = 8
 """The last known epoch of a term and the numbers after it, which a scan tries too."""
+WRONG_CURRENT_FRACTION = 0.04
 RETRIED_STATUSES = (0, 429, 500, 503)
 
 
@@ -27,11 +33,13 @@ class Recorder:
     def __init__(self, arguments, cluster):
         self.arguments, self.cluster, self.get_time = arguments, cluster, cluster.get_time
         self.rng = random.Random(arguments.seed)
-        self.initial = generate_documents(self.rng, arguments.operators, arguments.channels)
+        self.initial, solution = generate_documents(self.rng, arguments.operators, arguments.channels)
         self.planted = add_towns(
             self.rng, self.initial, arguments.towns, arguments.channels, arguments.hub_town_cells
         )
         add_contradictions(self.rng, self.initial, arguments.contradictory_fraction)
+        if arguments.on_air:
+            add_current_channels(self.rng, self.initial, solution | self.planted, WRONG_CURRENT_FRACTION)
         self.operators = list(self.initial)
         self.documents = {operator: normalize_document({"operator": operator}) for operator in self.operators}
         self.revisions, self.channels = defaultdict(int), defaultdict(dict)

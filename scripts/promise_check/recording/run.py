@@ -101,9 +101,8 @@ async def record_history(recorder):
     arguments, operators = recorder.arguments, recorder.operators
     await start_cluster(recorder)
     background_tasks = {recorder.start_task(monitor_cluster(recorder)), *await start_radio_clients(recorder)}
-    recorder.joiners.update(
-        joiners := operators[: None if arguments.observation else len(operators) * 9 // 10]
-    )
+    has_late_joiners = not (arguments.observation or arguments.on_air)
+    recorder.joiners.update(joiners := operators[: len(operators) * 9 // 10 if has_late_joiners else None])
     first_saves = [recorder.start_task(save_first_document(recorder, each)) for each in joiners]
     if not arguments.first_save_s:
         await asyncio.gather(*first_saves)

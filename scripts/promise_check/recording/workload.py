@@ -36,7 +36,7 @@ def create_relation(rng, cells, channel_count):
 
 
 def generate_documents(rng, operator_count, channel_count):
-    """Return documents on a scale-free graph, with a planted solution."""
+    """Return documents on a scale-free graph, and their planted solution."""
     documents, planted, endpoints, max_length = {}, {}, [], min(5, channel_count)
     for index in range(operator_count):
         operator, cells = f"op{index}", {}
@@ -77,7 +77,15 @@ def generate_documents(rng, operator_count, channel_count):
                 elif declarer not in (shared_with := documents[other]["cells"][other_cell]["shared_with"]):
                     shared_with.append(declarer)
         endpoints += [operator, *neighbours]
-    return documents
+    return documents, planted
+
+
+def add_current_channels(rng, documents, solution, wrong_fraction):
+    """Put every cell on the air: on its channel of `solution`, except for `wrong_fraction` of them."""
+    for operator, document in documents.items():
+        for name, cell in document["cells"].items():
+            is_wrong = rng.random() < wrong_fraction or (operator, name) not in solution
+            cell["current"] = rng.choice(cell["channels"]) if is_wrong else solution[operator, name]
 
 
 def add_contradictions(rng, documents, fraction):
