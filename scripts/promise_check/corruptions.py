@@ -144,6 +144,20 @@ def transmit_after_deadline(checker):
     return "W3 radio on an ended channel"
 
 
+def omit_cells_after_deadline(checker):
+    transmit_after_deadline(checker)
+    for checkpoint in (each for each in checker.history["checkpoints"] if "air" in each):
+        for cells in checkpoint["air"]["cells"].values():
+            cells.clear()
+    return "W3 unlisted radio on an ended channel"
+
+
+def start_against_own_rule(checker):
+    for use in checker.history["uses"]:
+        use |= {"run_cells": [use["cell"]], "channel": 1}
+    return "P13 start against an own rule"
+
+
 def list_false_conflict(checker):
     find_answer(checker, lambda answer: "assignment" in answer)[2]["conflicts"] = ["k"]
     return "P1 conflicts are wrong"
@@ -433,6 +447,8 @@ CORRUPTIONS = (
     move_outside_plan,
     move_onto_announced_channel,
     transmit_after_deadline,
+    omit_cells_after_deadline,
+    start_against_own_rule,
     list_false_conflict,
     start_while_observing,
     invert_what_ifs,

@@ -53,6 +53,12 @@ def check_deadlines(checker):
         ended, air = list_ended_channels(checker, checkpoint["time_s"]), checkpoint["air"]
         checker.counts["checkpoints_after_a_deadline"] += bool(ended)
         for operator, cells in air["cells"].items():
+            revision = checkpoint["/status"].get(operator, {}).get("saved_revision", 0)
+            saved = checker.find_document(operator, revision, checkpoint["time_s"]) or {"cells": {}}
+            for name in saved["cells"].keys() - cells.keys():  # It is not in force, as a held cell.
+                channel = air["radios"][operator].get(name)
+                if channel in ended and channel == saved["cells"][name].get("current"):
+                    checker.report("W3 unlisted radio on an ended channel", f"{operator}/{name} on {channel}")
             for name, cell in cells.items():
                 channel = air["radios"][operator].get(name)
                 if channel in ended and cell["state"] != "unknown":

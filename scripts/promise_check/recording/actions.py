@@ -148,7 +148,7 @@ async def change_accepted_constraint(recorder, operator, document):
     ]
     if entries:
         name, original = recorder.rng.choice(entries)
-        edited = create_relation(recorder.rng, original["cells"], recorder.arguments.channels)
+        edited = create_relation(recorder.rng, original["cells"], recorder.arguments)
         sequences = (
             [edited],
             [edited],

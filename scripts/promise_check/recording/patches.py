@@ -58,7 +58,7 @@ def create_constraint(recorder, operator, cell):
         if shared and recorder.rng.random() < 0.6
         else (peer, select_cell(recorder, peer))
     )
-    return create_relation(recorder.rng, [cell, f"{peer}/{peer_cell}"], recorder.arguments.channels)
+    return create_relation(recorder.rng, [cell, f"{peer}/{peer_cell}"], recorder.arguments)
 
 
 async def set_channel(recorder, operator, cell, channel):
@@ -126,7 +126,7 @@ async def edit_constraint(recorder, operator, document):
         )
         return {
             "constraints": {
-                name: dict.fromkeys(old) | create_relation(recorder.rng, cells, recorder.arguments.channels)
+                name: dict.fromkeys(old) | create_relation(recorder.rng, cells, recorder.arguments)
             }
         }
 
@@ -160,7 +160,7 @@ async def share_with_any_operator(recorder, operator, document):
         async with recorder.write_locks[peer]:
             if recorder.revisions[peer] and peer not in recorder.revoked | recorder.offline:
                 cells = [select_cell(recorder, peer), f"{operator}/{cell}"]
-                entry = create_relation(recorder.rng, cells, recorder.arguments.channels)
+                entry = create_relation(recorder.rng, cells, recorder.arguments)
                 await recorder.send_patch(peer, {"constraints": {f"k{next(recorder.counter)}": entry}})
 
     if (cell := select_cell(recorder, operator)) in document["cells"]:
@@ -195,7 +195,7 @@ async def edit_rule(recorder, operator, document):
     cells, choice = list_editable(document["cells"]), recorder.rng.random()
     if document["rules"] and choice < 0.4:
         return {"rules": {recorder.rng.choice(list(document["rules"])): None}}
-    if len(cells) > 2 and choice < 0.7:
+    if len(cells) > 2 and choice < 0.7 and not recorder.is_old_release(operator):
         cells = recorder.rng.sample(cells, 3)
         rule = recorder.rng.choice(
             [
@@ -211,7 +211,7 @@ async def edit_rule(recorder, operator, document):
         return {
             "rules": {
                 f"r{next(recorder.counter)}": create_relation(
-                    recorder.rng, recorder.rng.sample(cells, 2), recorder.arguments.channels
+                    recorder.rng, recorder.rng.sample(cells, 2), recorder.arguments
                 )
             }
         }
@@ -231,7 +231,7 @@ async def readd_constraint(recorder, operator, document):
         return {
             "constraints": {
                 name: recorder.rng.choice(
-                    (entry, create_relation(recorder.rng, entry["cells"], recorder.arguments.channels))
+                    (entry, create_relation(recorder.rng, entry["cells"], recorder.arguments))
                 )
             }
         }

@@ -33,7 +33,7 @@ class Recorder:
     def __init__(self, arguments, cluster):
         self.arguments, self.cluster, self.get_time = arguments, cluster, cluster.get_time
         self.rng = random.Random(arguments.seed)
-        self.initial, solution = generate_documents(self.rng, arguments.operators, arguments.channels)
+        self.initial, solution = generate_documents(self.rng, arguments)
         self.planted = add_towns(
             self.rng, self.initial, arguments.towns, arguments.channels, arguments.hub_town_cells
         )

@@ -14,9 +14,11 @@ def is_town_entry(name):
     return name.startswith("t")
 
 
-def create_relation(rng, cells, channel_count):
-    choice, channels = rng.random(), range(1, channel_count + 1)
-    if choice < 0.7:
+def create_relation(rng, cells, arguments):
+    """The previous release has no `max_separation` and no `ranges`."""
+    choice, channel_count = rng.random(), arguments.channels
+    channels = range(1, channel_count + 1)
+    if choice < (0.8 if arguments.upgrade_from else 0.7):
         return {"type": "separation", "cells": cells, "distance": 1 if choice < 0.52 else 2}
     if choice < 0.74:
         return {"type": "max_separation", "cells": cells, "distance": rng.randint(1, channel_count // 2)}
@@ -35,10 +37,11 @@ def create_relation(rng, cells, channel_count):
     return {"type": kind, "cells": cells, "tuples": sorted(rng.sample(pairs, int(len(pairs) * fraction)))}
 
 
-def generate_documents(rng, operator_count, channel_count):
+def generate_documents(rng, arguments):
     """Return documents on a scale-free graph, and their planted solution."""
+    channel_count = arguments.channels
     documents, planted, endpoints, max_length = {}, {}, [], min(5, channel_count)
-    for index in range(operator_count):
+    for index in range(arguments.operators):
         operator, cells = f"op{index}", {}
         for cell in (f"c{number}" for number in range(6 if index < 2 else rng.randint(1, 3))):
             cells[cell] = {
@@ -69,7 +72,7 @@ def generate_documents(rng, operator_count, channel_count):
         for number, neighbour in enumerate(neighbours + neighbours[:1]):
             declarer, other = rng.sample([operator, neighbour], 2)
             cell, other_cell = (rng.choice(list(documents[each]["cells"])) for each in (declarer, other))
-            entry = create_relation(rng, [cell, f"{other}/{other_cell}"], channel_count)
+            entry = create_relation(rng, [cell, f"{other}/{other_cell}"], arguments)
             if satisfies_relation(entry, [planted[declarer, cell], planted[other, other_cell]]):
                 documents[declarer]["constraints"][name := f"k{index}.{number}"] = entry
                 if rng.random() < 0.4:
