@@ -12,14 +12,18 @@ On real processes, the ticks and the lane counts of two of them were as planned,
 
 The same lanes solved three of those four **from nothing** in 280 to 712 ticks, in six of six runs. A restart is meant to be a start from nothing, so it had to differ from one.
 
-## Two causes
+## Three causes
+
+**A restart was undone in its first tick.** A cell took random channels while it still saw its neighbours' previous values, and its best move among those was its previous channel. In a port, only 13% of the ties
+were broken one tick after a restart, where random channels break 95%. A cell now waits until its neighbours' values are of the same wave, as it already did after an import. The models replaced all values at once, so none of them showed this.
 
 **The selection still preferred lanes with few retuned cells after a restart.** That cost is about 160, and a lane's violations cost 50 to 400 for the next 30 waves. So the selection led the random lanes back to the
 near-solutions around the channels on the air. It now ignores retunings from a restart until the next solution, and the improvement then reduces them as before.
 
 | After a forced restart | With the preference | Without |
 | --- | --- | --- |
-| `benchmarks.lanes`, three towns, two runs each: solved within 880 ticks | 1 of 6 | 4 of 6 |
+| `benchmarks.lanes`, three towns, two runs each, without that wait: solved within 880 ticks | 1 of 6 | 4 of 6 |
+| The same, with the wait for the neighbours | Not run | 6 of 6, after 376 to 736 ticks |
 | The cells that the one town solved by both retuned | 72 | 72, 72 |
 | Model, 8,192 lanes, eight towns: ticks; unsolved of 24 | 567; 8 | 472; 4 |
 | Model, 1,024 lanes: ticks; unsolved of 64 | 899; 36 | 949; 37 |
@@ -44,7 +48,9 @@ Model, 1,024 lanes, from nothing, ten towns, 40 runs each, against 1,144 ticks.
 | Four times the decay of the weights | 1,378 |
 | A restart every 80 waves that keeps the edges' weights | 1,159 |
 
-The exchange of two channels gained 12 to 18% in each of three batches. That does not pay for a new item, in which the root would also name channels. Random channels for 20 adjacent cells, and scores that span waves, gained nothing.
+The exchange of two channels gained 12 to 18% in each of three batches. With 8,192 lanes on the four hardest towns it took 710 ticks against 1,005, and left 8 of 24 runs unsolved against 13. It is the best
+remaining idea, and was not built: the root would have to name channels and a set of adjacent cells for each lane. In that batch, replacing 15% of the lanes took 1,018 ticks, and eight populations 1,321.
+Random channels for 20 adjacent cells, and scores that span waves, gained nothing.
 
 Restarts every 55 or 40 waves took 1.3 and 1.7 times the ticks of 110 at 1,024 lanes, and only an earlier first restart changed nothing. With 8,192 lanes on the air, ending the preference after 8 or 24 waves without a restart took 1,034 and 972 ticks against 1,160.
 

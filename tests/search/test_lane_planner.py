@@ -1,17 +1,19 @@
 """The root's decisions about the lanes, and their effect on the retuned cells."""
 
 from itertools import combinations
+from math import inf
 
 import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.lanes import Settings, run_scenario
+from chanmesh.search.hard_regions.local_search.code_table import build_item
 from chanmesh.search.hard_regions.local_search.lane_planner import LanePlanner
 from chanmesh.search.hard_regions.local_search.selection import encode_integers
 from chanmesh.search.options import LaneOptions, SearchOptions
 from chanmesh.testing.workloads.files import write_scenario
 from chanmesh.wire.search.regions import Echo
-from tests.support.populations import create_population
+from tests.support.populations import REGION, create_population, list_lanes, show_all_channels
 from tests.support.random_instances import DIFFERENT, build_documents
 
 OPTIONS = LaneOptions(count=8, max_count=32, doubling_wave_count=5, restart_wave_count=20)
@@ -113,3 +115,23 @@ def test_the_lanes_retune_the_fewest_cells_of_each_clique(tmp_path):
     settings = Settings(SearchOptions(lanes=LaneOptions(count=64, max_count=64)), 8, 7, 400)
     result = run_scenario(settings, (tmp_path / "cliques.jsonl", 0))
     assert (result.is_solved, result.retuned_count) == (True, 6)
+
+
+def test_restarted_lanes_do_not_return_to_fit_a_neighbour_that_has_not_restarted():
+    documents = build_documents(["a", "b"], [(1, 2)] * 2, [(0, 1, DIFFERENT)])
+    population = create_population(documents, 64)
+    show_all_channels(population)
+    population.store_values(("b", "c1"), build_item(REGION, "c1", (2,), bytes(8), 1))
+    for _ in range(5):
+        population.run_tick(inf, is_restoring=False)
+    population.restart_lanes()
+    population.enter_wave(2, encode_integers(np.arange(64)), {})
+    restarted = list_lanes(population)
+    assert {lane["c0"] for lane in restarted} == {1, 2}
+    for _ in range(5):
+        population.run_tick(inf, is_restoring=False)
+    assert list_lanes(population) == restarted
+    population.store_values(("b", "c1"), build_item(REGION, "c1", (2,), bytes(8), 2))
+    for _ in range(20):
+        population.run_tick(inf, is_restoring=False)
+    assert list_lanes(population) == [{"c0": 1}] * 64

@@ -45,7 +45,10 @@ class Population:
         self._region = region
         self._random = Random(seed)
         self._wave = self._improvement_end_wave = 0
-        self._has_imported = False
+        self._has_replaced_lanes = False
+        """Whether this wave began with an import or a restart, which values of the previous wave undo."""
+        self._is_restarting = False
+        """True from `restart_lanes` until `enter_wave`."""
         self._is_restoring = True
         self._table = CodeTable()
         """The codes of the own members, and of the other members next to them."""
@@ -297,6 +300,7 @@ class Population:
             self._record_change(member)
         for batch in self._batch_list:
             batch.scale_weights(0.0)
+        self._is_restarting = True
 
     def perturb_lanes(self, return_probability: float) -> None:
         """Start an improvement (see `lane_planner`). Its conflicts are by choice, so they earn no channel."""
@@ -315,7 +319,8 @@ class Population:
 
     def enter_wave(self, wave: int, sources: bytes, imported: Mapping[Cell, int]) -> None:
         """Replace the lanes by copies of those at `sources`, and the first ones by the `imported` masks."""
-        self._wave, self._has_imported = wave, bool(imported)
+        self._has_replaced_lanes, self._is_restarting = bool(imported) or self._is_restarting, False
+        self._wave = wave
         previous = {member: member.slot.data for member in self.cells.values()}
         self._resample(decode_integers(sources)[: self.compute_max_lane_count()])
         for batch in self._batch_list:
@@ -348,7 +353,7 @@ class Population:
         self._read_inbox()
         self._tick_count += 1
         self._update_batches(is_final=False)
-        if self._idle_tick_counts or self._has_imported:
+        if self._idle_tick_counts or self._has_replaced_lanes:
             self._delay_members()
         blocking_cells = []
         for index in range(len(self._batch_list)):
@@ -370,11 +375,11 @@ class Population:
         counts = self._idle_tick_counts
         self._idle_tick_counts = {member: count - 1 for member, count in counts.items() if count > 1}
         for member, group in self._groups.items():
-            if member in counts or (self._has_imported and self._has_late_neighbour(member)):
+            if member in counts or (self._has_replaced_lanes and self._has_late_neighbour(member)):
                 self._batches[group].delay_group(group)
 
     def _has_late_neighbour(self, member: CellLanes) -> bool:
-        """Return whether a neighbour's values are from the previous wave, and so precede its import."""
+        """Return whether a neighbour's values are from the previous wave, and so precede its new lanes."""
         operator, slots = self._scope.operator, self._table.slots
         return any(
             slots[each].wave < self._wave
