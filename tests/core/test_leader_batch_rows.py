@@ -151,6 +151,15 @@ def test_agents_outside_the_batch_do_not_make_it_crowded():
     assert script.leader.counters["checkpoint_count"] == 1
 
 
+def test_backlog_of_a_member_that_has_disconnected_delays_no_checkpoint():
+    script = start_batch()
+    script.leader.receive("op0", Progress(script.updates["op0"].attempts[0], is_behind=True))
+    script.leader.on_disconnected("op0")
+    for _ in range(5):
+        script.run_for(1)
+    assert script.leader.counters["checkpoint_count"] == 1
+
+
 def test_large_commit_publishes_presence_and_frees_its_votes_in_shares(monkeypatch):
     monkeypatch.setattr("chanmesh.core.leader.sessions.STEP_PRESENCE_COUNT", 2)
     monkeypatch.setattr("chanmesh.core.leader.attempts.STEP_FREED_COUNT", 2)

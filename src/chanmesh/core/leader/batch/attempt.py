@@ -56,10 +56,13 @@ class BatchAttempt(OpenAttempt):
         else:
             self.unassigned.discard(operator)
 
-    def on_vote_added(self, operator: str, vote: Vote) -> None:
+    def discard_reports(self, operator: str) -> None:
         self.awaited.pop(operator, None)
         self.unassigned.discard(operator)
         self.behind.discard(operator)
+
+    def on_vote_added(self, operator: str, vote: Vote) -> None:
+        self.discard_reports(operator)
         if vote.revision.deferred:
             self.deferring.add(operator)
         unmatched, find_vote = set(), self.votes.get

@@ -87,7 +87,7 @@ class Batch:
             attempt.listeners[operator] = None
             if not self._sessions.is_available(operator):
                 self._attempts.excuse_voter(attempt, operator)
-                attempt.awaited.pop(operator, None)
+                attempt.discard_reports(operator)
             elif attempt.is_voting and attempt.needs_vote(operator) and operator not in attempt.votes:
                 attempt.missing[operator] = None
 
@@ -96,8 +96,7 @@ class Batch:
         for attempt in self.list_attempts():
             self._attempts.withdraw_vote(attempt, operator)
             self._attempts.excuse_voter(attempt, operator)
-            attempt.awaited.pop(operator, None)
-            attempt.unassigned.discard(operator)
+            attempt.discard_reports(operator)
         self._sessions.add_recipient(operator)
         self._on_released(operator, may_return)
 
