@@ -129,7 +129,10 @@ def test_joiners_form_another_batch_if_their_checkpoint_times_out():
 
 
 @pytest.mark.parametrize(("conflict_count", "expected_count"), [(1, 0), (len(NAMES), 1)])
-def test_search_with_votes_detaches_an_offline_member_only_if_it_is_crowded(conflict_count, expected_count):
+def test_search_with_votes_detaches_an_offline_member_only_if_it_is_crowded(
+    monkeypatch, conflict_count, expected_count
+):
+    monkeypatch.setattr("chanmesh.core.leader.batch.timing.MIN_CROWDED_COUNT", len(NAMES) // 2)
     script = start_batch()
     (search,) = script.updates["op0"].attempts
     for name in NAMES[:conflict_count]:
