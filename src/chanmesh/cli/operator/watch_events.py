@@ -227,13 +227,22 @@ def build_removal(state: WatchState, reason: str, instructions: Instructions | N
     return Delivery(Verdict("revoked", (), reason), state.epoch, {}, changes, plan)
 
 
+def _keep_delivered_epoch(delivery: Delivery, state: WatchState) -> Delivery:
+    """After a failed write, a deadline can stop cells before the agent has applied its last epochs again."""
+    if delivery.epoch >= state.epoch or any(new is not None for _, new in delivery.changes.values()):
+        return delivery
+    lagging = tuple(name for name in state.lagging if name in delivery.assignment)
+    return delivery._replace(epoch=state.epoch, lagging=lagging)
+
+
 def build_group_retuning(
-    verdict: Verdict, run: Run, cells: tuple[str, ...], plan: BandPlan | None
+    state: WatchState, verdict: Verdict, run: Run, cells: tuple[str, ...], plan: BandPlan | None
 ) -> Delivery:
     """Return the event for one of `run.groups`, with no other cell."""
     changes = {name: run.changes[name] for name in cells}
     assignment = {name: channel for name, (_, channel) in changes.items() if channel is not None}
-    return Delivery(verdict, run.epoch, assignment, changes, plan, run, cells, is_group=True)
+    delivery = Delivery(verdict, run.epoch, assignment, changes, plan, run, cells, is_group=True)
+    return _keep_delivered_epoch(delivery, state)
 
 
 def build_retuning(
@@ -249,4 +258,4 @@ def build_retuning(
     delivery = Delivery(
         verdict, run.epoch, assignment, changes, instructions.band_plan, run, tuple(run.changes)
     )
-    return _select_epoch(delivery, state, instructions)
+    return _keep_delivered_epoch(_select_epoch(delivery, state, instructions), state)

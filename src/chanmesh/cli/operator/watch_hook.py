@@ -248,7 +248,7 @@ class HookDriver:
         verdict = self._find_verdict()
         if self._options.is_per_cell:
             self._queue.extend(
-                watch_events.build_group_retuning(verdict, run, cells, instructions.band_plan)
+                watch_events.build_group_retuning(self._state, verdict, run, cells, instructions.band_plan)
                 for cells in run.groups
             )
         else:
