@@ -1,8 +1,12 @@
 """The observation mode lists conflicts and retunes nothing, and its cut-over ends them."""
 
+from collections import Counter
+from random import Random
+
 import pytest
 
 from chanmesh.model.plan_schedule import NO_SCHEDULE
+from chanmesh.testing.simulator.instances import InstanceGenerator
 from tests.support.band_plans import schedule_withdrawal
 from tests.support.cooperative import LEADER, create_document, create_separation
 from tests.support.observation import create_observed_pair, read_conflicts, set_mode, start_observation
@@ -301,10 +305,11 @@ def confirm_channel(cooperative, channel, cell="x", duration_s=5):
     cooperative.run_for(duration_s)
 
 
-def assert_conflict_on_channel_2(cooperative):
+def assert_conflict_on_channel_2(cooperative, claims=(2,)):
     assert (read_channels(cooperative), read_verdict(cooperative)) == ({"a": 2, "b": 2}, ("partial", 1))
     assert (cooperative.read_statuses(), read_conflicts(cooperative)["b"]) == ({"incomplete"}, ("a/b",))
-    assert (cooperative.get_cell("a").state, cooperative.get_cell("a").claims) == ("on_air", (2,))
+    cell = cooperative.get_cell("a")
+    assert (cell.state, cell.on_air, cell.claims) == ("on_air" if claims == (2,) else "waiting", 2, claims)
 
 
 @pytest.mark.parametrize("client", ["absent", "per_cell"])
@@ -331,7 +336,21 @@ def test_channel_that_was_confirmed_before_the_mode_is_the_observed_one():
     cell = cooperative.get_cell("a")
     assert (cell.state, cell.target, cell.on_air, cell.may_transmit) == ("retune_due", 1, 2, True)
     set_mode(cooperative, "observe")
+    assert_conflict_on_channel_2(cooperative, claims=(1, 2))  # A person may have returned to the target.
+    confirm_channel(cooperative, 2)
     assert_conflict_on_channel_2(cooperative)
+
+
+@pytest.mark.parametrize("outcome", ["delivered", "failed"])
+def test_return_that_was_instructed_before_the_mode_goes_on(outcome):
+    cooperative = RadioCooperative(*create_separated_pair(), a="absent")
+    cooperative.get_clearance("a").issue_run(())
+    confirm_channel(cooperative, 3)
+    run = cooperative.get_clearance("a").issue_run(())
+    cooperative.get_clearance("a").finish_run(run.sequence, outcome)
+    set_mode(cooperative, "observe")
+    cell = cooperative.get_cell("a")
+    assert (cell.target, cell.on_air, cell.claims, cell.waiting_for) == (1, 3, (1, 3), ())
 
 
 def test_confirmation_of_the_old_channel_ends_a_retuning_from_before_the_mode():
@@ -388,7 +407,9 @@ def test_last_statement_of_a_channel_holds(statements, is_entering, has_leader):
         cooperative.cluster.elect_leader(has_continuity=True)
         cooperative.start_agent("a")
     cooperative.run_for(30)
-    assert_conflict_on_channel_2(cooperative)
+    # The first epoch of the mode cannot tell whether a confirmation preceded the mode.
+    keeps_target = is_entering and not has_leader and statements.endswith("confirm 2")
+    assert_conflict_on_channel_2(cooperative, claims=(1, 2) if keeps_target else (2,))
 
 
 @pytest.mark.parametrize("client", ["person", "per_cell"])
@@ -522,3 +543,25 @@ def test_replacement_keeps_an_observed_channel_that_the_band_plan_has_withdrawn(
     cooperative.check_promises()
     confirm_channel(cooperative, 3, duration_s=15)
     assert (cooperative.read_statuses(), read_channels(cooperative)) == ({"solved"}, {"a": 3, "b": 2})
+
+
+def count_most_moves_in_a_cut_over(seed):
+    """Return the most retunings of one cell, in a random instance whose cells are on random channels."""
+    random, documents = Random(seed), InstanceGenerator(Random(seed), is_colouring=seed % 4 == 0).documents
+    for document in documents.values():
+        for cell in document["cells"].values():
+            cell["current"] = random.choice(cell["channels"])
+    cooperative = start_observation(*documents.values())
+    set_mode(cooperative, "enforce", 90)
+    agents = cooperative.agents.items()
+    moves = Counter(
+        (name, each.cell) for name, driver in agents for each in driver.agent.history.list_retunings()
+    )
+    return max(moves.values(), default=0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each variant of a refuted cut-over commits alone"
+)
+def test_refuted_cut_over_moves_each_cell_at_most_once():
+    assert all(count_most_moves_in_a_cut_over(seed) <= 1 for seed in range(50))

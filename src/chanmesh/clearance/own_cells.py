@@ -43,16 +43,18 @@ def _find_renamed_cells(changed: Collection[str], old: StateView, new: StateView
     return renamed
 
 
+def _is_observed(cell: str, state: StateView) -> bool:
+    return cell in state.document.cells and state.document.cells[cell].observed is not None
+
+
 def _is_target_stated(cell: str, row: CellRow, old: StateView, new: Document, saved: Document) -> bool:
-    """Return whether `new` observes `cell` anew on the channel that its operator has stated last.
+    """Return whether `new` observes `cell` on a corrected `current`, which no later statement has replaced.
 
     An exported document has the targets as `current`, so such a correction confirms no open retuning.
     """
     before, after, latest = (each.cells.get(cell) for each in (old.document, new, saved))
     if before is None or after is None or after.observed is None:
         return False
-    if before.observed != after.observed == row.confirmed and row.is_unplanned:
-        return True
     if old.targets[cell] == after.observed and (before.current is not None or row.is_unknown):
         return False
     is_superseded = latest is not None and latest.observed not in (None, after.observed)
@@ -173,14 +175,18 @@ class OwnCells:
         current = self.state.document.cells[cell].current if old_target is None else None
         if row is None and old_target is None:
             return self._create_row(cell, current, is_renamed)
+        # The gate has kept such a cell off its old target since its channel was confirmed.
+        was_held = row is not None and row.is_unplanned and row.confirmed is not None and not row.is_forced
+        was_held &= all(_is_observed(cell, each) for each in (old, self.state))
         row = replace(row or CellRow(old_target, self._wall_clock()), is_forced=False, peers=(), couplings=())
+        is_inherited = self._take_inherited(cell)
         if old_target is None:  # It is added again before its removal was confirmed.
             self._removed.remove(cell)
             row = replace(row, manual_targets=_add_channels(row.manual_targets, current))
-        elif old_target != row.confirmed and (self._take_inherited(cell) or self.header.mode == "manual"):
+        elif (is_inherited or self.header.mode == "manual") and old_target != row.confirmed and not was_held:
             row = replace(row, manual_targets=_add_channels(row.manual_targets, old_target))
         if cell in self.state.targets:
-            return replace(row, is_unplanned=self.state.document.cells[cell].observed is not None)
+            return replace(row, is_unplanned=_is_observed(cell, self.state))
         self._removed.put(cell, True)
         couplings = tuple(each for each in list_couplings(old.document) if cell in each.cells)
         return replace(row, peers=tuple(old.peers_by_cell.get(cell, ())), couplings=couplings)
@@ -231,11 +237,11 @@ class OwnCells:
         return new & unbound if self.header.mode == "manual" else new
 
     def find_unplanned_channels(self) -> dict[str, int]:
-        """Return the confirmed channels that no search has moved their cells off, unless a run does now."""
+        """Return the confirmed channels that no search and no run has moved their cells off."""
         return {
             cell: row.confirmed
             for cell, row in self.rows.items()
-            if row.is_unplanned and row.confirmed is not None and row.stage is not Stage.RUNNING
+            if row.is_unplanned and row.confirmed is not None
         }
 
     def select_lasting_channels(self, cells: Collection[str], saved: Document) -> dict[str, int]:
@@ -321,7 +327,10 @@ class OwnCells:
             if earlier and earlier[-1].channel == channel:
                 first_sequence, earlier = earlier[-1].first_sequence, earlier[:-1]
             instruction = Instruction(channel, first_sequence, sequence)
-            self._update_row(cell, replace(row, instructions=(*earlier, instruction)))
+            is_unplanned = row.is_unplanned and channel is None
+            self._update_row(
+                cell, replace(row, instructions=(*earlier, instruction), is_unplanned=is_unplanned)
+            )
         return sequence
 
     def list_run_cells(self, sequence: int) -> list[str]:

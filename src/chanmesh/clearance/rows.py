@@ -67,7 +67,7 @@ class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
     couplings: tuple[Coupling, ...] = ()
     """For a removed cell, `peers` are the neighbours that it was shared with, and these are its rules."""
     is_unplanned: bool = False
-    """No search has moved the cell from its claims to its target, so the observation mode leaves it there."""
+    """No search or run has sent the cell to its target, so the observation mode leaves it where it is."""
 
     @property
     def last_instruction(self) -> Instruction | None:
