@@ -291,6 +291,17 @@ def test_acceptor_lists_the_held_acceptance_of_a_refuted_declarer_without_a_link
     cooperative.check_promises()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the link shows the declarer's terms")
+def test_acceptor_lists_the_held_acceptance_before_its_link_to_the_declarer_commits():
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"))
+    cooperative.add_member(create_document("b", [1]))
+    cooperative.wait_for_commit("b", 30)
+    cooperative.patch_document("b", {"accepted": {"a/b": create_separation("x", "a/x")}})
+    cooperative.run_for(5)
+    assert cooperative.read_latest("b").excluded == ("a/b",)
+    cooperative.check_promises()
+
+
 def test_acceptance_that_replaces_standing_consent_is_held_with_its_save():
     cooperative = create_pair()
     patch = {
