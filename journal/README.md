@@ -155,6 +155,12 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The history check reported "P11 unbound is wrong" before a lost disk](bugs/checkers/history-scan-misses-a-lost-store.md) | fixed |
 | [Two seeds that left a channel unprotected](bugs/checkers/untraced-unprotected-channels.md) | fixed |
 
+## bugs/clearance
+
+| Entry | Status |
+| --- | --- |
+| [A request for a run released a channel that a radio was on](bugs/clearance/poll-releases-claim-of-old-store.md) | fixed |
+
 ## bugs/clients
 
 | Entry | Status |
@@ -491,6 +497,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [`unshare` and `revert` failed while the agent still ran 0.5.0](bugs/recovery/new-commands-fail-on-running-old-agent.md) | fixed |
 | [A new cooperative adopted the registry of another](bugs/recovery/new-cooperative-adopts-old-registry.md) | fixed |
 | [After a restore, a newcomer took an incumbent's channel](bugs/recovery/newcomer-takes-channel-after-restore.md) | fixed |
+| [A member stayed frozen in the observation mode, whatever its replacement said](bugs/recovery/observed-withdrawn-channel-keeps-member-frozen.md) | fixed |
 | [A snapshot returns a withdrawn acceptance that was saved without a coordinator (open)](bugs/recovery/offline-acceptance-returns-from-snapshot.md) | recorded |
 | [A backup answered later epochs with its own channels](bugs/recovery/old-backup-changes-past-epoch.md) | fixed |
 | [A backup of 0.2.0 unbound a later constraint](bugs/recovery/old-backup-drops-consent.md) | fixed |

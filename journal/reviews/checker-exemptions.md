@@ -50,7 +50,8 @@ and the clients' replies. None is decided from an agent's store.
 | `operator/*` stands for a refuted neighbour's constraints while the two ends share no key. Once all are online, that neighbour must be frozen. | Both | It errs towards `incomplete`. |
 | A what-if is unsatisfiable, and its save retunes a neighbour. The save must have a new acceptance that is not held. | Simulator | An acceptance is a unit of its own. |
 | A cell moves onto an announced channel after a lost disk, if no record has its channel. | Simulator | Only the operator's file knows that channel. |
-| In the observation mode, a cell moves if it follows its `current`, was never started, or lost its channel with a disk. An agent may end a retuning that began before the mode. | Simulator | The mode retunes nothing that is on the air. |
+| In the observation mode, a locked cell's target leaves its lock for the channel that its operator has confirmed last. | Simulator | P1: the radio is there, and none is retuned. The result lists the lock as a conflict. |
+| In the observation mode, a cell moves if it follows its `current` or its last confirmation, was never started, or lost its channel with a disk. An agent may end a retuning that began before the mode. | Simulator | The mode retunes nothing that is on the air. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. It need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
 
 ## The checker of the air

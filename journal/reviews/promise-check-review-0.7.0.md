@@ -34,6 +34,7 @@ a6b7b163 lets `checkers/completeness.py` accept `blocked` if `observed` changes 
 In both, the blocked revision is the agent's own save of the cut-over, and no cell has to move. The checker already accepted that only removals commit on such a link. But an operator chooses
 those other changes, and here it has chosen nothing. P6 says that a change which fits the fixed channels commits, and `docs/operations.md` says that a frozen member's neighbours move around it.
 The exemption therefore hides a limit of the product. No channel or verdict is wrong. Whether the member's later saves also wait was not tested.
+The product has since been [fixed](../decisions/observation-mode.md#a-cut-over-beside-a-frozen-member), and the exemption is deleted.
 
 ## The other commits
 

@@ -96,3 +96,15 @@ def test_dropped_constraint_that_a_neighbour_mirrors_later_moves_no_cell():
     cooperative.run_for(10)
     assert cooperative.read_latest("a").channels == {"x": 1}
     assert cooperative.agents["b"].agent.get_status().waiting_for == ("a",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an unbound constraint pins its cell")
+def test_edited_constraint_moves_no_cell_for_a_neighbour_that_mirrors_its_old_terms():
+    cooperative = Cooperative(create_document("a", [1, 3], differs_from="b"), create_document("b", [2], "a"))
+    cooperative.patch_document("a", {"constraints": {"b": {"distance": 9}}})
+    cooperative.run_for(10)
+    channel = cooperative.read_latest("a").channels["x"]
+    cell, mirror = {"channels": [channel], "shared_with": []}, create_separation("x", "a/x")
+    cooperative.patch_document("b", {"cells": {"x": cell}, "constraints": {"k": mirror}})
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").channels["x"] == channel
