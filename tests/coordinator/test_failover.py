@@ -8,7 +8,7 @@ from itertools import product
 
 import pytest
 
-from chanmesh.control_client import replica_dialler
+from chanmesh.control_client import client, replica_dialler
 from chanmesh.coordinator.leadership import balancing
 from chanmesh.coordinator.registry.etcd import EtcdLease, EtcdRegistry
 from chanmesh.coordinator.registry.interface import RegistryError
@@ -93,7 +93,8 @@ async def test_silent_leader_is_deposed_only_if_it_has_stopped_renewing(
 
 @run_async
 async def test_host_leaves_a_silent_replica_before_its_connection_times_out(tmp_path, etcd, monkeypatch):
-    monkeypatch.setattr(replica_dialler, "_FAILOVER_OPTIONS", ConnectionOptions(heartbeat_timeout_s=3600))
+    for module in (replica_dialler, client):
+        monkeypatch.setattr(module, "REPLICA_OPTIONS", ConnectionOptions(heartbeat_timeout_s=3600))
     async with Cooperative(tmp_path, 2, etcd) as cooperative:
         link = await cooperative.enter_async_context(SlowLink(cooperative.addresses[0], 10**8))
         addresses = [link.address, cooperative.addresses[1]]

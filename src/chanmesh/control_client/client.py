@@ -6,6 +6,7 @@ import logging
 import random
 import time
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from typing import Protocol
 
 from chanmesh import limits
@@ -14,7 +15,7 @@ from chanmesh.control_client.enrolment import fetch_refusals
 from chanmesh.control_client.file_saver import FileSaver
 from chanmesh.control_client.load_report import LoadMeter
 from chanmesh.control_client.member_files import MemberFiles
-from chanmesh.control_client.replica_dialler import ReplicaDialler
+from chanmesh.control_client.replica_dialler import REPLICA_OPTIONS, ReplicaDialler
 from chanmesh.control_protocol import wire
 from chanmesh.control_protocol.outbox import AgentMessageOutbox
 from chanmesh.control_protocol.policy import Policy
@@ -138,7 +139,8 @@ class ControlClient:
         self._is_leaving = asyncio.Event()
         self._is_asked_to_move = False
         self._silence: SilenceDetector | None = None
-        self._leaderless_count = self._silence_count = 0
+        self._leaderless_count = self._silence_count = self._tick_count = 0
+        self._heartbeat_interval_s = 1
         self._task: asyncio.Task[None] | None = None
         self._enrolment_timer: asyncio.TimerHandle | None = None
         self._connection: Connection | None = None
@@ -329,11 +331,19 @@ class ControlClient:
                         return successor
                     successor.close("the previous replica has answered")
                     self._is_leaving.clear()
+                if not (silence.is_silent or self._is_asked_to_move):
+                    self._extend_silence_timeout(silence)
             raise ConnectionError(connection.close_reason)
         finally:
             connection.close()
             self._connection = self._outbox = self._silence = None
             self._end_sessions()
+
+    def _extend_silence_timeout(self, silence: SilenceDetector) -> None:
+        """The replica was only slow. Thousands of hosts that dial the others would slow those down too."""
+        self._silence_count += 1
+        silence.timeout_s = _SILENCE_TIMEOUT.get_delay_s(self._silence_count + 1)
+        self._loop.call_later(_SILENCE_MEMORY_S, self._reset_silence_timeout, silence)
 
     def _reset_silence_timeout(self, silence: SilenceDetector) -> None:
         if silence is self._silence:
@@ -376,7 +386,8 @@ class ControlClient:
         """Report the event loop's lag, leave a leaderless replica, retry saves, and renew certificates."""
         assert self._connection is not None
         now = self._loop.time()
-        if self._silence is not None:
+        self._tick_count += 1
+        if self._silence is not None and self._tick_count % self._heartbeat_interval_s == 0:
             self._silence.check_heartbeat()
         extra_timeout_s = self._load_meter.measure_extra_timeout_s(now, len(self._sessions))
         if extra_timeout_s != self._extra_timeout_s:
@@ -446,7 +457,11 @@ class ControlClient:
 
     def _answer_challenge(self, challenge: wire.Challenge) -> None:
         """Revocations go first, so that a replica that has lost some has them before it opens a session."""
-        self._challenge = challenge.nonce
+        assert self._connection is not None
+        self._challenge, self._heartbeat_interval_s = challenge.nonce, challenge.heartbeat_interval_s
+        self._connection.set_options(
+            replace(REPLICA_OPTIONS, heartbeat_interval_s=challenge.heartbeat_interval_s + 1)
+        )
         if challenge.revocation_digest != self.revocations.digest:
             self._send_frame(wire.Revocations(self.revocations.entries))
         names = [name for name in self.files.credentials if name not in self.rejections]

@@ -10,9 +10,9 @@ from chanmesh.control_client.member_files import MemberFiles
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, ConnectionOptions, connect
 
-_FAILOVER_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_s=2)
-_SINGLE_REPLICA_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_s=8)
-_HANDSHAKE_TIMEOUT = Backoff(3.0, _SINGLE_REPLICA_OPTIONS.handshake_timeout_s, factor=1.3)
+REPLICA_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_s=8)
+"""A host leaves a silent replica much earlier, but only once another one has answered."""
+_HANDSHAKE_TIMEOUT = Backoff(3.0, REPLICA_OPTIONS.handshake_timeout_s, factor=1.3)
 """With several replicas, a host soon leaves the queue of a busy one. Only timeouts make it grow."""
 _ROUND_BACKOFF = Backoff(0.1, 3.0)
 """The delay between two rounds over all replicas."""
@@ -69,6 +69,6 @@ class ReplicaDialler:
 
     def _get_options(self) -> ConnectionOptions:
         if len(self._files.coordinators) == 1:
-            return _SINGLE_REPLICA_OPTIONS
+            return REPLICA_OPTIONS
         timeout_s = _HANDSHAKE_TIMEOUT.get_delay_s(self._timeout_count + 1)
-        return replace(_FAILOVER_OPTIONS, handshake_timeout_s=int(timeout_s))
+        return replace(REPLICA_OPTIONS, handshake_timeout_s=int(timeout_s))

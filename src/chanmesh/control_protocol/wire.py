@@ -156,6 +156,8 @@ HostFrame = (
 class Challenge(Struct, array_like=True, tag=0):
     nonce: Annotated[bytes, Meta(min_length=32, max_length=32)]
     revocation_digest: bytes
+    heartbeat_interval_s: Annotated[int, Meta(ge=1)]
+    """The replica pings this connection after so long without input."""
 
 
 class Opened(Struct, array_like=True, tag=1):

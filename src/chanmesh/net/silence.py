@@ -37,7 +37,7 @@ class SilenceDetector:
             asyncio.get_running_loop().call_later(TICK_S, self._check_input)
 
     def check_heartbeat(self) -> None:
-        """Call it once a second if the peer sends a heartbeat that often."""
+        """Call it as often as the peer sends a heartbeat."""
         previous_count, self._idle_read_count = self._idle_read_count, self._connection.read_count
         if previous_count == self._idle_read_count and not self._is_running:
             self.expect_input()

@@ -27,6 +27,14 @@ logger = logging.getLogger(__name__)
 HOST_OPTIONS = ConnectionOptions(heartbeat_interval_s=1, heartbeat_timeout_s=2)
 """A silent host is disconnected after about 3 s, or later if it has reported a busy event loop."""
 
+_HOSTS_PER_HEARTBEAT_SECOND = 500
+"""Each further group of this many hosts gets an idle interval that is 1 s longer.
+
+A ping costs three packets, so one a second for each of 7,000 hosts saturates a core. A host that has been
+sent a frame is still pinged after 2 s.
+"""
+_MAX_HEARTBEAT_INTERVAL_S = 15
+
 _CERTIFICATE_COST = 100
 """What verifying or issuing a certificate counts against a host's message rate."""
 _WATCH_COST = 0.02
@@ -168,9 +176,14 @@ class HostSession:
         """The claims, each with the host's address."""
         self._is_queued = False
         self._fragments = wire.FragmentBuffer()
-        host.connection.set_options(HOST_OPTIONS)
+        interval_s = (
+            HOST_OPTIONS.heartbeat_interval_s + len(self._router.hosts) // _HOSTS_PER_HEARTBEAT_SECOND
+        )
+        self._options = replace(HOST_OPTIONS, heartbeat_interval_s=min(interval_s, _MAX_HEARTBEAT_INTERVAL_S))
+        host.connection.set_options(self._options)
         self._router.hosts.add(host)
-        host.send(wire.Challenge(self._challenge, self._router.revocations.digest))
+        digest = self._router.revocations.digest
+        host.send(wire.Challenge(self._challenge, digest, self._options.heartbeat_interval_s))
 
     def handle_frame(self, data: bytes) -> None:
         host = self.host
@@ -201,7 +214,7 @@ class HostSession:
             case wire.Load(extra_timeout_s):
                 self._enforce_rate_limit(1)
                 timeout_s = HOST_OPTIONS.heartbeat_timeout_s + extra_timeout_s
-                host.connection.set_options(replace(HOST_OPTIONS, heartbeat_timeout_s=timeout_s))
+                host.connection.set_options(replace(self._options, heartbeat_timeout_s=timeout_s))
             case wire.Expedite(operators):
                 self._enforce_rate_limit(len(operators) * _WATCH_COST)
                 self._expedite_claims(operators)
