@@ -45,6 +45,9 @@ Clearance now reports each confirmation to the agent, which saves a revision tha
 | Follow a channel outside the band plan | Rejected. The revision would be refuted, which tells the coordinator about a private cell. The cell returns to its target. |
 | Let the epoch confirm the followed channel | Built, and wrong. At the start of the mode it dropped the claim of a return that had been instructed since. An epoch now releases no claim for a confirmation. |
 
+A neighbour's new cell that has no other channel can refute a true correction. The refuted revision's exclusion then carries the corrected channel, and each neighbour that it conflicts with
+lists that constraint in `excluded`. Before that, such a neighbour read `solved`.
+
 Outside the mode, a confirmation changes no result: an assignment is a target, the cell is due to return to it, and the neighbours keep clear of its claims.
 
 ## A violated rule and its other cells

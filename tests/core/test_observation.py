@@ -565,3 +565,25 @@ def count_most_moves_in_a_cut_over(seed):
 )
 def test_refuted_cut_over_moves_each_cell_at_most_once():
     assert all(count_most_moves_in_a_cut_over(seed) <= 1 for seed in range(50))
+
+
+def test_neighbour_is_incomplete_while_a_correction_that_conflicts_with_it_is_held():
+    """The new cell of c has no other channel, so it refutes the correction of a."""
+    documents = (
+        create_cell_document("a", [4, 2], "bc"),
+        create_cell_document("b", [2], differs_from="a"),
+        create_document("c", [2], differs_from="a"),
+    )
+    cooperative = start_observation(*documents, a="absent")
+    confirm_channel(cooperative, 2, duration_s=15)
+    result = cooperative.read_latest("b")
+    assert (list(cooperative.read_latest("a").held), result.status, result.excluded) == (
+        ["cells.x"],
+        "incomplete",
+        ("a",),
+    )
+    cooperative.check_promises()
+    cooperative.set_channels("c", [2, 3])
+    cooperative.run_for(15)
+    result = cooperative.read_latest("b")
+    assert (result.excluded, result.conflicts) == ((), ("a",))

@@ -10,6 +10,8 @@ from math import inf
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion, seal_exclusion
+from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.model.observation import collect_observed
 from chanmesh.wire.control import NO_REVISION, Presence
 from chanmesh.wire.peer import NonceMessage
 
@@ -76,6 +78,17 @@ class ExclusionSealer:
             context.output.peer_messages += [(peer, NonceMessage()) for peer in awaited]
         return min(self._request_at, offer_at) if awaited else offer_at
 
+    def _collect_corrections(self, index: DeclarationIndex) -> dict[str, dict[str, int]]:
+        """Return `Exclusion.corrections` by neighbour, and record their disclosure."""
+        committed, corrections = self._context.committed, dict[str, dict[str, int]]()
+        in_force = collect_observed(committed.index.document)
+        for cell, channel in collect_observed(index.document).items() if in_force else ():
+            if in_force.get(cell, channel) != channel:
+                for peer in filter(committed.links.__contains__, index.peers_by_cell.get(cell, ())):
+                    corrections.setdefault(peer, {})[cell] = channel
+                    self._context.disclosure.add_channel(peer, cell, channel)
+        return corrections
+
     def _seal_declarations(self, owned: Sequence[UnsatCore]) -> None:
         context, committed = self._context, self._context.committed
         index = committed.get_index(context.revisions.saved)
@@ -85,9 +98,12 @@ class ExclusionSealer:
         nonces = {peer: end.nonce for core in owned for peer, end in core.declarations.items()} | self._nonces
         nonces |= {peer: end.nonce for peer, end in committed.collect_verified_declarations().items()}
         self._sealed, self._sealed_for = {}, self._get_versions()
-        for peer in index.find_changed_peers(base) if base else index.declarations:
+        corrections = self._collect_corrections(index)
+        changed = index.find_changed_peers(base) if base else index.declarations
+        for peer in dict.fromkeys((*changed, *corrections)):
             if peer in index.declarations:
-                exclusion = Exclusion(index.declarations[peer], base.get_declaration(peer) if base else None)
+                in_force = base.get_declaration(peer) if base else None
+                exclusion = Exclusion(index.declarations[peer], in_force, corrections.get(peer, {}))
                 self._sealed[peer] = seal_exclusion(exclusion, nonces.get(peer), context.operator)
         self._keyless_peers = [peer for peer in self._sealed if peer not in nonces]
         context.peers.watch_peers(self._keyless_peers)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 
-from chanmesh.core.agent.link.state import LinkEnd, map_values
+from chanmesh.core.agent.link.state import Link, LinkEnd, build_end, map_values
 from chanmesh.core.consent.binding import bind_constraints, is_enforced, list_enforced
 from chanmesh.model.document import Document
 from chanmesh.search.interface import BoundConstraint
@@ -31,6 +31,14 @@ def iterate_conflicts(own: LinkEnd, peer: LinkEnd) -> Iterator[BoundConstraint]:
         yield from _filter_violated(
             (each for each in bind_constraints(*ends) if not is_enforced(each, *ends)), own, peer
         )
+
+
+def list_added_violations(link: Link, peer_channels: Mapping[str, int]) -> list[BoundConstraint]:
+    """Return the bound constraints that hold on `link`, but not with the peer's cells on `peer_channels`."""
+    bound = bind_constraints(link.own.declaration, link.peer.declaration)
+    moved = build_end(link.peer.declaration, map_values(link.peer) | dict(peer_channels))
+    violated = list(_filter_violated(bound, link.own, link.peer))
+    return [each for each in _filter_violated(bound, link.own, moved) if each not in violated]
 
 
 def _filter_violated(

@@ -28,6 +28,8 @@ class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     refuted: Declaration | None
     in_force: Declaration | None = None
     """The receiver's link may lack it after a loss."""
+    corrections: dict[str, int] = {}
+    """The shared observed cells that the refuted revision states to be on other channels."""
 
 
 def build_checked_end(declaration: Declaration, values: tuple[int, ...], receiver: str) -> LinkEnd:

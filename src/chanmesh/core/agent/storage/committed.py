@@ -10,7 +10,12 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.guard import iterate_conflicts, satisfies_document, satisfies_link
+from chanmesh.core.agent.link.guard import (
+    iterate_conflicts,
+    list_added_violations,
+    satisfies_document,
+    satisfies_link,
+)
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
 from chanmesh.core.agent.link.state import (
     UNKNOWN_END,
@@ -359,7 +364,10 @@ class CommittedState:
         return {peer: each for peer, each in self.link_digests.items() if peer not in self.unreported_links}
 
     def list_excluded(self) -> tuple[str, ...]:
-        """Return the constraints that would bind if the neighbours' refuted revisions were in force."""
+        """Return the constraints that would bind if the neighbours' refuted revisions were in force.
+
+        It also has those that only the refuted correction of an observed channel violates.
+        """
         excluded = []
         for peer, exclusion in self.exclusions.items():
             own, link, refuted = self.index.get_declaration(peer), self.links.get(peer), exclusion.refuted
@@ -368,7 +376,10 @@ class CommittedState:
             if refuted is None or (needs_terms and (own.constraints or refuted.constraints)):
                 excluded += [f"{peer}/*"] if own.cells else []
                 continue
-            bound = bind_constraints(own, linked) if linked else ()
+            bound = bind_constraints(own, linked) if linked else []
+            if link is not None and exclusion.corrections:
+                hidden = list_added_violations(link, exclusion.corrections)
+                bound = [each for each in bound if each not in hidden]
             in_force = {(each.name, each.is_own, get_terms(each.constraint)) for each in bound}
             excluded += [
                 each.name if each.is_own else f"{peer}/{each.name}"

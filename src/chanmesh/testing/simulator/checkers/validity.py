@@ -6,7 +6,15 @@ from math import inf
 from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import list_named_neighbours
-from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms, list_conflicts
+from chanmesh.checkers.problem import (
+    CONFLICT,
+    Problem,
+    build_problem,
+    get_neighbour,
+    get_terms,
+    is_satisfied,
+    list_conflicts,
+)
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.checkers.held import check_held_entries
@@ -198,6 +206,7 @@ def _check_status(history: History, epoch: Epoch, result: Result, view: _View) -
         if (name.split("/")[0] if "/" in name else get_neighbour(declared[name])) not in inexact
     )
     left_out = _list_constraints(view.whole, operator) - _list_constraints(view.in_force, operator)
+    left_out |= _list_hidden_conflicts(view, epoch, result)
     expected = sorted(name for peer, name, _ in left_out if peer not in inexact)
     # An acceptor may not know that the declarer's refuted revision removes the constraint. Until the two
     # have a link, it does not learn that of any revision.
@@ -225,6 +234,35 @@ def _check_status(history: History, epoch: Epoch, result: Result, view: _View) -
     is_incomplete = result.unbound or result.excluded or result.unverified or result.outside_band_plan
     if result.status != ("incomplete" if is_incomplete or result.held or result.conflicts else "solved"):
         yield f"the status of {result} contradicts its lists"
+
+
+def _list_hidden_conflicts(view: _View, epoch: Epoch, result: Result) -> set[tuple[str, str, Hashable]]:
+    """Return the constraints on the cells of `result` that only a refuted `observed` channel violates."""
+    observed, corrected = (
+        {
+            (owner, name): cell["observed"]
+            for owner in epoch.refuted.keys() & epoch.in_force.keys() - {result.operator}
+            for name, cell in revisions[owner].document["cells"].items()
+            if "observed" in cell
+        }
+        for revisions in (epoch.in_force, epoch.refuted)
+    )
+    own, problem = (
+        {(result.operator, name): each for name, each in (result.channels or {}).items()},
+        view.in_force,
+    )
+    before, after = own | observed, own | observed | corrected
+    hidden = [
+        relation
+        for relation in (problem.relations if observed else ())
+        for cells in [[problem.cells[index] for index in relation.cells]]
+        for terms in [{key: each for key, each in relation.definition.items() if key != CONFLICT}]
+        if all(cell in before for cell in cells)
+        and is_satisfied(terms, [before[cell] for cell in cells])
+        and not is_satisfied(terms, [after[cell] for cell in cells])
+    ]
+    constraints = _list_constraints(problem._replace(relations=hidden), result.operator)
+    return constraints & _list_constraints(view.whole, result.operator)
 
 
 def _is_refuted(epoch: Epoch, reference: str) -> bool:
