@@ -5,9 +5,10 @@ from functools import partial
 import pytest
 
 from chanmesh.core.agent.attempt import search_pool
+from chanmesh.wire.control import Vote
 from chanmesh.wire.peer import TraceRequest
 from tests.support.cold_solves import SlowColdSearch, crash_agent, run_cold_solve
-from tests.support.cooperative import Cooperative, create_separation
+from tests.support.cooperative import Cooperative, create_document, create_pair, create_separation
 
 INDICES = range(8)
 
@@ -56,3 +57,24 @@ def test_cold_solve_commits_if_the_author_of_an_invalid_nogood_crashes(cooperati
         if cooperative.list_messages(TraceRequest):
             break
     assert cooperative.list_messages(TraceRequest)
+
+
+def test_member_beside_an_offline_one_stays_in_the_solve_after_an_edit():
+    """The nogood of b against a/x = 2 becomes invalid. With it, only the channel of f would be left for a."""
+    cooperative = Cooperative(
+        create_document("a", [1, 2, 3], "b", "f"),
+        create_document("b", [2], differs_from="a"),
+        create_document("f", [1], "a"),
+        create_document("slow", [1]),
+    )
+    cooperative.stop_agent("f")
+    votes = cooperative.hold_messages("slow", message_type=Vote)
+    faults = [(3, partial(cooperative.set_channels, "b", [3])), (6, votes.release)]
+    assert run_cold_solve(cooperative, 10, faults).unanswered == ("f",)
+
+
+def test_silent_member_is_detached_although_changes_keep_arriving():
+    cooperative = create_pair(create_document("silent", [1]))
+    votes = cooperative.hold_messages("silent", message_type=Vote)
+    faults = [(10 * index, partial(cooperative.set_channels, "b", [2 + index % 2])) for index in range(1, 60)]
+    assert "silent" in run_cold_solve(cooperative, 500, [*faults, (600, votes.release)]).unanswered
