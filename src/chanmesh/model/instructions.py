@@ -88,7 +88,7 @@ class ForcedClearance(Struct, frozen=True, forbid_unknown_fields=True):
 
 class ModeChange(Struct, frozen=True, forbid_unknown_fields=True):
     mode: Literal["manual"]
-    """A request for instructions selects the other modes."""
+    """A request for instructions selects the mode `per_cell`."""
 
 
 class WatcherRelease(Struct, frozen=True, forbid_unknown_fields=True):
