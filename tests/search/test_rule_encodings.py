@@ -8,10 +8,18 @@ import pytest
 from chanmesh.limits import MAX_CHANNEL
 from chanmesh.model import channel_sets
 from chanmesh.model.document import Cell, Document
-from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, MaxDistinct, Offset, Separation
+from chanmesh.model.rules import (
+    Allowed,
+    Forbidden,
+    Intermodulation,
+    MaxDistinct,
+    MaxSeparation,
+    Offset,
+    Separation,
+)
 from tests.support.search_network import SearchNetwork
 
-RULE_TYPES = (Separation, Offset, Forbidden, Allowed, MaxDistinct, Intermodulation)
+RULE_TYPES = (Separation, MaxSeparation, Offset, Forbidden, Allowed, MaxDistinct, Intermodulation)
 
 
 def draw_rule(rule_type, random):

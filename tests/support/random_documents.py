@@ -3,14 +3,24 @@
 from itertools import product
 
 from chanmesh.model.document import Cell, Document
-from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, MaxDistinct, Offset, Separation
+from chanmesh.model.rules import (
+    Allowed,
+    Forbidden,
+    Intermodulation,
+    MaxDistinct,
+    MaxSeparation,
+    Offset,
+    Separation,
+)
 
 NAMES = ("a", "b", "c", "d", "e")
 CHANNELS = range(12)
 
 
 def draw_rule(random, domains):
-    rule_type = random.choice([Separation, Offset, Forbidden, Allowed, MaxDistinct, Intermodulation])
+    rule_type = random.choice(
+        [Separation, MaxSeparation, Offset, Forbidden, Allowed, MaxDistinct, Intermodulation]
+    )
     cell_count = 2 if rule_type is Offset else random.randint(1 if rule_type is Forbidden else 2, 4)
     cells = tuple(random.sample(NAMES, cell_count))
     if rule_type in (Forbidden, Allowed):
@@ -21,6 +31,8 @@ def draw_rule(random, domains):
         return Intermodulation(cells, random.randint(1, 2), random.randint(2, 3))
     if rule_type is Offset:
         return Offset(cells, random.randint(0, 3), random.choice(["either", "above", "below"]))
+    if rule_type is MaxSeparation:
+        return MaxSeparation(cells, random.randint(0, 8))
     return rule_type(cells, random.randint(1, 3))
 
 
