@@ -39,7 +39,7 @@ refutations, with no invalid solution, regressing epoch, false verdict or change
 | 35 | Covered revision 11, then 1 | The operator's store and the registry were both lost, and the operator then wrote a whole document. Nobody could know the old number. | The check was wrong. It now excuses exactly this pair of losses. |
 | 3, repeated | The harness raised `IndexError` | Two writer tasks for one operator during a disk replacement. | A flag. |
 
-`tests/chaos/test_regressions.py` reproduces the first four causes in the simulator. Every failed seed was repeated after its
+`tests/chaos/test_lost_registry_and_stale_presence.py` reproduces the first four causes in the simulator. Every failed seed was repeated after its
 fix, with the same options. In between, the workload's contradictions were made to last twice as long, because most early
 runs retracted them before any verdict. After the last fix to the core, 55 runs gave the harness error above and one
 undecided refutation, whose trigger had lost its disk.

@@ -26,7 +26,7 @@ further.
 
 The first 200 seeds passed on the first run. No seed ever produced an invalid assignment, a false refutation or a lost
 acknowledged change. Three bugs gave a wrong answer or leaked (3, 10, 14), one crashed an agent, and the rest hung or delayed.
-Seed numbers belong to the commit at which they failed. The core's bugs are scripts in `tests/core/test_regressions.py`, each
+Seed numbers belong to the commit at which they failed. The core's bugs are scripts in `tests/core` and `tests/recovery`, each
 checked to fail on the code before its fix.
 
 | | Found by | Bug | Fix |

@@ -3,7 +3,7 @@
 import pytest
 
 from chanmesh.wire.control import Presence
-from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
 
 
 def end_session(cooperative, operator):
@@ -76,3 +76,15 @@ def test_change_that_is_undone_beside_another_edit_retunes_nothing():
     assert cooperative.wait_for_commit("b", 30)
     if (after := cooperative.read_latest("a").assignment) != before:
         pytest.fail(f"a has moved from {before} to {after}")
+
+
+def test_agent_without_a_coordinator_shows_no_stopped_neighbour_as_online():
+    cooperative = create_pair()
+    driver = cooperative.agents["a"]
+    assert driver.agent.get_status().neighbours == {"b": "online"}
+    cooperative.cluster.leader.crash()
+    cooperative.stop_agent("b")
+    assert driver.agent.get_status().neighbours == {"b": "unknown"}
+    cooperative.stop_agent("a")
+    cooperative.start_agent("a")
+    assert driver.agent.get_status().neighbours == {"b": "unknown"}

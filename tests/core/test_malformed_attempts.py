@@ -3,7 +3,7 @@
 import contextlib
 
 import pytest
-from msgspec import ValidationError, msgpack
+from msgspec import ValidationError, msgpack, structs
 
 from chanmesh.wire.peer import AttemptKind, Frame
 from tests.support.cooperative import create_star
@@ -23,3 +23,16 @@ def test_frame_with_impossible_initiators_does_not_stop_its_receiver(kind, initi
     cooperative.run_for(5)
     cooperative.set_channels("b", [2])
     assert cooperative.wait_for_commit("b", 60)
+
+
+@pytest.mark.parametrize("priority", [(1,), (1, 2, 3), (1, 2, 3, 4), (-1, -1), (2**63, 2**63)])
+def test_first_frame_with_a_malformed_priority_does_not_crash_its_receiver(priority):
+    cooperative = create_star()
+    frames = cooperative.hold_messages("a", "h", Frame)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.1)
+    frames.discard()
+    frame = structs.replace(msgpack.decode(frames.deliveries[0][1][-1], type=Frame), priority=priority)
+    cooperative.agents["h"].deliver("a", msgpack.encode(frame))
+    assert cooperative.wait_for_commit("a", 30)
+    cooperative.check_promises()

@@ -1,4 +1,4 @@
-"""Failures that `chanmesh chaos` found on real processes, reproduced deterministically."""
+"""A lost registry changes no result, and stale presence delays a change only briefly."""
 
 from chanmesh.model.parsing import apply_patch, parse_document
 from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
