@@ -11,7 +11,6 @@ from tests.support.api_backend import DOCUMENT, MemoryBackend, serve_backends
 from tests.support.browser import browser, shared_browser  # noqa: F401
 from tests.support.journeys import ROOT, GuideShell
 from tests.support.live import LiveCooperative
-from tests.support.operator_processes import processes  # noqa: F401
 
 
 @pytest.fixture(autouse=True)

@@ -21,6 +21,7 @@ from tests.support.browser import (
 )
 from tests.support.cooperative import create_separation
 from tests.support.live import poll_until
+from tests.support.processes import ProcessCooperative
 
 
 def expand_bands(bands):
@@ -102,30 +103,33 @@ def test_channel_whose_withdrawal_is_announced_is_not_free(live):
 
 
 @pytest.mark.slow
-def test_refuted_cell_gets_a_free_channel_that_then_commits(processes, browser):
-    processes.publish_plan(unit_hz=25_000, bands=[{"first": "450 MHz", "last": "450.25 MHz"}])
-    alder, birch = map(processes.add_operator, ("alder", "birch"))
+def test_refuted_cell_gets_a_free_channel_that_then_commits(shell, browser):
+    cooperative = ProcessCooperative(shell, "alder", "birch")
+    cooperative.publish_plan(unit_hz=25_000, bands=[{"first": "450 MHz", "last": "450.25 MHz"}])
     shared = {"shared_with": ["alder"]}
-    birch.apply_document(cells={"a": {"channels": [18_000], **shared}, "b": {"channels": [18_003], **shared}})
-    alder.apply_document(cells={"core": {"channels": [18_010]}})
-    alder.apply_document(
+    cooperative.apply_document(
+        "birch", cells={"a": {"channels": [18_000], **shared}, "b": {"channels": [18_003], **shared}}
+    )
+    cooperative.apply_document("alder", cells={"core": {"channels": [18_010]}})
+    cooperative.apply_document(
+        "alder",
         exit_code=3,
         cells={"core": {"channels": [18_010]}, "pier": {"channels": [18_000, 18_001, 18_002]}},
         rules={"mast": create_separation("pier", "core", 2)},
         constraints={name: create_separation("pier", f"birch/{name}", 2) for name in "ab"},
     )
-    poll_until(lambda: "explain --channels" in alder.run_command("explain"))
-    assert alder.run_command("explain --channels").splitlines()[1:] == [
+    poll_until(lambda: "explain --channels" in cooperative.run_command("alder", "explain"))
+    assert cooperative.run_command("alder", "explain --channels").splitlines()[1:] == [
         "CHANNELS          BLOCKED BY",
         "450, 450.025 MHz  a (birch/a is on 450 MHz)",
         "450.05 MHz        b (birch/b is on 450.075 MHz)",
         "Channels of the band plan that no constraint blocks: 450.125-450.25 MHz step 25 kHz.",
         "Of those, your rules allow: 450.125-450.2 MHz step 25 kHz.",
     ]
-    (answer,) = alder.read_json("explain --channels")
+    (answer,) = cooperative.read_json("alder", "explain --channels")
     assert answer["fitting"] == [{"first": 18_005, "last": 18_008, "step": 1}]
 
-    alder.open_page(browser)
+    cooperative.open_page(browser, "alder")
     press_button(browser, "explanation", "Find a channel for pier")
     wait_for_text(browser, "#availability", "450.05 MHz b (birch/b is on 450.075 MHz)")
     assert "rules allow: 450.125 MHz\N{EN DASH}450.2 MHz step 25 kHz." in read_text(browser, "#availability")
@@ -135,5 +139,7 @@ def test_refuted_cell_gets_a_free_channel_that_then_commits(processes, browser):
     type_text(browser, "[name=saved-cell]", "peir\n")
     wait_for_text(browser, "#availability", "did you mean 'pier'")
 
-    alder.run_command("add cell pier --channels '450.125-450.2 MHz step 25 kHz' --replace --wait")
-    assert birch.read_json("get")["assignment"] == {"a": 18_000, "b": 18_003}
+    cooperative.run_command(
+        "alder", "add cell pier --channels '450.125-450.2 MHz step 25 kHz' --replace --wait"
+    )
+    assert cooperative.read_json("birch", "get")["assignment"] == {"a": 18_000, "b": 18_003}

@@ -2,12 +2,14 @@
 
 import configparser
 import re
+import shlex
 import shutil
 import subprocess
 
 import pytest
 
 from tests.support.live import poll_until
+from tests.support.shell import Shell
 
 HOOK = 'echo "100% $CHANMESH_EPOCH" \\\\ >> hook.log;\ncat >> hook.log'
 
@@ -25,6 +27,16 @@ def split_command(line):
     return [re.sub(r"\\x(..)", lambda match: chr(int(match[1], 16)), word) for word in words]
 
 
+@pytest.fixture
+def processes(tmp_path):
+    """A running coordinator, and the operator alder, which has joined and runs no agent."""
+    with Shell(tmp_path) as processes:
+        processes.start_coordinator()
+        *_, command = processes.run("cooperative", "invite", "alder").stdout.splitlines()
+        processes.run(*command.split()[1:], "--data-dir=alder")
+        yield processes
+
+
 def start_unit(processes, path):
     unit = read_unit(path)
     directory = unit.get("WorkingDirectory", "/")
@@ -38,14 +50,18 @@ def start_unit(processes, path):
 
 @pytest.mark.slow
 def test_commands_of_the_units_run_an_operator(processes, tmp_path):
-    alder, units = processes.add_operator("alder", is_started=False), tmp_path / "units"
+    def run_command(line):
+        result = processes.run(*shlex.split(line), "--data-dir=alder")
+        return result.stdout + result.stderr
+
+    units = tmp_path / "units"
     (tmp_path / "second disk").mkdir()
     (tmp_path / "agent.toml").write_text('listen = "127.0.0.1:0"\nmirror-dir = "second disk"\n')
     line = (
         "install-service --system --unit-dir units --config agent.toml --api-listen 127.0.0.1:0 "
         f"--exec '{HOOK}' --confirm --backup 'second disk/alder.backup'"
     )
-    output = alder.run_command(line)
+    output = run_command(line)
     assert "systemctl enable chanmesh-agent.service chanmesh-watch.service chanmesh-backup.timer" in output
     agent_unit = read_unit(units / "chanmesh-agent.service")
     assert split_command(agent_unit["ReadWritePaths"]) == [f"-{tmp_path}/alder", f"-{tmp_path}/second disk"]
@@ -57,18 +73,18 @@ def test_commands_of_the_units_run_an_operator(processes, tmp_path):
         assert (check.returncode, "chanmesh-" in check.stderr) == (0, False), check.stderr
 
     agent = start_unit(processes, units / "chanmesh-agent.service")
-    assert alder.read_json("status")["has_mirror"]
+    assert processes.read_json("status", "--data-dir=alder")["has_mirror"]
     watch = start_unit(processes, units / "chanmesh-watch.service")
-    poll_until(lambda: "is connected" in alder.run_command("mode"))
-    alder.run_command("add cell north --channels 7 --wait")
-    poll_until(lambda: alder.read_json("get")["cells"]["north"]["on_air"] == 7)
+    poll_until(lambda: "is connected" in run_command("mode"))
+    run_command("add cell north --channels 7 --wait")
+    poll_until(lambda: processes.read_json("get", "--data-dir=alder")["cells"]["north"]["on_air"] == 7)
     assert re.search(r"100% \d+ \\\n", (tmp_path / "hook.log").read_text())
     assert start_unit(processes, units / "chanmesh-backup.service").wait(60) == 0
     assert (tmp_path / "second disk" / "alder.backup").exists()
     for process in (watch, agent):
         process.terminate()
     assert agent.wait(60) == 0
-    alder.run_command(line)
+    run_command(line)
 
 
 def test_user_units_are_replaced_only_by_force_and_bad_options_write_nothing(live, tmp_path, monkeypatch):

@@ -8,6 +8,7 @@ from selenium.webdriver.support.select import Select
 from chanmesh.model.upload import TableFile, Upload
 from tests.support.browser import find_clipped_texts, press_button, read_text, set_width, wait_for_text
 from tests.support.live import poll_until
+from tests.support.processes import ProcessCooperative
 
 RULES = """rule,type,cells,distance,tuples,receivers
 span,max_separation,=pier; hill,100 kHz,,
@@ -39,15 +40,16 @@ def preview_files(browser, *paths):
 
 
 @pytest.mark.slow
-def test_workbook_is_mapped_previewed_saved_and_exported(processes, browser, tmp_path):
+def test_workbook_is_mapped_previewed_saved_and_exported(shell, browser):
     bands = [
         {"first": f"{first} MHz", "last": f"{first + 138} MHz", "step": "25 kHz"} for first in (470, 470.0125)
     ]
-    processes.publish_plan(unit_hz=12_500, bands=bands)
-    alder, sites, rules = processes.add_operator("alder"), tmp_path / "sites.xlsx", tmp_path / "rules.csv"
+    cooperative, directory = ProcessCooperative(shell, "alder"), shell.directory
+    cooperative.publish_plan(unit_hz=12_500, bands=bands)
+    sites, rules = directory / "sites.xlsx", directory / "rules.csv"
     write_sites(sites, "five hundred")
     rules.write_text(RULES.replace("forbidden", "forbiden"))
-    alder.open_page(browser)
+    cooperative.open_page(browser, "alder")
     press_button(browser, "spreadsheets", "Export the channels")
     wait_for_text(browser, "#notices", "no channels are in force")
 
@@ -72,35 +74,39 @@ def test_workbook_is_mapped_previewed_saved_and_exported(processes, browser, tmp
     for width in (320, 1200):
         set_width(browser, width)
         assert not find_clipped_texts(browser)
-    assert alder.read_json("status")["saved_revision"] == 0
+    assert cooperative.read_json("alder", "status")["saved_revision"] == 0
     press_button(browser, "upload-answer", "Save")
     wait_for_text(browser, "#notices", "saved as revision 1")
     # 2 * 500.1 - 500.2 MHz is 500 MHz, so the receiver takes its other channel.
-    assert alder.read_json("get --wait")["assignment"] == {"=pier": 40_008, "hill": 40_016, "rx": 40_041}
+    assert cooperative.read_json("alder", "get --wait")["assignment"] == {
+        "=pier": 40_008,
+        "hill": 40_016,
+        "rx": 40_041,
+    }
 
     browser.execute_cdp_cmd(
-        "Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)}
+        "Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(directory)}
     )
     press_button(browser, "spreadsheets", "Export the channels")
-    poll_until((tmp_path / "alder-channels.csv").exists)
-    alder.run_command("export --output expected.csv")
-    assert (content := (tmp_path / "alder-channels.csv").read_bytes()) == (
-        tmp_path / "expected.csv"
+    poll_until((directory / "alder-channels.csv").exists)
+    cooperative.run_command("alder", "export --output expected.csv")
+    assert (content := (directory / "alder-channels.csv").read_bytes()) == (
+        directory / "expected.csv"
     ).read_bytes()
     assert b'"\'=pier",40008,' in content
 
     options = "--ignore-column Slot --column 'Frequency=channels (MHz)' --save-layout layout.json"
-    alder.run_command(f"apply sites.xlsx {options} --dry-run")
-    alder.run_command("apply sites.xlsx rules.csv --layout layout.json --wait")
-    assert alder.read_json("status")["saved_revision"] == 1
+    cooperative.run_command("alder", f"apply sites.xlsx {options} --dry-run")
+    cooperative.run_command("alder", "apply sites.xlsx rules.csv --layout layout.json --wait")
+    assert cooperative.read_json("alder", "status")["saved_revision"] == 1
 
     browser.find_element(By.CSS_SELECTOR, "[name=replaces]").send_keys(" ")
     preview_files(browser, sites)
     wait_for_text(browser, "#upload-answer", "Remove 4 rules.")
-    (tmp_path / "list.txt").write_text("518.125\n519.350\n")
-    alder.run_command("apply list.txt --cell mic --unit mhz --wait")
+    (directory / "list.txt").write_text("518.125\n519.350\n")
+    cooperative.run_command("alder", "apply list.txt --cell mic --unit mhz --wait")
     wait_for_text(browser, "#upload-answer", "out of date")
-    assert alder.read_json("get cells")["mic"]["channels"] == [41_450, 41_548]
+    assert cooperative.read_json("alder", "get cells")["mic"]["channels"] == [41_450, 41_548]
 
 
 def test_replacement_keeps_the_consent_decisions_and_names_its_revision(live):

@@ -45,6 +45,10 @@ class ProcessCooperative:
         path.write_text(content if isinstance(content, str) else json.dumps(content))
         return path
 
+    def publish_plan(self, **fields):
+        self.write_file("plan.json", fields)
+        self.run_command("cooperative", "band-plan plan.json --force")
+
     def apply_document(self, name, exit_code=0, **sections):
         self.write_file(f"{name}.json", {"operator": name, **sections})
         return self.run_command(name, f"apply {name}.json --wait", exit_code)
