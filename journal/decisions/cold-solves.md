@@ -61,3 +61,15 @@ nearly satisfiable instance is as hard as the first. If the launcher wrote those
 one rule therefore remains, in `testing/held_leader.py`, and the production leader keeps only the flag that makes members wait.
 
 On `cold/medium` of the matrix, seeds 1 to 3 and alternating, the first solve took 7.5, 7.4 and 6.5 s before this change, and 6.6, 6.7 and 6.7 s after it. Start-up took 28 to 29 s in both.
+
+## Changes during a cold solve, beside a fixed or a silent member
+
+A fault test once saw a cold solve of 12 operators take 69 s and name healthy members as unanswered. Random scripts of the same shape (a cold start, a paused
+and a frozen member) showed nothing in 120 runs without edits. With 10 to 80 edits, 4 of 150 named a healthy member. That run left no trace, so these causes are only likely for it.
+
+| Cause | Fix | Effect by itself |
+| --- | --- | --- |
+| An edit invalidates a nogood. Beside a fixed member, the resulting empty nogood counted as blocked, and its author was detached. | It is retracted like any other, once for each epoch. Unlimited retractions would loop on contradictory states in force. | 1 of the same 150 |
+| The repeated votes after each change postponed the stall timeout for a connected member that never votes. | The 8-minute deadline detaches every member without a vote. | With a change every 10 s, under 500 s instead of no verdict in 1,000 s |
+
+In the remaining run, a neighbour had fixed the member at the start of its search, and a search cannot release a fixed peer. That is a stated limit.
