@@ -136,7 +136,10 @@ class Cooperative(contextlib.ExitStack):
         return {field: result[field] for field in fields if result.get(field)}
 
     def read_private_state(self, name: str) -> dict[str, Any]:
-        return {each: self.read_json(name, "get", each) for each in ("document", "retunings", "band-plan")}
+        """A retuning's empty fields are omitted, because a later release may add some."""
+        state = {each: self.read_json(name, "get", each) for each in ("document", "retunings", "band-plan")}
+        retunings = [{key: each[key] for key in each if each[key] != {}} for each in state["retunings"]]
+        return state | {"retunings": retunings}
 
     def list_outdated_members(self) -> list[str]:
         members = self.read_json(self.replicas[0], "members", "--condition=outdated")
