@@ -8,6 +8,15 @@ from scripts.promise_check.model.consent import list_bound_terms
 from scripts.promise_check.model.documents import list_peers, mirror_constraint, normalize_document
 
 
+def is_confirmed_without_answer(replacements, peer):
+    """Return whether the operator confirmed a replacement whose draft lacked the copy of `peer`."""
+    return any(
+        write["is_forced"] and f"consent to {peer}, who has not answered" in change["message"]
+        for write in replacements
+        for change in write["reply"].get("changes", ())
+    )
+
+
 def check_recovery(checker, loss):
     """Compare the first state after `loss` with every revision that may have been in force before it."""
     operator, writes = loss["operator"], checker.writes[loss["operator"]]
@@ -80,6 +89,7 @@ def check_recovery(checker, loss):
             if (
                 keeps_consent
                 and is_accepted
+                and not is_confirmed_without_answer(replacements, peer)
                 and entry not in (regained["accepted"].get(key), regained["declined"].get(key))
             ):
                 checker.report("V12 acceptance is not returned", f"{name} of {context}")
