@@ -152,15 +152,9 @@ class AgentClient:
         if_match: int | None = None,
         idempotency_key: str | None = None,
         force: bool = False,
-        follows: str | None = None,
     ) -> int:
-        """Apply a JSON Merge Patch atomically, and return the new revision, which is durable.
-
-        `follows` is the idempotency key of an unanswered write, which the agent then saves first.
-        """
-        reply = await self.write_document(
-            "PATCH", "document", patch, if_match, idempotency_key, force, follows=follows
-        )
+        """Apply a JSON Merge Patch atomically, and return the new revision, which is durable."""
+        reply = await self.write_document("PATCH", "document", patch, if_match, idempotency_key, force)
         return reply.revision
 
     async def revert_document(
@@ -334,7 +328,6 @@ class AgentClient:
         *,
         reverted_to: int | None = None,
         defers_offline: bool = False,
-        follows: str | None = None,
     ) -> WriteReply:
         """Send any write, such as "PATCH" of "document", and return its whole reply."""
         # aiohttp repeats a PUT whose connection drops. Without a key, the repeat would be a second write.
@@ -346,8 +339,6 @@ class AgentClient:
         query = {"force": "true"} if is_forced else {}
         if defers_offline:
             query["defer_offline"] = "true"
-        if follows is not None:
-            query["follows"] = follows
         if reverted_to is not None:
             query["revision"] = str(reverted_to)
         reply, _ = await self._send_request(

@@ -1,17 +1,11 @@
-"""What a save and the wait for its verdict cost, and the order of pipelined saves, on real hosts."""
+"""What a save and the wait for its verdict cost, on real hosts."""
 
 import asyncio
-import contextlib
 
-import pytest
-
-from chanmesh.agent import reads, writes
+from chanmesh.agent import reads
 from chanmesh.agent.host import Host
-from chanmesh.agent.store import StorageError, Store
-from chanmesh.client import AgentClient
-from chanmesh.errors import ChanmeshError, InputError, UndecidedError
 from chanmesh.wire.control import Sync
-from tests.support.hosts import create_patch, provision_operators, run_solved_pair
+from tests.support.hosts import create_patch, run_solved_pair
 from tests.support.transport import run_async
 
 
@@ -56,64 +50,3 @@ async def test_saves_do_not_wake_the_waits_for_other_verdicts(tmp_path, monkeypa
         assert len(checks) == 1
         await service.patch_document(create_patch("last"))
         assert (await wait).revision == last_revision
-
-
-@contextlib.asynccontextmanager
-async def connect_client(path):
-    async with Host(provision_operators(path)) as host:
-        url = f"http://{host.endpoints.api_address}"
-        async with AgentClient(url, "a", host.services["a"].token) as client:
-            await host.runners["a"].wait_for_core()
-            yield host, client
-
-
-def send_patch(client, index):
-    patch, follows = {"cells": {"x": {"channels": [index]}}}, f"key{index - 1}" if index > 1 else None
-    return client.patch_document(patch, idempotency_key=f"key{index}", follows=follows)
-
-
-@run_async
-async def test_pipelined_patches_are_saved_in_order_although_they_arrive_in_reverse(tmp_path, monkeypatch):
-    monkeypatch.setattr(writes, "PREDECESSOR_TIMEOUT_S", 60)
-    async with connect_client(tmp_path) as (_, client):
-        for _ in ("write", "repeat"):
-            revisions = await asyncio.gather(*(send_patch(client, index) for index in range(20, 0, -1)))
-            assert revisions == list(range(20, 0, -1))
-        revision, document = await client.get_document()
-        assert (revision, document.cells["x"].channels) == (20, (20,))
-
-
-@run_async
-async def test_patch_is_not_saved_without_its_predecessor(tmp_path, monkeypatch):
-    monkeypatch.setattr(writes, "PREDECESSOR_TIMEOUT_S", 0.01)
-    async with connect_client(tmp_path) as (_, client):
-        with pytest.raises(InputError):
-            await client.patch_document({"cells": 1}, idempotency_key="key1")
-        with pytest.raises(UndecidedError, match="'key1' is saved; nothing was saved"):
-            await send_patch(client, 2)
-        with pytest.raises(InputError, match="follows is ''"):
-            await client.patch_document({}, follows="")
-        assert [await send_patch(client, index) for index in (1, 2)] == [1, 2]
-
-
-@run_async
-async def test_patch_is_not_saved_after_a_failed_commit_has_lost_its_predecessor(tmp_path, monkeypatch):
-    monkeypatch.setattr(writes, "PREDECESSOR_TIMEOUT_S", 0.5)
-    async with connect_client(tmp_path) as (host, client):
-        commit = Store.commit
-
-        def fail_first_save(store):
-            if store.scan("idempotency/"):
-                store.discard_staged_writes()
-                raise StorageError("the disk is full")
-            commit(store)
-
-        with monkeypatch.context() as patcher:
-            patcher.setattr(Store, "commit", fail_first_save)
-            sends = (send_patch(client, index) for index in (2, 1))
-            errors = await asyncio.gather(*sends, return_exceptions=True)
-        assert all(isinstance(error, ChanmeshError) for error in errors)
-        await host.runners["a"].wait_for_core()
-        with pytest.raises(UndecidedError, match="'key1' is saved"):
-            await send_patch(client, 2)
-        assert (await client.get_document())[0] == 0

@@ -1,4 +1,4 @@
-"""The waits around a write: for its predecessor, the leader, the links, the disk, the mirror and the verdict.
+"""The waits around a write: for the leader, the latest links, the disk, the mirror and the verdict.
 
 `core.agent.editing` has the guards themselves.
 """
@@ -7,7 +7,6 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable
-from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -32,8 +31,6 @@ REFRESH_TIMEOUT_S = 2.0
 DRAFT_TIMEOUT_S = 5.0
 """How long a frozen member's replacement waits for the copies of its online neighbours."""
 _DRAFT_POLL_INTERVAL_S = 0.1
-PREDECESSOR_TIMEOUT_S = 5.0
-"""How long a pipelined write waits for the one that it follows."""
 
 
 def limit_memory(edit: Edit) -> Edit:
@@ -80,8 +77,6 @@ class DocumentWriter:
         self._runner = runner
         self._mirror = mirror
         self._get_connectivity = get_connectivity
-        self._save_events = WeakValueDictionary[str, asyncio.Event]()
-        """By the idempotency key that a waiting write follows."""
 
     def has_unconfirmed_lock(self, core: Agent) -> bool:
         """After a key replacement, an agent with another store can move a cell that this one locks."""
@@ -93,7 +88,6 @@ class DocumentWriter:
     async def save_edit(self, edit: Edit) -> WriteReply:
         """Return once the new revision is durable. The reply warns of a pending withdrawal or lock."""
         runner, limited = self._runner, limit_memory(edit)
-        await self._wait_for_predecessor(edit)
         if runner.get_core().is_marked:
             with contextlib.suppress(UndecidedError):
                 await establish_read(runner)
@@ -106,8 +100,6 @@ class DocumentWriter:
         core = runner.get_core()
         earlier, is_recovery = core.editor.list_pending_withdrawals(), core.needs_replacement
         reply = core.submit_edit(limited, has_current_links)
-        if edit.idempotency is not None and (event := self._save_events.pop(edit.idempotency[0], None)):
-            event.set()
         warnings = [describe_recovery(core.document)] if is_recovery else []
         await runner.wait_until_durable()
         await self._sync_mirror(f"revision {reply.revision} is only on the first disk, so repeat the write")
@@ -126,15 +118,6 @@ class DocumentWriter:
         warnings += protections.describe_withdrawals(pending)
         warnings += protections.describe_pending_locks(core)
         return replace(reply, warning=" ".join(warnings[: protections.MAX_LISTED_COUNT]))
-
-    async def _wait_for_predecessor(self, edit: Edit) -> None:
-        """It need not be durable yet, so the two writes can share a commit. The editor checks it again."""
-        editor = self._runner.get_core().editor
-        if edit.follows and editor.lacks_predecessor(edit) and editor.find_repeat(edit.idempotency) is None:
-            event = self._save_events.setdefault(edit.follows, asyncio.Event())
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(PREDECESSOR_TIMEOUT_S):
-                    await event.wait()
 
     async def _sync_mirror(self, consequence: str) -> None:
         try:

@@ -13,7 +13,6 @@ from chanmesh.agent.api.requests import (
     check_query,
     parse_counter,
     parse_flag,
-    parse_idempotency_key,
     parse_timeout,
     read_write_request,
 )
@@ -35,8 +34,8 @@ THREADED_EDIT_BYTES = 2_048
 """Each 30 bytes of a patch can expand to `limits.MAX_CHANNEL_COUNT` channels."""
 THREADED_EDIT_ATTEMPT_COUNT = 3
 """After this many concurrent saves, the converted patch is applied on the event loop."""
-_WRITE_PARAMETERS = {"PUT": ("defer_offline",), "PATCH": ("unshare", "follows")}
-"""The query parameters of each method.
+_WRITE_FLAGS = {"PUT": ("defer_offline",), "PATCH": ("unshare",)}
+"""The query flags of each method.
 
 `unshare` changes nothing, because the saved document has every acceptance.
 """
@@ -117,12 +116,11 @@ async def _write_document(
     request: web.Request, operator: str, service: Backend, parse_edit: Callable[[object], Edit]
 ) -> web.Response:
     """Save the edit that `parse_edit` makes of the body."""
-    check_query(request, ("force", *_WRITE_PARAMETERS.get(request.method, ())))
-    flags = {name: parse_flag(request, name) for name in request.query if name != "follows"}
-    follows = parse_idempotency_key("follows", request.query.get("follows"))
+    check_query(request, ("force", *_WRITE_FLAGS.get(request.method, ())))
+    flags = {name: parse_flag(request, name) for name in request.query}
     write = await read_write_request(request)
     edit = await _prepare_edit(service, write, parse_edit)
-    edit = edit._replace(defers_offline=flags.get("defer_offline", False), follows=follows)
+    edit = edit._replace(defers_offline=flags.get("defer_offline", False))
     return await _save_edit(service, write, edit, flags.get("force", False))
 
 

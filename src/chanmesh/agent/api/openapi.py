@@ -126,7 +126,6 @@ def _describe_writes() -> dict[str, Json]:
     expected = _describe_parameter("query", "revision", _COUNTER, "Fail unless this revision is in force.")
     patch = describe_write("patchDocument", "Apply a JSON Merge Patch", patch_body)
     unshare = _describe_parameter("query", "unshare", _FLAG, "Has no effect.")
-    follows = _describe_parameter("query", "follows", key_schema, "Wait for the write with this key.")
     put = describe_write("replaceDocument", "Replace the document", _describe_body(_refer_to(Document)))
     defer = _describe_parameter("query", "defer_offline", _FLAG, "If frozen, leave out offline neighbours.")
     draft = _describe_response("What a replacement is compared with.", _refer_to(Document))
@@ -137,7 +136,7 @@ def _describe_writes() -> dict[str, Json]:
                 "getDocument", "Read the document", document, (400,), parameters=query
             ),
             "put": {**put, "parameters": [*parameters, defer]},
-            "patch": {**patch, "parameters": [*parameters, unshare, follows]},
+            "patch": {**patch, "parameters": [*parameters, unshare]},
         },
         "draft": {"get": _describe_operation("getDraft", "Read a frozen agent's draft", draft, (400, 409))},
         "consent": {"post": describe_write("decideConsent", "Accept or decline constraints", decision_body)},

@@ -108,21 +108,17 @@ async def _read_body(request: web.Request) -> bytes:
         raise InputError(f"cannot decode the body: {format_value(str(error))}") from None
 
 
-def parse_idempotency_key(name: str, key: str | None) -> str | None:
+async def read_write_request(request: web.Request) -> WriteRequest:
+    entity_tag = request.headers.get("If-Match", "*")
+    if_match = None if entity_tag == "*" else parse_counter("If-Match", entity_tag.strip('"'))
+    key = request.headers.get("Idempotency-Key")
     if key is not None and not (
         0 < len(key) <= limits.MAX_IDEMPOTENCY_KEY_LENGTH and key.isascii() and key.isprintable()
     ):
         raise InputError(
-            f"{name} is {format_value(key)}; "
+            f"Idempotency-Key is {format_value(key)}; "
             f"expected 1 to {limits.MAX_IDEMPOTENCY_KEY_LENGTH} printable ASCII characters"
         )
-    return key
-
-
-async def read_write_request(request: web.Request) -> WriteRequest:
-    entity_tag = request.headers.get("If-Match", "*")
-    if_match = None if entity_tag == "*" else parse_counter("If-Match", entity_tag.strip('"'))
-    key = parse_idempotency_key("Idempotency-Key", request.headers.get("Idempotency-Key"))
     body = await _read_body(request)
     idempotency = None if key is None else (key, hashlib.sha256(request.method.encode() + body).digest())
     return WriteRequest(body, request.content_type == "application/toml", if_match, idempotency)

@@ -56,8 +56,6 @@ class Edit(NamedTuple):
     """A frozen member's replacement leaves out the offline neighbours whose votes it would need."""
     document_in_force: Document | None = None
     """Like `revision_in_force`, because more of one revision can come into force while its saves are held."""
-    follows: str | None = None
-    """The edit gets `UndecidedError` unless the write with this idempotency key is saved."""
 
     def build_document(self, saved: Document) -> Document:
         document = self.apply(saved)
@@ -178,9 +176,6 @@ class DocumentEditor:
         """Return the revision that the same request has saved."""
         return None if idempotency is None else self._agent.revisions.find_idempotent_revision(*idempotency)
 
-    def lacks_predecessor(self, edit: Edit) -> bool:
-        return edit.follows is not None and not self._agent.revisions.has_idempotency_key(edit.follows)
-
     def _check_announcement(self, document: Document) -> None:
         """Raise if `document` needs an announced channel. A refutation would tell the coordinator that."""
         saved = apply_observation(self._agent.document)
@@ -220,10 +215,6 @@ class DocumentEditor:
         if agent.is_marked:
             raise UndecidedError(f"{MARKED_REASON}, so it may lack revisions; nothing was saved")
         self._check_replaceable(edit)
-        if self.lacks_predecessor(edit):
-            raise UndecidedError(
-                f"no write with Idempotency-Key {edit.follows!r} is saved; nothing was saved"
-            )
         if edit.if_match not in (None, agent.saved_revision):
             raise RevisionMismatchError(f"the saved revision is {agent.saved_revision}, not {edit.if_match}")
         in_force = 0 if agent.in_force is None else agent.in_force.revision

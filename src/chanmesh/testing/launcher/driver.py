@@ -318,7 +318,7 @@ class ClusterDriver:
     ) -> list[ChangeOutcome]:
         """Submit each change `at_s` seconds from now, and return once each is committed or refuted.
 
-        The load is open loop: an operator's saves are pipelined, and its agent keeps their order.
+        The load is open loop: a change waits only for the acknowledgement of its operator's previous one.
         `starts_at`, on the monotonic clock, replaces the current time. `outcomes` gets each one by its index,
         so that they outlast a cancellation.
         """

@@ -23,8 +23,6 @@ from chanmesh.testing.launcher.workers import run_worker, serve_parent
 from chanmesh.testing.workloads.files import Change
 
 MAX_RATE_PER_PROCESS = 250
-MAX_PIPELINED_COUNT = 64
-"""The unanswered saves of one operator."""
 MIN_SPLIT_COUNT = 500
 """Fewer changes take less time than a worker's start."""
 
@@ -87,23 +85,15 @@ async def _submit_in_process(
     started_at: float,
     on_outcome: OutcomeCallback,
 ) -> None:
-    windows = {each.change.operator: asyncio.Semaphore(MAX_PIPELINED_COUNT) for each in submissions}
-    last_keys: dict[str, str] = {}
-    unanswered_keys: set[str] = set()
+    locks = {each.change.operator: asyncio.Lock() for each in submissions}
 
     async def submit_change(submission: Submission) -> None:
         change, key = submission.change, secrets.token_hex(16)
         client = AgentClient(submission.url, change.operator, submission.token, session)
-        previous_key, last_keys[change.operator] = last_keys.get(change.operator), key
-
-        def send_patch() -> Awaitable[int]:
-            follows = previous_key if previous_key in unanswered_keys else None
-            return client.patch_document(change.patch, idempotency_key=key, force=True, follows=follows)
-
-        unanswered_keys.add(key)
-        async with windows[change.operator]:
-            revision = await retry_request(send_patch)
-        unanswered_keys.remove(key)
+        async with locks[change.operator]:
+            revision = await retry_request(
+                lambda: client.patch_document(change.patch, idempotency_key=key, force=True)
+            )
         result = await client.wait_for_assignment(revision=revision)
         on_outcome(submission.index, revision, result, time.monotonic() - started_at - change.at_s)
 

@@ -87,9 +87,6 @@ class RevisionLog:
             self.rows.add_document(each, documents[each])
         self._reduced = {}
 
-    def has_idempotency_key(self, key: str) -> bool:
-        return key in self._numbers_by_key
-
     def find_idempotent_revision(self, key: str, fingerprint: bytes) -> int | None:
         number = self._numbers_by_key.get(key)
         if number is None or self._requests[number][1] == fingerprint:
