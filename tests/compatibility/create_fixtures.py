@@ -35,6 +35,7 @@ from chanmesh.coordinator.replica.server import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.band_plan import Band, BandPlan
+from chanmesh.model.instructions import Confirmation
 from chanmesh.model.parsing import parse_document
 from chanmesh.wire.control import Vote
 from tests.support.fixture_identities import UNCONNECTABLE_ADDRESS, issue_identity
@@ -140,10 +141,10 @@ class Recording(contextlib.AsyncExitStack):
             path.unlink()
         await self.start_host()
 
-        async def is_recovering():
-            return self.host.services[operator].get_status().state == "recovering"
+        async def is_frozen():
+            return self.host.services[operator].get_status().state == "frozen"
 
-        await wait_until(is_recovering)
+        await wait_until(is_frozen)
 
     async def replace_document(self, operator):
         document = parse_document(self.documents[operator])
@@ -247,7 +248,7 @@ class Recording(contextlib.AsyncExitStack):
 
 async def record_solved(recording):
     await recording.client.request_solve("nightly")
-    await recording.wait_for_status(lambda status: status.epoch == 4)
+    await recording.wait_for_status(lambda status: status.history[-1].kind == "nightly")
     await recording.solve_patch("a", {"cells": {"x": {"channels": [1, 2]}}}, "unsatisfiable")
     await recording.solve_patch("a", {"cells": {"x": {"channels": [3]}}})
     await recording.aclose()
@@ -369,13 +370,6 @@ async def record_lost_link(recording):
         assert result.unverified == ("d",), result
 
 
-async def record_open_rebuild(recording):
-    await recording.restore_registry()
-    recording.host.drops_votes = True
-    await recording.wait_for_status(lambda status: status.attempts)
-    await recording.copy_open_attempt("vote/")
-
-
 async def record_remembered_link(recording):
     """The registry was restored and rebuilt while e was offline."""
     async with recording.stop_operator("e"):
@@ -416,6 +410,19 @@ async def record_old_store(recording):
     recording.copy_data_files()
 
 
+async def record_held_and_claimed(recording):
+    """A cell of b waits for the channel that a/x has not confirmed leaving, and a has a variant in force."""
+    services = recording.host.services
+    await services["a"].radios.confirm_radios(Confirmation(channels={"x": 4}))
+    await recording.solve_patch("a", {"cells": {"x": {"channels": [5]}}})
+    await recording.solve_patch("b", {"cells": {"x": {"channels": [4]}}})
+    await recording.solve_patch("a", {"cells": {"x": {"channels": [4]}}}, "unsatisfiable")
+    await recording.solve_patch("a", {"cells": {"late": {"channels": [9]}}}, "unsatisfiable")
+    assert recording.expected["results"]["a"][-1].channels["late"] == 9
+    assert (await services["b"].radios.read_status()).cells["x"].state == "waiting"
+    await record_backups(recording)
+
+
 def clear_metadata(member):
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
@@ -437,10 +444,10 @@ async def create_fixtures(output_directory, names):
         "lost-document": record_lost_document,
         "open-rejoin": record_open_rejoin,
         "lost-link": record_lost_link,
-        "open-rebuild": record_open_rebuild,
         "remembered-link": record_remembered_link,
         "earlier-terms": record_earlier_terms,
         "old-store": record_old_store,
+        "held-and-claimed": record_held_and_claimed,
     }.items():
         if names and name not in names:
             continue

@@ -29,6 +29,7 @@ from chanmesh.core.agent.editing import create_replacement
 from chanmesh.errors import InputError
 from chanmesh.model.consent import CHANGE_KINDS
 from chanmesh.model.explanation import Explanation
+from chanmesh.model.instructions import Confirmation
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.result import Result
 from chanmesh.net import pki
@@ -37,6 +38,8 @@ from tests.support.fixture_identities import issue_identity
 from tests.support.transport import run_async
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+LATEST_RELEASE = "d4a437fe"
+"""The commit that wrote the fixtures of 0.7.0, the first release with shared records."""
 RECOVERY_METRICS = (
     "core_error_count",
     "storage_error_count",
@@ -143,9 +146,8 @@ class StoredCooperative(Cooperative):
         assert await self.services["b"].patch_document({}, None, ("key-2", b"request")) == 2
         status = await self.client.get_status()
         assert (status.settings.nightly_time, status.settings.timezone) == (None, "Europe/Oslo")
-        for stored, summary in zip(
-            self.expected["history"], status.history[: self.stored_epoch], strict=True
-        ):
+        summaries = [each for each in status.history if each.epoch <= self.stored_epoch]
+        for stored, summary in zip(self.expected["history"], summaries, strict=True):
             assert stored.items() <= json.loads(msgspec.json.encode(summary)).items()
         expected_states = {**dict.fromkeys(self.documents, "online"), "former": "revoked"}
         assert await self.get_member_states() == expected_states
@@ -292,7 +294,7 @@ async def test_unreadable_proof_is_derived_again(tmp_path, release, name):
         assert (await cooperative.solve_channels("a", "w0", [14])).status == "solved"
 
 
-@pytest.mark.parametrize(("release", "name"), [("9229f1d0", "counted")])
+@pytest.mark.parametrize(("release", "name"), [("9229f1d0", "counted"), (LATEST_RELEASE, "counted")])
 @run_async
 async def test_stored_counting_proof_is_audited(tmp_path, release, name):
     async with StoredCooperative(tmp_path, release, name) as cooperative:
@@ -312,6 +314,27 @@ async def test_accepted_terms_lock_and_band_plan_still_bind(tmp_path, release, n
         assert (result.status, result.unbound, result.assignment["y"]) == ("incomplete", ("m",), 27)
         with pytest.raises(InputError, match="outside the band plan"):
             await cooperative.solve_channels("a", "y", [100])
+
+
+@parametrize_fixtures("held-and-claimed")
+@run_async
+async def test_variant_stays_in_force_and_a_claim_stays_reserved(tmp_path, release, name):
+    """The target of b/x is channel 4, on which a/x was last confirmed."""
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+        a, b = (cooperative.services[operator] for operator in "ab")
+
+        async def read_state():
+            return (await b.radios.read_status()).cells["x"].state
+
+        async def is_cleared():
+            return await read_state() == "retune_due"
+
+        await cooperative.check_stored_data()
+        result = await a.read_assignment()
+        assert (result.channels["x"], result.channels["late"], list(result.held)) == (5, 9, ["cells.x"])
+        assert await read_state() == "waiting"
+        await a.radios.confirm_radios(Confirmation(channels={"x": 5}))
+        await wait_until(is_cleared)
 
 
 @parametrize_fixtures("excluded")
@@ -423,7 +446,7 @@ async def test_registry_backup_is_restored(tmp_path, release, name):
 
 @pytest.mark.parametrize("is_registry", [False, True])
 @pytest.mark.parametrize("name", ["refuted", "mail", "open-change", "unapplied-epoch"])
-@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1", "1900b0f", "4406ac5", "9229f1d0"])
+@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1", "1900b0f", "4406ac5", "9229f1d0", LATEST_RELEASE])
 @run_async
 async def test_backup_of_unfinished_work_is_restored(tmp_path, release, name, is_registry):
     cooperative = StoredCooperative(tmp_path, release, name)
@@ -444,11 +467,8 @@ async def test_unfinished_recovery_is_finished(tmp_path, release, name):
     async with StoredCooperative(tmp_path, release, name) as cooperative:
         services = cooperative.services
         # An earlier release has no record, so a store without its state needs a confirmed document.
-        is_frozen = name in ("lost-document", "open-rejoin", "old-store") or (release, name) == (
-            "9229f1d0",
-            "lost-link",
-        )
-        if is_frozen:
+        is_frozen = name in ("lost-document", "old-store") or (release, name) == ("9229f1d0", "lost-link")
+        if is_frozen or (name == "open-rejoin" and release != LATEST_RELEASE):
             await cooperative.confirm_document("c")
 
         async def is_solved():
