@@ -18,6 +18,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Lanes as bit planes](decisions/bit-sliced-lanes.md) | built |
 | [Blocked or refuted](decisions/blocked-or-refuted.md) | adopted |
 | [Changes at a busy hub](decisions/busy-hubs.md) | built |
+| [The tail of changes, and what limits it](decisions/change-tail.md) | built |
 | [One meaning for a channel number](decisions/channel-numbers.md) | adopted |
 | [The arrays of the lanes](decisions/cheap-lanes.md) | replaced by bit-sliced-lanes |
 | [Clearance: no start into a conflict](decisions/clearance.md) | built |

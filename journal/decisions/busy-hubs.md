@@ -1,6 +1,6 @@
 # Changes at a busy hub
 
-Status: built. The goals of 0.6 s at 100 changes a second and 2 s in a burst do not hold. The last section has the limit.
+Status: built. The goals of 0.6 s at 100 changes a second and 2 s in a burst do not hold. [A later entry](change-tail.md) has the limits, and corrects two findings here: the weights and the queue of saves.
 
 ## Problem
 
