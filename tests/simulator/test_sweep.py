@@ -66,7 +66,7 @@ def freeze_intact_store(monkeypatch):
 
 def move_on_unverified_links(monkeypatch):
     monkeypatch.setattr(SearchAdapter, "pin_cells", lambda *arguments: None)
-    monkeypatch.setattr(vote_builder, "_is_removal", lambda *arguments: True)
+    monkeypatch.setattr(vote_builder.VoteBuilder, "_is_removal", lambda *arguments: True)
 
 
 def defer_every_offline_neighbour(monkeypatch):
