@@ -457,3 +457,24 @@ def test_checkpoint_waits_longer_for_a_backlog_while_most_votes_are_missing():
     for hold in holds:
         hold.release()
     assert wait_until_solved(cooperative, cooperative.agents, 2)
+
+
+def test_search_with_votes_is_not_restarted_for_a_member_that_returns_before_the_checkpoint(
+    monkeypatch, stalled
+):
+    options = partial(LeaderOptions, checkpoint_delay_s=30.0)
+    monkeypatch.setattr("tests.support.cooperative.LeaderOptions", options)
+    cooperative = start_first_night(create_country("1"))
+    wait_for_phase(cooperative, BatchPhase.SEARCHING)
+    cooperative.run_for(0.1)
+    repair = break_joiner(cooperative, "crash", "a1")
+    cooperative.run_for(20)
+    repair()
+    stalled.clear()
+    assert wait_until_solved(cooperative, cooperative.agents, 3)
+    counters = cooperative.sum_counters()
+    assert (counters["detached_count"], counters["search_restart_count"], counters["commit_count"]) == (
+        0,
+        0,
+        1,
+    )
