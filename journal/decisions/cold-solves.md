@@ -70,6 +70,6 @@ and a frozen member) showed nothing in 120 runs without edits. With 10 to 80 edi
 | Cause | Fix | Effect by itself |
 | --- | --- | --- |
 | An edit invalidates a nogood. Beside a fixed member, the resulting empty nogood counted as blocked, and its author was detached. | It is retracted like any other, once for each epoch. Unlimited retractions would loop on contradictory states in force. | 1 of the same 150 |
-| The repeated votes after each change postponed the stall timeout for a connected member that never votes. | A member that has no vote at the 8-minute deadline, and none 30 s later, is detached. Detaching it at once failed the test of a clock jump. | With a change every 10 s, 530 s instead of no verdict in 1,000 s |
+| The repeated votes after each change postponed the stall timeout for a connected member that never votes. | A member that has no vote at two checks, 30 s apart, is detached. The second is at the 8-minute deadline, or 30 s later if members still search. Detaching it at once failed the test of a clock jump. | With a change every 10 s, 500 s instead of no verdict in 1,000 s |
 
 In the remaining run, a neighbour had fixed the member at the start of its search, and a search cannot release a fixed peer. That is a stated limit.

@@ -77,4 +77,4 @@ def test_silent_member_is_detached_although_changes_keep_arriving():
     cooperative = create_pair(create_document("silent", [1]))
     votes = cooperative.hold_messages("silent", message_type=Vote)
     faults = [(10 * index, partial(cooperative.set_channels, "b", [2 + index % 2])) for index in range(1, 60)]
-    assert "silent" in run_cold_solve(cooperative, 540, [*faults, (600, votes.release)]).unanswered
+    assert "silent" in run_cold_solve(cooperative, 500, [*faults, (600, votes.release)]).unanswered
