@@ -41,7 +41,8 @@ Clearance now reports each confirmation to the agent, which saves a revision tha
 | --- | --- |
 | Compute conflicts from the claims | Rejected. A result is fixed for its epoch, and the leader counts conflicts from votes. |
 | Write the channel into `current` | Rejected. Applying the unchanged table again would count as a correction, and move the cell back. |
-| Refuse a confirmation off a lock | Rejected. The agent would then not protect the channel that the radio is on. The lock becomes a conflict instead. |
+| Refuse a confirmation off a lock | Rejected. The agent would then not protect the channel that the radio is on. |
+| Observe a locked cell on its confirmed channel, and list the lock as a conflict | Built, and wrong (P12). A neighbour could then take the locked channel, and the lock was refuted at the cut-over. The cell now keeps its target, claims the confirmed channel, and is told to return. |
 | Follow a channel outside the band plan | Rejected. The revision would be refuted, which tells the coordinator about a private cell. The cell returns to its target. |
 | Let the epoch confirm the followed channel | Built, and wrong. At the start of the mode it dropped the claim of a return that had been instructed since. An epoch now releases no claim for a confirmation. |
 

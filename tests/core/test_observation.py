@@ -362,15 +362,35 @@ def test_confirmation_of_the_old_channel_ends_a_retuning_from_before_the_mode():
     assert_conflict_on_channel_2(cooperative)
 
 
-def test_locked_cell_is_observed_on_its_confirmed_channel_and_returns_at_the_cut_over():
-    cooperative = start_observation(*create_separated_pair(locked=1), a="absent")
-    confirm_channel(cooperative, 2, duration_s=0)
-    cooperative.patch_document("a", {"cells": {"x": {"retune_cost": 2}}})
-    cooperative.run_for(5)
-    assert_conflict_on_channel_2(cooperative)
-    assert read_conflicts(cooperative)["a"] == ("b", "cells.x")
+@pytest.mark.parametrize("is_locked_later", [False, True])
+def test_locked_cell_that_is_confirmed_on_another_channel_keeps_its_lock_and_returns(is_locked_later):
+    documents = create_separated_pair(**({} if is_locked_later else {"locked": 1}))
+    cooperative = start_observation(*documents, a="absent")
+    cooperative.stop_agent("b")  # The channel in force stays 1 until the lock is saved.
+    confirm_channel(cooperative, 3, duration_s=0.001)
+    cooperative.patch_document("a", {"cells": {"x": {"locked": 1, "current": 2}}})
+    cooperative.start_agent("b")
+    cooperative.run_for(15)
+    patch = {"cells": {"y": {"channels": [1]}}, "constraints": {"k": create_separation("y", "a/x")}}
+    cooperative.patch_document("b", patch)
+    cooperative.get_cell("a")  # The first read requests the neighbour's claims.
+    cooperative.run_for(15)
+    cell = cooperative.get_cell("a")
+    assert (cell.state, cell.target, cell.may_transmit, 3 in cell.claims) == ("retune_due", 1, True, True)
     set_mode(cooperative, "enforce")
-    assert (read_channels(cooperative), cooperative.read_statuses()) == ({"a": 1, "b": 2}, {"solved"})
+    assert cooperative.read_latest("a").assignment == {"x": 1}
+    assert cooperative.read_latest("b").status == "unsatisfiable"
+    cooperative.check_promises()
+
+
+def test_cell_that_was_confirmed_off_its_lock_is_observed_there_once_it_is_unlocked():
+    cooperative = start_observation(*create_separated_pair(locked=1), a="absent")
+    confirm_channel(cooperative, 2)
+    for patch in ({"retune_cost": 2}, {"locked": None}):
+        assert read_channels(cooperative) == {"a": 1, "b": 2}
+        cooperative.patch_document("a", {"cells": {"x": patch}})
+        cooperative.run_for(5)
+    assert_conflict_on_channel_2(cooperative)
 
 
 def test_confirmation_after_a_lost_disk_corrects_the_regained_channel():

@@ -95,9 +95,11 @@ class Gate:
         row, is_observed = self._cells.rows[cell], self._cells.state.document.cells[cell].observed is not None
         if self._view.is_observing and (row.is_new or not is_observed):
             return row.is_new or cell in self.stale
-        # No cell is observed anew outside the band plan, so one that is stated to be there returns.
+        # No cell is observed anew outside the band plan or off its lock, so one that is stated there returns.
         is_outside = row.confirmed is not None and self._view.is_outside_band_plan(row.confirmed)
-        is_staying = cell in self.stale and row.is_unplanned and not is_outside
+        saved = self._view.saved_document.cells.get(cell)
+        is_locked = saved is not None and saved.locked == self._cells.state.targets[cell]
+        is_staying = cell in self.stale and row.is_unplanned and not (is_outside or is_locked)
         return cell in self._conflicting or (is_observed and is_staying)
 
     def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:

@@ -67,8 +67,14 @@ class ObservationFollower:
         for name, channel in self._collect_confirmed_channels().items():
             if name in cells and name in saved:
                 current = cells[name].current
-                channels[name] = channel if current in (None, saved[name].current) else current
+                stated = channel if current in (None, saved[name].current) else current
+                channels[name] = self._apply_lock(name, cells[name], stated)
         return set_observed(document, channels)
+
+    def _apply_lock(self, name: str, cell: Cell, channel: int) -> int:
+        """A lock on the channel in force holds (P12), so a radio that is confirmed off it has to return."""
+        is_held = cell.locked is not None and cell.locked == self._committed.header.values.get(name)
+        return self._committed.header.values[name] if is_held else channel
 
     def _collect_confirmed_channels(self) -> dict[str, int]:
         """The first save in the mode takes the earlier confirmations too. Withdrawn ones are left out."""
@@ -162,7 +168,7 @@ class ObservationFollower:
             return self.mark_cells(revisions.saved_document)
         saved = revisions.saved_document.cells
         has_confirmation = any(
-            name in saved and saved[name].observed != channel
+            name in saved and saved[name].observed != self._apply_lock(name, saved[name], channel)
             for name, channel in self._collect_confirmed_channels().items()
         )
         if not ((self._is_entering or has_confirmation) and committed.is_in_force):
@@ -174,8 +180,8 @@ class ObservationFollower:
         """Return whether `revision` is the first of an observation, so that earlier ones must not commit."""
         row, saved = self._row, self._revisions.saved_document.cells
         confirmed = {
-            name: channel
-            for name in self._collect_confirmed_channels()
+            name: stated if self._apply_lock(name, saved[name], stated) != stated else channel
+            for name, stated in self._collect_confirmed_channels().items()
             if name in saved and (channel := saved[name].observed) is not None
         }
         if self.is_observing != bool(row.first_number):

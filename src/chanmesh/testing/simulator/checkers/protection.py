@@ -8,7 +8,6 @@ from itertools import pairwise
 from math import inf
 
 from chanmesh.checkers.problem import SUPERSEDED, JsonObject, build_problem, is_satisfied
-from chanmesh.testing.simulator.checkers.observation import follows_confirmation
 from chanmesh.testing.simulator.fault_model import has_undetectable_fault, list_binding_saves
 from chanmesh.testing.simulator.history import MAX_TRANSACTION_S, Epoch, History, OperatorState, Read
 
@@ -146,7 +145,6 @@ def _check_locks(history: History, epoch: Epoch, operator: str, states: list[Ope
             and all(state.channels.get(cell) == channel for state in states)
             and all(save.revision.document["cells"].get(cell, {}).get("locked") == channel for save in saves)
             and not has_undetectable_fault(history, operator, states[-1].epoch.time, epoch.time)
-            and not follows_confirmation(history, epoch, operator, cell)  # Its radio has left the lock.
         ):
             yield f"epoch {epoch.number} moves {operator}/{cell}, which is locked on {channel}"
 
