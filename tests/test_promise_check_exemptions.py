@@ -12,6 +12,8 @@ from scripts.promise_check.checks.protections import check_protections
 from scripts.promise_check.checks.reads import check_gaps
 from scripts.promise_check.checks.watches import check_events
 from scripts.promise_check.model.documents import normalize_document
+from scripts.promise_check.model.observation import mark_observed
+from scripts.promise_check.model.oracle import find_contradiction
 
 CONSTRAINTS = {"k": {"type": "separation", "cells": ["x", "b/x"], "distance": 1}}
 COLD_START = 1000
@@ -232,3 +234,17 @@ def test_neighbour_may_take_a_lost_channel_only_after_an_epoch_in_which_the_memb
     checker.moves = defaultdict(list)
     check_protections(checker)
     assert list(checker.violations) == ["P12 lost member unprotected"] * (not is_excused)
+
+
+@pytest.mark.parametrize(
+    "rule", [{"type": "max_separation", "distance": 1}, {"type": "max_distinct", "count": 1}]
+)
+@pytest.mark.parametrize("has_solution", [False, True])
+def test_conflict_confirms_a_refutation_only_if_its_unobserved_cell_has_no_channel(rule, has_solution):
+    cells = {name: {"channels": [channel], "current": channel} for name, channel in (("x", 1), ("y", 3))}
+    cells["z"] = {"channels": [1, 2] if has_solution else [5]}
+    document = normalize_document(
+        {"operator": "a", "cells": cells, "rules": {"r": rule | {"cells": [*cells]}}}
+    )
+    core = find_contradiction({"a": mark_observed(document)}, lambda *each: each[2]["channels"], False)
+    assert core == (None if has_solution else {"a"})

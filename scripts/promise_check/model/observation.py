@@ -43,22 +43,22 @@ def list_own_conflicts(document):
     return conflicts
 
 
-def iterate_enforced_rules(document, observed, is_certain):
-    """A conflict still binds its unobserved cells. The documents define that only for `separation`.
+def iterate_enforced_rules(document, observed):
+    """A conflict still binds its unobserved cells. Under `max_distinct`, they add no channel.
 
-    Any other conflict with such a cell is dropped with `is_certain`, and otherwise kept whole.
+    The load's other rules have at most three cells, so all cells of their conflicts are observed.
     """
     for name, rule in document["rules"].items():
         if not is_rule_conflict(rule, observed):
             yield name, rule
-        elif rule["type"] == "separation":
+        elif rule["type"] in ("separation", "max_separation"):
             pairs = (pair for pair in combinations(rule["cells"], 2) if not observed.keys() >= {*pair})
             yield from ((f"{name} {pair}", rule | {"cells": list(pair)}) for pair in pairs)
-        elif not (is_certain or observed.keys() >= {*rule["cells"]}):
-            yield name, rule
+        elif rule["type"] == "max_distinct":
+            yield name, rule | {"count": len({observed[cell] for cell in rule["cells"] if cell in observed})}
 
 
-def apply_observation(document, is_certain=True):
+def apply_observation(document):
     """Return `document` with each observed cell fixed, and without its conflicts among those cells."""
     if not (observed := get_observed(document)):
         return document
@@ -66,5 +66,5 @@ def apply_observation(document, is_certain=True):
         name: document["cells"][name] | {"channels": [channel], "locked": channel}
         for name, channel in observed.items()
     }
-    rules = dict(iterate_enforced_rules(document, observed, is_certain))
+    rules = dict(iterate_enforced_rules(document, observed))
     return document | {"cells": document["cells"] | cells, "rules": rules}

@@ -11,7 +11,7 @@ from scripts.promise_check.model.observation import apply_observation
 
 def find_contradiction(documents, get_channels, is_certain):
     """Return the operators of an unsatisfiable core of `documents`, or None if they have a solution."""
-    documents = {operator: apply_observation(each, is_certain) for operator, each in documents.items()}
+    documents = {operator: apply_observation(each) for operator, each in documents.items()}
     numbers, variables, domains = itertools.count(1), {}, {}
     selectors = {operator: next(numbers) for operator in documents}
     with Solver(name="cadical153") as solver:

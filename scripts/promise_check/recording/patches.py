@@ -195,17 +195,18 @@ async def edit_rule(recorder, operator, document):
     cells, choice = list_editable(document["cells"]), recorder.rng.random()
     if document["rules"] and choice < 0.4:
         return {"rules": {recorder.rng.choice(list(document["rules"])): None}}
-    if len(cells) > 2 and choice < 0.7 and not recorder.is_old_release(operator):
+    if len(cells) > 2 and choice < 0.7:
         cells = recorder.rng.sample(cells, 3)
-        rule = recorder.rng.choice(
-            [
-                {"type": "max_distinct", "count": 2},
-                {"type": "max_separation", "distance": 3},
-                {"type": "intermodulation"},
-                {"type": "intermodulation", "receivers": cells[1:2]},
-                {"type": "separation", "distance": 1},
-            ]
-        )
+        rules = [
+            {"type": "max_distinct", "count": 2},
+            {"type": "max_separation", "distance": 3},
+            {"type": "intermodulation"},
+            {"type": "intermodulation", "receivers": cells[1:2]},
+            {"type": "separation", "distance": 1},
+        ]
+        if recorder.is_old_release(operator):
+            rules = [each for each in rules if each["type"] != "max_separation" and "receivers" not in each]
+        rule = recorder.rng.choice(rules)
         return {"rules": {f"r{next(recorder.counter)}": rule | {"cells": cells}}}
     if len(cells) > 1:
         return {
