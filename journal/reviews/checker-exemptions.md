@@ -50,7 +50,6 @@ and the clients' replies. None is decided from an agent's store.
 | `operator/*` stands for a refuted neighbour's constraints while the two ends share no key. Once all are online, that neighbour must be frozen. | Both | It errs towards `incomplete`. |
 | A what-if is unsatisfiable, and its save retunes a neighbour. The save must have a new acceptance that is not held. | Simulator | An acceptance is a unit of its own. |
 | A cell moves onto an announced channel after a lost disk, if no record has its channel. | Simulator | Only the operator's file knows that channel. |
-| In the observation mode, a locked cell's target leaves its lock for the channel that its operator has confirmed last. | Simulator | P1: the radio is there, and none is retuned. The result lists the lock as a conflict. |
 | In the observation mode, a cell moves if it follows its `current` or its last confirmation, was never started, or lost its channel with a disk. An agent may end a retuning that began before the mode. | Simulator | The mode retunes nothing that is on the air. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. It need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
 
@@ -65,7 +64,7 @@ P13 grants these through the limits in [the manual](../../docs/protocol.md#limit
 | The constraint of a removed cell, if either operator has lost a store or been revoked since the removal. | A lost store forgets removed cells. |
 | Any start after an undetectable rollback of either operator's store. In a history, that is any silent rollback in a run that also loses the registry. | E2 |
 | A cell stays off if it declares an unbound constraint or is named by a rule or acceptance that is only saved, and was not confirmed on the air since its last loss or confirmed removal. The `current` of a renamed cell is no confirmation. | The second sentence of P13 |
-| A cell misses its target if that is withdrawn, if it is shared on a deferred link and in the revision in force, if it is still observed, or if its operator or a neighbour is frozen. So do the late cells that a rule or a constraint ties to them or to an unconfirmed cell among them. | P12, and a frozen member reports nothing. |
+| A cell misses its target if that is withdrawn, if it is shared on a deferred link and in the revision in force, if it is still observed in a conflict, or if its operator or a neighbour is frozen. So do the late cells that a rule or a constraint ties to them or to an unconfirmed cell among them. | P12, and a frozen member reports nothing. |
 | A start against a deferred constraint, if a document that the operator saved since the order's epoch no longer shares the cell. | The agent follows its saved document. |
 | A cell goes off without a cycle, or outside its window, if a deadline has passed for a channel that it may be on since its last confirmation. | A deadline does not wait. |
 | A cell that was never confirmed goes off, if a band plan has withdrawn its target. | It may not start there. |

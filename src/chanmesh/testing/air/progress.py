@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from itertools import pairwise
 from math import inf
 
-from chanmesh.checkers.problem import is_shared
+from chanmesh.checkers.problem import CONFLICT, is_shared
 from chanmesh.testing.air.deadlines import is_past_deadline
 from chanmesh.testing.air.log import AirLog, Cell, Confirmation, Order, Tuning
 from chanmesh.testing.air.relations import EpochRelations, Timeline, find_unbound_cells
@@ -187,9 +187,11 @@ def _find_excused_cells(late: set[Cell], log: AirLog, timeline: Timeline) -> lis
         or any(is_shared(epoch.documents[operator], name, each) for each in log.frozen_operators)
     ]
     # The cut-over leaves the cells of a conflict without a solution observed.
+    relations = (*constraints, *timeline.relations[-1].rules)
+    conflicting = {cell for each in relations if CONFLICT in each.definition for cell in each.cells}
     excused += [
         (operator, name)
-        for operator, name in late
+        for operator, name in late & conflicting
         if "observed" in epoch.documents[operator]["cells"].get(name, {})
     ]
     completed = epoch.documents | epoch.completed

@@ -4,7 +4,7 @@
 """
 
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import groupby, pairwise
 from math import inf
 
 from chanmesh.checkers.problem import CONFLICT, build_problem
@@ -29,15 +29,34 @@ def check_observation(history: History) -> Iterator[str]:
                 yield f"{operator} has not saved its cut-over"
 
 
-def follows_confirmation(history: History, epoch: Epoch, operator: str, cell: str) -> bool:
-    """Return whether `epoch` observes `cell` on the channel that was confirmed last before its save."""
+def _find_decision_time(history: History, previous: Epoch, operator: str, cell: str) -> float:
+    """Return when a save or a vote gave `cell` the channel that it has in `previous`."""
+    for _, states in groupby(
+        history.iterate_states(operator, previous), lambda each: each.channels.get(cell)
+    ):
+        *_, (epoch, revision, channels) = states
+        if cell in channels and "observed" not in revision.document["cells"][cell]:
+            return epoch.vote_times.get(operator, epoch.time)
+        return history.get_save(operator, revision).time if cell in channels else 0.0
+    return 0.0
+
+
+def _follows_confirmation(history: History, previous: Epoch, epoch: Epoch, operator: str, cell: str) -> bool:
+    """Return whether `epoch` observes `cell` on the channel that was confirmed last before its save.
+
+    A later decision of the channel outdates a confirmation, and so does a later order from before the mode.
+    """
     revision, channel = epoch.in_force[operator], epoch.committed[operator][cell]
     if history.air is None or revision.document["cells"][cell].get("observed") != channel:
         return False
+    started_at = max(time for time, _ in history.modes if time <= epoch.time)
+    orders = (each for each in history.air.events if isinstance(each, Order) and each.time < started_at)
+    moves = (each for each in orders if each.operator == operator and each.channels.get(cell) is not None)
+    since = max([_find_decision_time(history, previous, operator, cell), *(each.time for each in moves)])
     saved_at = history.get_save(operator, revision).time
     replies = [each for each in history.air.events if isinstance(each, Confirmation)]
     stated = (
-        [each.channel for each in log if each.cell == (operator, cell) and each.time <= saved_at]
+        [each.channel for each in log if each.cell == (operator, cell) and since <= each.time <= saved_at]
         for log in (history.air.statements, replies)
     )
     return any([each for each in channels if each is not None][-1:] == [channel] for channels in stated)
@@ -78,11 +97,12 @@ def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[st
                 history, operator, name, states[-1].revision, epoch.in_force[operator]
             ):
                 continue
-            if follows_confirmation(history, epoch, operator, name):
+            if _follows_confirmation(history, previous, epoch, operator, name):
                 continue
             if history.was_disk_lost(operator, voted_at, epoch.time) and (
                 cell.get("current") is None
-                or channels[name] in (cell["current"], cell.get("locked"))
+                or channels[name] == cell["current"]
+                or (channels[name] == cell.get("locked") and not _has_copy(previous, operator, name))
                 or history.has_cold_start(0.0, epoch.time)
             ):
                 continue  # Only the operator's file knows the channel.
@@ -94,11 +114,36 @@ def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[st
                 yield f"epoch {epoch.number} retunes {operator}/{name} in the observation mode"
 
 
+def _has_copy(epoch: Epoch, operator: str, cell: str) -> bool:
+    """Return whether a constraint binds `cell` in `epoch`, so that its channel outlasts its disk."""
+    problem = build_problem(each.document for each in epoch.in_force.values())
+    constraints = (each for each in problem.relations if each.entry.startswith("constraints."))
+    return any(problem.cells[index] == (operator, cell) for each in constraints for index in each.cells)
+
+
+def _has_waited_for_consent(history: History, operator: str, cell: str, last: Epoch) -> bool:
+    """Return whether a saved constraint of `cell` did not bind in an epoch up to `last` that has the cell."""
+    for epoch, following in pairwise(each for each in history.epochs if each.time <= last.time):
+        if (revision := epoch.in_force.get(operator)) is None or cell not in revision.document["cells"]:
+            continue
+        unbound = build_problem(history.list_documents(epoch).values()).unbound.get(operator, ())
+        in_force = revision.document.get("constraints", {})
+        saves = (
+            each for each in history.saves[operator][revision.save_index :] if each.time <= following.time
+        )
+        if any(
+            entry["cells"][0] == cell and (name in unbound or in_force.get(name) != entry)
+            for save in saves
+            for name, entry in save.revision.document.get("constraints", {}).items()
+        ):
+            return True
+    return False
+
+
 def _may_be_unstarted(history: History, operator: str, cell: str, epoch: Epoch) -> bool:
-    """Without radios, only a cell that has declared a constraint can have waited for consent."""
+    """Without radios, only a lack of consent keeps a cell from starting."""
     if history.air is None:
-        declared = (each.revision.document.get("constraints", {}) for each in history.saves[operator])
-        return any(each["cells"][0] == cell for constraints in declared for each in constraints.values())
+        return _has_waited_for_consent(history, operator, cell, epoch)
     events = [each for each in history.air.events if isinstance(each, Tuning | Confirmation)]
     events = [each for each in events if each.cell == (operator, cell) and each.time < epoch.time]
     is_confirmed = any(isinstance(each, Confirmation) and each.channel is not None for each in events)
