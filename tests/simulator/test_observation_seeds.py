@@ -67,3 +67,7 @@ def test_first_night_commits_no_revision_from_before_the_mode(seed, mix):
 @pytest.mark.parametrize("seed", [5, 15, 21, 95])
 def test_cut_over_beside_a_frozen_member_commits_exactly_if_it_fits(seed):
     assert run_seed(seed, has_losses=True, has_observation=True).violations == []
+
+
+def test_nogood_may_assume_the_end_that_an_offline_member_has_since_deferred():
+    assert run_seed(68, has_faults=True, has_observation=True).violations == []

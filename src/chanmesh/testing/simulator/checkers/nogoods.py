@@ -15,7 +15,7 @@ from itertools import combinations, islice, product
 from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Encoder
-from chanmesh.checkers.neighbours import list_withdrawn_cells
+from chanmesh.checkers.neighbours import list_named_neighbours, list_withdrawn_cells, remove_neighbours
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain
 from chanmesh.search.derivation import open_literal
 from chanmesh.testing.simulator.checkers.counting_claims import (
@@ -56,7 +56,17 @@ def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObje
         for name in offline
         if name in each.in_force
     }
-    return [revision.strictest for revision in last.values()]
+    deferred_ends = (end for name in offline for end in _iterate_deferred_ends(name, attempt, earlier))
+    return [*(revision.strictest for revision in last.values()), *deferred_ends]
+
+
+def _iterate_deferred_ends(operator: str, attempt: Attempt, epochs: Sequence[Epoch]) -> Iterator[JsonObject]:
+    """A participant that `operator` has deferred keeps the previous end, as an unverified link."""
+    revisions = [each.in_force[operator] for each in reversed(epochs) if operator in each.in_force]
+    holders = {name for name, _ in attempt.pinned_channels.get(operator, ())}
+    for peer in sorted(holders.intersection(revisions[0].deferred if revisions else ())):
+        for document in [each.strictest for each in revisions if peer not in each.deferred][:1]:
+            yield remove_neighbours(document, list_named_neighbours(document) - {peer})
 
 
 def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch], history: History) -> Problem:
