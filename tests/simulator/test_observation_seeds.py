@@ -71,3 +71,7 @@ def test_cut_over_beside_a_frozen_member_commits_exactly_if_it_fits(seed):
 
 def test_nogood_may_assume_the_end_that_an_offline_member_has_since_deferred():
     assert run_seed(68, has_faults=True, has_observation=True).violations == []
+
+
+def test_first_state_that_a_registry_lost_before_its_agent_stored_it_divides_no_saves():
+    assert run_seed(71003833, has_faults=True, has_held_saves=True, has_observation=True).violations == []

@@ -63,7 +63,10 @@ def _list_pending_saves(history: History, operator: str, saved: SavedRevision) -
     whole_indexes = [each.save_index for each in revisions if not each.variant]
     # An epoch that a registry has lost may have had a later save in force than the last such epoch has.
     indexes = {each for each in whole_indexes if each <= whole_indexes[-1]}
-    later = (each for each in revisions if each.save_index > max(indexes, default=-1))
+    # A lost epoch that the agent never stored was not its first state.
+    states = [*history.iterate_states(operator, history.epochs[-1])][::-1] if revisions else []
+    final = (each.revision for each in states if history.is_final(operator, each, history.epochs[-1]))
+    later = (each for each in final if each.save_index > max(indexes, default=-1))
     first = next((each for each in later if -1 in each.held.values()), None)
     first_keys = _split_first_entries(first, saved.document) if first else []
     indexes = indexes | {first.save_index} if first else indexes
