@@ -4,6 +4,7 @@ from math import inf
 
 import pytest
 
+from chanmesh.model.band_plan import Band, BandPlan
 from tests.support.cooperative import (
     CONTRADICTION,
     Cooperative,
@@ -69,6 +70,24 @@ def test_save_commits_beside_a_held_save_and_a_blocked_one():
     save_patches(cooperative, "a", CONTRADICTION, {"cells": {"x": {"channels": [2]}}}, NEW_CELL)
     cooperative.run_for(120)
     assert cooperative.read_latest("a").channels == {"x": 1, "y": 7}
+
+
+@expect_failure("a deferred link is completed with the withdrawn channels in force")
+def test_deferred_link_without_a_channel_in_the_plan_is_refuted_beside_a_blocked_save():
+    cooperative = Cooperative(create_document("b", [2], "ac"), create_document("c", [3, 4], differs_from="b"))
+    cooperative.stop_agent("b")
+    cooperative.add_member(
+        create_document("a", [1]) | {"constraints": {"b": create_separation("x", "b/x", 2)}}
+    )
+    cooperative.run_for(30)
+    cooperative.cluster.publish_band_plan(BandPlan(12_500, (Band(2, 99),)))
+    cooperative.run_for(30)
+    channel = cooperative.read_latest("c").channels["x"]
+    cooperative.stop_agent("c")
+    cooperative.start_agent("b")
+    cooperative.set_channels("b", [channel])
+    cooperative.run_for(120)
+    assert cooperative.read_latest("a").status == "unsatisfiable"
 
 
 @expect_failure("joint attempts use whole revisions")
