@@ -148,3 +148,25 @@ def test_deadline_stops_a_cell_that_is_on_the_air_and_not_in_force(is_first_save
     cooperative.run_for(10)
     assert cooperative.get_clearance("a").issue_run((), run.sequence) is None
     assert list_withdrawals(cooperative) == []
+
+
+@pytest.mark.parametrize(
+    "is_withdrawn",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run has such a target"),
+        ),
+    ],
+)
+def test_cell_that_stays_on_its_channel_releases_an_earlier_target(is_withdrawn):
+    cooperative = create_cooperative("absent")
+    cooperative.move_cell("a", 2)
+    cooperative.move_cell("a", 1)
+    if is_withdrawn:
+        schedule_withdrawal(cooperative, WITHOUT_ONE, 1, None)
+    cooperative.move_cell("b", 2)
+    cooperative.set_client("a", "per_cell")
+    cooperative.run_for(120)
+    assert cooperative.get_air() == {"a": 1, "b": 2}
