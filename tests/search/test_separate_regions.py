@@ -315,6 +315,27 @@ def test_a_contradiction_that_spans_two_clusters_is_refuted_in_one_region():
     check_derivations(network)
 
 
+def test_a_needed_cell_brings_its_whole_result_into_the_region():
+    """No cell of a town's second clique blocks a member, so the lanes invite none of them."""
+    instance, towns = Instance(), []
+    for first_channel in (0, 30):
+        town, others = instance.add_town(first_channel, (first_channel + 18,)), instance.add_clique(6, (70,))
+        for cell, channel in zip(others, range(70, 76), strict=True):
+            instance.domains[cell] = (99, channel)
+        instance.edges += [(cell, each, DIFFERENT) for cell in others for each in town[1:4]]
+        towns.append([*town, *others])
+    instance.edges.append((towns[0][0], towns[1][0], {"type": "forbidden", "tuples": [[18, 48]]}))
+    network = instance.start_network(0, has_current=True)
+    members, _ = record_regions(network)
+    merged = []
+    while not merged:
+        assert network.run(network.now + 1.0) == "timeout"
+        assert network.now < 60.0
+        merged = [cells for cells in members.values() if cells >= {towns[0][0], towns[1][0]}]
+    assert network.run(network.now + 3.0) == "timeout"
+    assert any(map(merged[0].issuperset, towns))
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_a_contradiction_between_a_cluster_and_the_hub_cells_around_it_is_refuted(seed):
     """The first part of the town needs one channel, and a hub's cell blocks each."""

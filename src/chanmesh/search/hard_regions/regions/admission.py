@@ -51,6 +51,8 @@ class Admission:
         has_higher_rank = plan.rank > owner.plan.rank
         if is_needed or plan.cluster == owner.plan.cluster:
             return has_higher_rank
+        if cell in owner.boundary.merged_cells:  # Most of its neighbours have yet to follow it.
+            return False
         support, owner_support = len(members), len(self._list_members(cell, owner.plan.region))
         if plan.is_cluster and support > _MAJORITY_FACTOR * owner_support:
             return True

@@ -7,13 +7,14 @@ edges is a result. The cells outside then repair those edges.
 
 That makes two linked towns take turns. One of them may have a single solution, which it finds only if no
 arbitrary choice of the other binds it. After `_MAX_FAILURE_COUNT` failed repairs, an edge binds,
-and its cells are *needed*: they join without support. So the turns are finite, and a contradiction that spans
-two clusters ends up in one region.
+and its cells are *needed*: they join without support, and need the rest of their result in turn. So the turns
+are finite, and a contradiction that spans two clusters ends up in one region.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from fractions import Fraction
 
 from chanmesh.search.hard_regions.local_search.edges import CellId, LaneEdge
 from chanmesh.search.hard_regions.local_search.population import Population
@@ -28,8 +29,13 @@ _HUB_EDGE_COUNT = 48
 """A member of a growing town has fewer frozen edges."""
 _SOFT_WEIGHT = 12.0
 """Of an edge to a cell that has a channel to keep. 4 to 30 differ by less than two seeds do."""
+_FIRM_WEIGHT, _FIRM_HALF_LIFE_COUNT = 100.0, 2
+"""An edge to a solved cell keeps this weight for this many half-lives. The weights inside a town pass
+`_SOFT_WEIGHT` within two waves, long before a repair succeeds (journal/decisions/linked-towns.md)."""
 _MAX_FAILURE_COUNT = 2
 """When each repair counted, and not only a failed one, five of seven linked towns ended in one region."""
+_CELLS_PER_FAILURE = 60
+"""A region needs one more failed repair for this many cells, because large ones merge in a cascade."""
 
 
 @dataclass(slots=True)
@@ -47,6 +53,8 @@ class Boundary:
         self.invited_cells: list[CellId] = []
         """The cells on the heavy and refused edges of this wave, until the next tick invites them."""
         self.needed_cells: set[CellId] = set()
+        self.merged_cells: set[Cell] = set()
+        """The members that have joined as needed cells."""
         self._scope = scope
         self._lanes = lanes
         self._locations = locations
@@ -75,10 +83,11 @@ class Boundary:
         member, state = self._lanes.cells[cell], self._members[cell]
         edges, frozen = member.edges, member.frozen_edges
         pending = {index for index in frozen if self._is_pending(edges[index], plan)}
-        binding = {index for index in frozen if self._is_binding(cell, edges[index])}
+        binding = {index for index in frozen if self._is_binding(cell, edges[index], plan)}
+        merging = {index for index in binding if self._is_merging(cell, edges[index])}
         softenable = (frozen if plan.is_cluster else pending) - binding
         counts = state.heavy_wave_counts
-        counts.update({*counts, *pending, *self._list_heavy_edges(cell, plan)})
+        counts.update({*counts, *pending, *merging, *self._list_heavy_edges(cell, plan)})
         counts = state.heavy_wave_counts = Counter({each: counts[each] for each in counts if each in frozen})
         refused = state.refused.keys() | {
             index for index, count in counts.items() if count > _INVITATION_WAVE_COUNT
@@ -102,17 +111,24 @@ class Boundary:
             if index in binding:
                 self.needed_cells.update(edges[index].neighbours)
         half_life = self._scope.options.regions.weight_half_life
-        self._lanes.set_soft_edges(
-            cell, {index: weight * 0.5 ** (ages[index] // half_life) for index, weight in weights.items()}
-        )
+        for index, age in ages.items():
+            is_firm = age < _FIRM_HALF_LIFE_COUNT * half_life and self._is_solved(edges[index])
+            weights[index] = _FIRM_WEIGHT if is_firm else weights[index] * 0.5 ** (age // half_life)
+        self._lanes.set_soft_edges(cell, weights)
 
-    def record_result(self, result: Mapping[Cell, int]) -> None:
-        """Count the soft edges that `result` violates at the cells which had a result before."""
+    def record_result(self, result: Mapping[Cell, int], plan: Plan) -> None:
+        """Count the soft edges that `result` violates at the cells which had a result before.
+
+        A cell that is in its first search has an arbitrary channel, which no repair avoids.
+        """
         for cell in filter(self._scope.solved_cells.__contains__, result):
             edges = self._lanes.cells[cell].edges
             for edge in (edges[index] for index in self._members[cell].refused):
-                if self._is_violated(cell, edge, result):
-                    self._locations.failure_counts.setdefault(cell, Counter()).update(edge.neighbours)
+                is_arbitrary = self._is_pending(edge, plan) and not self._is_solved(edge)
+                if not is_arbitrary and self._is_violated(cell, edge, result):
+                    counts = self._locations.failure_counts.setdefault(cell, defaultdict(Fraction))
+                    for neighbour in edge.neighbours:
+                        counts[neighbour] += Fraction(1, 1 + plan.cell_count // _CELLS_PER_FAILURE)
 
     def _is_violated(self, cell: Cell, edge: LaneEdge, result: Mapping[Cell, int]) -> bool:
         """Return whether `edge` is violated by `result`, and by the candidate for all other cells."""
@@ -128,21 +144,33 @@ class Boundary:
 
     def _is_pending(self, edge: LaneEdge, plan: Plan) -> bool:
         """Return whether `edge` has a member of another region, and one of the two regions is a cluster."""
-        return any(
-            other is not None and other.cluster != plan.cluster and other.region != plan.region
-            for other in map(self._locations.find_plan, edge.neighbours)
-        )
+        return any(owner.cluster != plan.cluster for owner in self._list_owners(edge, plan.region))
+
+    def _list_owners(self, edge: LaneEdge, region: int) -> list[Plan]:
+        """Return the plans of the regions other than `region` that have a cell of `edge`."""
+        plans = filter(None, map(self._locations.find_plan, edge.neighbours))
+        return [each for each in plans if each.region != region]
 
     def _is_solved(self, edge: LaneEdge) -> bool:
         return any(map(self._locations.get_cluster, edge.neighbours))
 
-    def _is_binding(self, cell: Cell, edge: LaneEdge) -> bool:
+    def _is_merging(self, cell: Cell, edge: LaneEdge) -> bool:
+        """Return whether `cell` was needed, and `edge` leads to a cell of the same result."""
+        cluster = self._scope.solved_cells.get(cell) if cell in self.merged_cells else None
+        return cluster is not None and cluster in map(self._locations.get_cluster, edge.neighbours)
+
+    def _is_binding(self, cell: Cell, edge: LaneEdge, plan: Plan) -> bool:
         if any(operator in self._scope.context.offline for operator, _ in edge.neighbours):
             return True
+        owners = self._list_owners(edge, plan.region)
+        if self._is_merging(cell, edge):  # A region of a higher rank keeps its cell.
+            return all(owner.rank < plan.rank for owner in owners)
+        if owners:  # The other end is having its turn.
+            return False
         counts = self._locations.failure_counts.get(cell)
-        count = max((counts[each] for each in edge.neighbours), default=0) if counts else 0
+        count = max((counts.get(each, 0) for each in edge.neighbours), default=0) if counts else 0
         # If the edge is still violated after an own failure, the other end has had its turn too.
-        return count > 0 and count + self._is_violated(cell, edge, {}) >= _MAX_FAILURE_COUNT
+        return count + self._is_violated(cell, edge, {}) >= _MAX_FAILURE_COUNT
 
     def _has_channel(self, cell: Cell) -> bool:
         """Return whether `cell` has a channel to keep, and so probably its neighbours too."""

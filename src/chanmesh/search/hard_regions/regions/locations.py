@@ -3,7 +3,7 @@
 It needs no NumPy, which most neighbours of a region never import.
 """
 
-from collections import Counter
+from fractions import Fraction
 from typing import TYPE_CHECKING
 
 from chanmesh.search.hard_regions.local_search.edges import CellId
@@ -24,8 +24,11 @@ class CellLocations:
         self.own_regions: dict[Cell, Region] = {}
         self.solved_neighbours: dict[CellId, int] = {}
         """The cells of other operators that have taken the result of a cluster, with its `Plan.cluster`."""
-        self.failure_counts: dict[Cell, Counter[CellId]] = {}
-        """By solved own cell and neighbour: the repairs whose result has violated their edge."""
+        self.failure_counts: dict[Cell, dict[CellId, Fraction]] = {}
+        """By solved own cell and neighbour: the repairs whose result has violated their edge.
+
+        A large repair counts as a fraction of one.
+        """
         self._scope = scope
         self._plans: dict[str, dict[str, Plan]] = {}
         """By operator and cell name: the plan of the last probe."""

@@ -91,9 +91,11 @@ class Region:
 
     # Members
 
-    def add_cell(self, cell: Cell, value: int) -> None:
+    def add_cell(self, cell: Cell, value: int, is_needed: bool) -> None:
         """Start `cell` from the mask `value`, and announce it to all its neighbours."""
         self.lanes.add_cell(cell, value)
+        if is_needed:
+            self.boundary.merged_cells.add(cell)
         self._scope.counters["region_join_count"] += 1
         self._record_change(arc.peer for arc in cell.arcs)
 
@@ -101,6 +103,7 @@ class Region:
         """Tell every agent that may count `cell` as a member, since its wave would wait for this one."""
         self.lanes.remove_cell(cell)
         self.boundary.reset_cell(cell)
+        self.boundary.merged_cells.discard(cell)
         self.spaces.remove_cell(cell)
         self._record_change([*self._wave.links, *(arc.peer for arc in cell.arcs)])
         self.is_over = not self.cells
@@ -201,7 +204,8 @@ class Region:
             if (operator, name) in self._invited_cells:
                 continue
             self._invited_cells.add((operator, name))
-            is_allowed = self._random.random() < self._invitation_count
+            is_needed = self.plan.growth > 0 and (operator, name) in self.boundary.needed_cells
+            is_allowed = self._random.random() < self._invitation_count or is_needed
             self._invitation_count -= 1
             if is_allowed and operator == scope.operator:
                 own_cells.append(scope.problem.cells[name])

@@ -79,7 +79,7 @@ class RegionTable:
                     self._scope, self._locations, plan, None, self._random, now
                 )
             if not region.is_over:
-                self._move_cell(cell, region)
+                self._move_cell(cell, region, cell.name in needed)
 
     def _is_affordable(self, cell: Cell) -> bool:
         """Return whether a tick of the spaces, and of one lane of every member, can include `cell`."""
@@ -89,11 +89,11 @@ class RegionTable:
         members = (member for region in self.regions.values() for member in region.lanes.cells.values())
         return estimate_lane_work(cell) + sum([member.lane_work for member in members]) <= MAX_STEP_WORK
 
-    def _move_cell(self, cell: Cell, region: Region) -> None:
+    def _move_cell(self, cell: Cell, region: Region, is_needed: bool = False) -> None:
         if (owner := self._cell_regions.get(cell)) is not None and not owner.is_over:
             owner.remove_cell(cell)
         self._cell_regions[cell], self._domains[cell] = region, cell.channels
-        region.add_cell(cell, self._scope.get_start_value(cell))
+        region.add_cell(cell, self._scope.get_start_value(cell), is_needed)
 
     def receive_item(self, sender: Peer, item: RegionItem) -> None:
         """Raises PeerProtocolError on a malformed item."""
@@ -160,7 +160,7 @@ class RegionTable:
         for region in ended:
             del self.regions[region.plan.region]
             if region.plan.is_cluster:
-                region.boundary.record_result(region.result)
+                region.boundary.record_result(region.result, region.plan)
                 solved_cells = self._scope.solved_cells
                 for cell in region.result:
                     solved_cells.pop(cell, None)
