@@ -2,10 +2,14 @@
 
 from math import inf
 from random import Random
+from types import SimpleNamespace
+
+import pytest
 
 from chanmesh.core.agent.batch.completion import Completion
+from chanmesh.core.agent.batch.completion_scheduler import CompletionScheduler
 from chanmesh.core.agent.batch.turns import TurnSchedule
-from chanmesh.wire.control import NO_REVISION
+from chanmesh.wire.control import NO_REVISION, Outcome
 from tests.support.batches import (
     create_country,
     create_rural,
@@ -47,6 +51,38 @@ def test_few_members_of_a_solved_town_move_it_at_the_same_time(monkeypatch):
     assert cooperative.run_until(is_town_solved, 60)
     assert 1 <= max(counts) <= len(TOWN) / 3
     cooperative.check_promises()
+
+
+def create_failed_scheduler(member_count):
+    """Return a scheduler whose completions have yielded ten times, and the committed link to its peer."""
+    link = SimpleNamespace(peer="first end")
+    context = SimpleNamespace(
+        committed=SimpleNamespace(index=SimpleNamespace(peers_by_cell={"x": ["peer"]}), links={"peer": link}),
+        load=SimpleNamespace(is_cpu_busy=False),
+        random_bytes=lambda count: b"\xff" * count,
+    )
+    batches = SimpleNamespace(notice=SimpleNamespace(member_count=member_count))
+    scheduler = CompletionScheduler(context, SimpleNamespace(open={}, batches=batches))
+    for _ in range(10):
+        scheduler.on_completion_closed(Outcome.YIELDED, 0.0)
+    assert scheduler._advance_wait({"x"}, 0.0)
+    return scheduler, link
+
+
+def measure_wait_s(scheduler):
+    return next(wait_s for wait_s in range(1, 1_000) if not scheduler._advance_wait({"x"}, 1.0))
+
+
+@pytest.mark.parametrize(("member_count", "expected_s"), [(16, 16), (400, 50), (10_000, 128)])
+def test_the_wait_after_failed_completions_grows_with_the_members(member_count, expected_s):
+    scheduler, _ = create_failed_scheduler(member_count)
+    assert measure_wait_s(scheduler) == expected_s
+
+
+def test_a_commit_that_moves_a_neighbour_ends_a_long_wait():
+    scheduler, link = create_failed_scheduler(10_000)
+    link.peer = "second end"
+    assert measure_wait_s(scheduler) <= 3
 
 
 def count_probes(has_checkpoint, stuck_since):

@@ -3,6 +3,9 @@
 All members of a solved town become ready together, and the completion of each would move the whole town. So
 a member whose deferred links need a move waits for a random time, and gives way to a completion that reaches
 its cells first. The times have an exponential density, so only a few members start, however many there are.
+
+A completion that reaches an unsolved town fails, after it has moved all the linked towns on its way. So the
+wait grows with each failure, until the search or a commit has changed the channels around the member's cells.
 """
 
 from collections.abc import Iterable, Mapping
@@ -15,16 +18,19 @@ from chanmesh.core.agent.batch.early_moves import EarlyMoveScheduler
 from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_violated
-from chanmesh.core.agent.link.state import build_end
+from chanmesh.core.agent.link.state import LinkEnd, build_end
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.wire.control import Outcome, Presence, Revision
 from chanmesh.wire.peer import AttemptKind
 
 MAX_OUTSIDE_FAILURE_COUNT = 2
 _RETRY_BACKOFF = Backoff(0.25, 4.0)
-_MOVE_BACKOFF = Backoff(1.0, 16.0)
-"""The longest wait of a completion that moves cells, by the failed ones that have moved the same cells.
-A busy CPU, which the search needs more, stretches each wait to the maximum."""
+_MOVE_BACKOFF = Backoff(1.0, 128.0)
+"""The longest wait of a completion that moves cells, by the failed ones that have moved the same cells."""
+_BUSY_WAIT_S = 16.0
+"""A busy CPU, which the search needs more, stretches each shorter wait to this."""
+_WAIT_S_PER_MEMBER = 0.125
+"""A wait exceeds `_BUSY_WAIT_S` only up to this. At 16 s, 1,100 members start ten completions a second."""
 _TOWN_PEER_COUNT = 8
 """A cell with fewer neighbours moves few others, so its first completion does not wait."""
 _WAIT_EXPONENT = 5.0
@@ -48,10 +54,14 @@ class CompletionScheduler:
         """For each part of the goal whose cells were settled at the last check: their candidate."""
         self._wait_s: float | None = None
         """What remains of the wait before cells are moved for deferred links, or None before it is drawn."""
+        self._max_wait_s = 0.0
+        """The limit from which the last wait was drawn."""
         self._stepped_at = -inf
         self._cut_over_at: float | None = None
         self._foreign_number, self._foreign_count = -1, 0
         """The last completion of another member that has moved the needed cells, and how many have."""
+        self._neighbour_ends: list[LinkEnd] = []
+        """The committed ends of the neighbours of the needed cells, at the last check of the wait."""
 
     def reset(self) -> None:
         self._early_moves.reset()
@@ -117,13 +127,13 @@ class CompletionScheduler:
         if not self._context.observation.is_cutting_over:
             return False
         if self._cut_over_at is None:
-            notice, fraction = (
-                self._attempts.batches.notice,
-                int.from_bytes(self._context.random_bytes(4)) / 2**32,
-            )
-            rank = 1 + fraction * (notice.member_count if notice else 0)
+            rank = 1 + int.from_bytes(self._context.random_bytes(4)) / 2**32 * self._get_member_count()
             self._cut_over_at = now + CUT_OVER_DOUBLING_S * log(rank, 2)
         return now < self._cut_over_at
+
+    def _get_member_count(self) -> int:
+        notice = self._attempts.batches.notice
+        return notice.member_count if notice else 0
 
     def _advance_wait(self, cells: set[str], elapsed_s: float) -> bool:
         """Return whether the own completion that would move `cells` has to wait longer."""
@@ -132,20 +142,24 @@ class CompletionScheduler:
                 self._foreign_count += number != self._foreign_number
                 self._foreign_number, self._wait_s = number, None
                 return True
-        failure_count, peers = (
-            self._failure_count + self._foreign_count,
-            self._context.committed.index.peers_by_cell,
-        )
+        context, failure_count = self._context, self._failure_count + self._foreign_count
+        peers, links = context.committed.index.peers_by_cell, context.committed.links
         if not failure_count and all(len(peers.get(cell, ())) < _TOWN_PEER_COUNT for cell in cells):
             return False
-        max_wait_s = _MOVE_BACKOFF.get_delay_s(1 + failure_count)
+        ends = [links[peer].peer for cell in sorted(cells) for peer in peers.get(cell, ()) if peer in links]
+        if ends != self._neighbour_ends and self._max_wait_s > _BUSY_WAIT_S:
+            self._failure_count, self._foreign_count, self._wait_s = min(self._failure_count, 1), 0, None
+        self._neighbour_ends = ends
         if self._wait_s is None:
-            fraction = (1 + int.from_bytes(self._context.random_bytes(2))) / 2**16
-            self._wait_s = max_wait_s * (1 + log(fraction) / _WAIT_EXPONENT)
-        else:
-            self._wait_s -= elapsed_s * (
-                max_wait_s / _MOVE_BACKOFF.max_s if self._context.load.is_cpu_busy else 1
+            self._max_wait_s = min(
+                _MOVE_BACKOFF.get_delay_s(1 + self._failure_count + self._foreign_count),
+                max(_BUSY_WAIT_S, _WAIT_S_PER_MEMBER * self._get_member_count()),
             )
+            fraction = (1 + int.from_bytes(context.random_bytes(2))) / 2**16
+            self._wait_s = self._max_wait_s * (1 + log(fraction) / _WAIT_EXPONENT)
+        else:
+            is_stretched = context.load.is_cpu_busy and self._max_wait_s < _BUSY_WAIT_S
+            self._wait_s -= elapsed_s * (self._max_wait_s / _BUSY_WAIT_S if is_stretched else 1)
         if not (is_waiting := self._wait_s > 0):
             self._wait_s = None
         return is_waiting
