@@ -29,13 +29,18 @@ _HUB_EDGE_COUNT = 48
 """A member of a growing town has fewer frozen edges."""
 _SOFT_WEIGHT = 12.0
 """Of an edge to a cell that has a channel to keep. 4 to 30 differ by less than two seeds do."""
-_FIRM_WEIGHT, _FIRM_HALF_LIFE_COUNT = 100.0, 2
-"""An edge to a solved cell keeps this weight for this many half-lives. The weights inside a town pass
-`_SOFT_WEIGHT` within two waves, long before a repair succeeds (journal/decisions/linked-towns.md)."""
+_FIRM_WEIGHT = 100.0
+"""An edge to a solved cell has this weight at first. The weights inside a town pass `_SOFT_WEIGHT`
+within two waves, long before a repair succeeds (journal/decisions/linked-towns.md)."""
 _MAX_FAILURE_COUNT = 2
 """When each repair counted, and not only a failed one, five of seven linked towns ended in one region."""
-_CELLS_PER_FAILURE = 60
-"""A region needs one more failed repair for this many cells, because large ones merge in a cascade."""
+_CELLS_PER_SIZE_FACTOR = 60
+"""For this many cells, a region keeps `_FIRM_WEIGHT` for one more half-life, and needs one more failed repair
+before an edge binds. A large region repairs slowly, and merges with ever more towns otherwise."""
+
+
+def _compute_size_factor(plan: Plan) -> int:
+    return 1 + plan.cell_count // _CELLS_PER_SIZE_FACTOR
 
 
 @dataclass(slots=True)
@@ -112,7 +117,7 @@ class Boundary:
                 self.needed_cells.update(edges[index].neighbours)
         half_life = self._scope.options.regions.weight_half_life
         for index, age in ages.items():
-            is_firm = age < _FIRM_HALF_LIFE_COUNT * half_life and self._is_solved(edges[index])
+            is_firm = age < _compute_size_factor(plan) * half_life and self._is_solved(edges[index])
             weights[index] = _FIRM_WEIGHT if is_firm else weights[index] * 0.5 ** (age // half_life)
         self._lanes.set_soft_edges(cell, weights)
 
@@ -128,7 +133,7 @@ class Boundary:
                 if not is_arbitrary and self._is_violated(cell, edge, result):
                     counts = self._locations.failure_counts.setdefault(cell, defaultdict(Fraction))
                     for neighbour in edge.neighbours:
-                        counts[neighbour] += Fraction(1, 1 + plan.cell_count // _CELLS_PER_FAILURE)
+                        counts[neighbour] += Fraction(1, _compute_size_factor(plan))
 
     def _is_violated(self, cell: Cell, edge: LaneEdge, result: Mapping[Cell, int]) -> bool:
         """Return whether `edge` is violated by `result`, and by the candidate for all other cells."""
