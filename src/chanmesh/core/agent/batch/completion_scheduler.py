@@ -9,7 +9,7 @@ wait grows with each failure, until the search or a commit has changed the chann
 """
 
 from collections.abc import Iterable, Mapping
-from math import inf, log
+from math import expm1, inf, log, log1p
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.table import AttemptTable
@@ -34,7 +34,7 @@ _WAIT_S_PER_MEMBER = 0.125
 _TOWN_PEER_COUNT = 8
 """A cell with fewer neighbours moves few others, so its first completion does not wait."""
 _WAIT_EXPONENT = 5.0
-"""One in e to this power of the members does not wait."""
+"""The density of the waits grows by e to this power, from 0 to their limit."""
 CUT_OVER_DOUBLING_S = 1.5
 _WHOLE_GOAL = ""
 """Stands for a goal with a new document, as the name of a deferred peer stands for its link."""
@@ -156,7 +156,7 @@ class CompletionScheduler:
                 max(_BUSY_WAIT_S, _WAIT_S_PER_MEMBER * self._get_member_count()),
             )
             fraction = (1 + int.from_bytes(context.random_bytes(2))) / 2**16
-            self._wait_s = self._max_wait_s * (1 + log(fraction) / _WAIT_EXPONENT)
+            self._wait_s = self._max_wait_s * log1p(fraction * expm1(_WAIT_EXPONENT)) / _WAIT_EXPONENT
         else:
             is_stretched = context.load.is_cpu_busy and self._max_wait_s < _BUSY_WAIT_S
             self._wait_s -= elapsed_s * (self._max_wait_s / _BUSY_WAIT_S if is_stretched else 1)

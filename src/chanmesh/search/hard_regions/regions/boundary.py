@@ -32,15 +32,12 @@ _SOFT_WEIGHT = 12.0
 _FIRM_WEIGHT = 100.0
 """An edge to a solved cell has this weight at first. The weights inside a town pass `_SOFT_WEIGHT`
 within two waves, long before a repair succeeds (journal/decisions/linked-towns.md)."""
+_CELLS_PER_FIRM_WAVE = 3
+"""A region keeps `_FIRM_WEIGHT` for one wave for this many cells. Most towns are repaired by then."""
 _MAX_FAILURE_COUNT = 2
 """When each repair counted, and not only a failed one, five of seven linked towns ended in one region."""
-_CELLS_PER_SIZE_FACTOR = 60
-"""For this many cells, a region keeps `_FIRM_WEIGHT` for one more half-life, and needs one more failed repair
-before an edge binds. A large region repairs slowly, and merges with ever more towns otherwise."""
-
-
-def _compute_size_factor(plan: Plan) -> int:
-    return 1 + plan.cell_count // _CELLS_PER_SIZE_FACTOR
+_CELLS_PER_FAILURE = 60
+"""A region needs one more failed repair for this many cells, because large ones merge in a cascade."""
 
 
 @dataclass(slots=True)
@@ -117,7 +114,7 @@ class Boundary:
                 self.needed_cells.update(edges[index].neighbours)
         half_life = self._scope.options.regions.weight_half_life
         for index, age in ages.items():
-            is_firm = age < _compute_size_factor(plan) * half_life and self._is_solved(edges[index])
+            is_firm = _CELLS_PER_FIRM_WAVE * age < plan.cell_count and self._is_solved(edges[index])
             weights[index] = _FIRM_WEIGHT if is_firm else weights[index] * 0.5 ** (age // half_life)
         self._lanes.set_soft_edges(cell, weights)
 
@@ -133,7 +130,7 @@ class Boundary:
                 if not is_arbitrary and self._is_violated(cell, edge, result):
                     counts = self._locations.failure_counts.setdefault(cell, defaultdict(Fraction))
                     for neighbour in edge.neighbours:
-                        counts[neighbour] += Fraction(1, _compute_size_factor(plan))
+                        counts[neighbour] += Fraction(1, 1 + plan.cell_count // _CELLS_PER_FAILURE)
 
     def _is_violated(self, cell: Cell, edge: LaneEdge, result: Mapping[Cell, int]) -> bool:
         """Return whether `edge` is violated by `result`, and by the candidate for all other cells."""
@@ -168,14 +165,14 @@ class Boundary:
         if any(operator in self._scope.context.offline for operator, _ in edge.neighbours):
             return True
         owners = self._list_owners(edge, plan.region)
-        if self._is_merging(cell, edge):  # A region of a higher rank keeps its cell.
-            return all(owner.rank < plan.rank for owner in owners)
-        if owners:  # The other end is having its turn.
-            return False
+        if any(owner.rank > plan.rank for owner in owners):
+            return False  # That region keeps its cell, so a hard edge might leave this one unsatisfiable.
+        if self._is_merging(cell, edge):
+            return True
         counts = self._locations.failure_counts.get(cell)
         count = max((counts.get(each, 0) for each in edge.neighbours), default=0) if counts else 0
-        # If the edge is still violated after an own failure, the other end has had its turn too.
-        return count + self._is_violated(cell, edge, {}) >= _MAX_FAILURE_COUNT
+        # If the edge is still violated after an own failure and its other end is idle, that has failed too.
+        return count + (not owners and self._is_violated(cell, edge, {})) >= _MAX_FAILURE_COUNT
 
     def _has_channel(self, cell: Cell) -> bool:
         """Return whether `cell` has a channel to keep, and so probably its neighbours too."""
