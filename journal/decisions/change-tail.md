@@ -1,6 +1,6 @@
 # The tail of changes, and what limits it
 
-Status: built. An agent's engines share their neighbours' weights. The goals for changes, bursts, a hub's view and the CPU time are still missed, and the last section has each limit.
+Status: built. An agent's engines share their neighbours' weights, and a busy hub repeats fewer searches. The goals for changes, bursts, a hub's view and the CPU time are still missed, and the last section has each limit.
 
 This continues [Changes at a busy hub](busy-hubs.md). All figures are of `medium` with 20,000 operators and mixed changes, under the reference WAN.
 *Real* runs had 32 cores to themselves, and their channels were not verified. A *burst* has 1,000 changes a second, and a simulated one lasts 10 s unless it says otherwise.
@@ -73,7 +73,10 @@ It was removed (d4a437fe), so the load generator is unchanged. It could still he
 | Reservations of 0.6 s and more, without a pause between them | Four bursts: p99 of 2.5, 3.7, 5.0 and 3.5 s, against 3.8, 3.7, 5.3 and 3.5 s | No |
 | When an older attempt commits, the newer ones start again | 200 a second: p99 of 1.29 s against 0.99 s | No |
 | No overtaking before 4 s, and up to 8 s | 200 a second: the same p99 with 30% fewer frames. Two bursts: 4.2 and 3.0 s, against 5.3 and 3.5 s. | No: the correction of a hard save would wait 4 s. |
-| Only `max_overtake_delay_s` at 8 s | Two bursts: 4.1 and 3.4 s, against 3.7 and 3.8 s | No |
+| Only `max_overtake_delay_s` at 8 s | Two bursts: 4.1 and 3.4 s, against 3.7 and 3.8 s | Yes, because the real runs had it. Its gain alone is not shown. |
+
+An overtaking attempt repeats the older one's search, which a busy CPU cannot spare. The price of the longer delay: an operator with over 23 queued saves waits up to 8 s, instead of 3 s, until
+the correction of a hard save is tried.
 
 A switch interval of 0.2 ms halved the time of a hub's slow commits on real processes, but those were a small part, and that run was slower for other reasons. The HTTP API accepts one connection
 in each iteration of the event loop, which may slow a serial client. Accepting more was not tried.
