@@ -8,6 +8,7 @@ from chanmesh.model.clearance import Blocker
 from chanmesh.wire.clearance import ClaimReport, ClearanceMessage
 from chanmesh.wire.control import Sync
 from tests.support.cooperative import create_pair, create_separation
+from tests.support.observation import start_observation
 from tests.support.radios import CLOSED_WINDOW, RadioCooperative, create_cell_document, create_radio_pair
 
 
@@ -362,3 +363,17 @@ def test_search_moves_the_cell_whose_window_is_open(closed):
     cooperative.patch_document("a", {"cells": {"new": {"channels": [1, 2]}}, "rules": {"r": rule}})
     cooperative.run_for(5)
     assert cooperative.get_cell("a", closed).state == cooperative.get_cell("a", "new").state == "on_air"
+
+
+@pytest.mark.parametrize("is_added", [True, False])
+def test_cell_that_is_off_follows_a_rule_that_is_only_a_conflict(is_added):
+    document = create_cell_document("a", [3])
+    document["cells"]["y"] = {"channels": [3], "current": 3}
+    rules = {"r": create_separation("x", "y")}
+    cooperative = start_observation(document | {"rules": {} if is_added else rules}, a="absent")
+    cooperative.get_clearance("a").confirm_channels({"x": None})
+    cooperative.run_for(5)
+    assert cooperative.get_cell("a").may_transmit is is_added
+    cooperative.patch_document("a", {"rules": rules if is_added else {"r": None}})
+    cooperative.run_for(5)
+    assert cooperative.get_cell("a").may_transmit is not is_added

@@ -112,8 +112,9 @@ class CommittedView:
 
     @property
     def settings_version(self) -> object:
-        """Changes with the saved document and with the band plan."""
-        return self._context.revisions.saved, self._committed.restrictions.plan_version
+        """Changes with the saved document, the one in force and the band plan."""
+        committed = self._committed
+        return self._context.revisions.saved, committed.held_revision, committed.restrictions.plan_version
 
     def is_outside_band_plan(self, channel: int) -> bool:
         plan = self._committed.restrictions.plan
