@@ -48,6 +48,7 @@ class ChangeLatency(Struct, array_like=True):
     at_s: float
     latency_s: float | None
     """None if the change had no verdict at the timeout."""
+    status: str | None
 
 
 def write_records(path: Path, records: Iterable[Struct]) -> None:
@@ -155,8 +156,11 @@ def run_stream(
 
     gc.freeze()
     uvloop.run(apply_changes())
-    latencies = (outcomes[index].latency_s if index in outcomes else None for index in range(len(changes)))
-    records = (ChangeLatency(a.operator, a.at_s, b) for a, b in zip(changes, latencies, strict=True))
+    verdicts = {index: (each.latency_s, each.result.status) for index, each in outcomes.items()}
+    records = (
+        ChangeLatency(each.operator, each.at_s, *verdicts.get(index, (None, None)))
+        for index, each in enumerate(changes)
+    )
     write_records(output_path, records)
 
 
@@ -219,7 +223,7 @@ def report_stream(paths: Sequence[Path], excluded: Sequence[str]) -> None:
         name: {"count": len(group)} | summarize_distribution(each.latency_s or math.inf for each in group)
         for name, group in groups.items()
     }
-    click.echo(json.dumps(report | {"undecided_count": sum(each.latency_s is None for each in records)}))
+    click.echo(json.dumps(report | {"statuses": Counter(each.status or "undecided" for each in records)}))
 
 
 if __name__ == "__main__":
