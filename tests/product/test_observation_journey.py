@@ -82,3 +82,17 @@ def test_confirmed_channel_starts_and_ends_a_conflict_at_both_ends(shell, monkey
     assert cooperative.read_json("alder", "get --wait", exit_code=5)["conflicts"] == ["k"]
     assert cooperative.read_json("birch", "get", exit_code=5)["conflicts"] == ["alder/k"]
     assert "partial: it has 1 conflict" in cooperative.run_command("cooperative", "status")
+
+
+def test_locked_cell_is_observed_on_another_channel_only_once_it_is_unlocked(shell):
+    cooperative = ProcessCooperative(shell, "alder")
+    cooperative.run_command("cooperative", "mode observe")
+    poll_until(lambda: cooperative.read_json("alder", "status").get("is_observing"))
+    cooperative.apply_document("alder", cells={"x": {"channels": [1, 2, 3], "current": 1, "locked": 1}})
+    for options in ("", "--dry-run"):
+        output = cooperative.run_command("alder", f"set x --current 2 {options}", exit_code=1)
+        assert "nothing was saved. Unlock the cell" in output
+    assert "Unlock a cell" in cooperative.run_command("alder", "confirm x --channel 3")
+    assert cooperative.read_json("alder", "get --wait")["assignment"] == {"x": 1}
+    cooperative.run_command("alder", "unlock x --wait")
+    assert cooperative.read_json("alder", "get --wait")["assignment"] == {"x": 3}

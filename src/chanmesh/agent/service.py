@@ -22,6 +22,7 @@ from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.writes import (
     REFRESH_TIMEOUT_S,
     DocumentWriter,
+    check_corrections,
     limit_memory,
     refresh_links,
     wait_for_draft,
@@ -343,7 +344,8 @@ class AgentService:
                 if self._local_what_if is not None:
                     await asyncio.wait([self._local_what_if])  # Its thread outlasts a timeout.
                 core = self._runner.get_core()
-                document, _, changes = core.editor.check_edit(limit_memory(edit), is_refreshed)
+                document, _, changes = core.editor.check_edit(limited := limit_memory(edit), is_refreshed)
+                check_corrections(core, limited)
                 whole, (document, held) = document, core.remove_held_entries(document)
                 document = core.what_ifs.restrict_document(document, self.get_band_plan())
                 revision = core.saved_revision

@@ -50,6 +50,27 @@ def _warn_of_uncleared_cells(before: RadioStatus, after: RadioStatus, plan: Band
         output.print_line(f"Warning: not cleared, so another cell may be disturbed: {names}.", is_error=True)
 
 
+async def _warn_of_locked_cells(client: AgentClient, radios: RadioStatus, names: list[str]) -> None:
+    """The observation mode follows a confirmation, except off a lock."""
+    moved = {
+        name: cell.target
+        for name in names
+        if (cell := radios.cells.get(name))
+        and cell.target is not None
+        and cell.on_air not in (None, cell.target)
+    }
+    if moved and (await client.get_status()).is_observing:
+        cells = (await client.get_document())[1].cells
+        if locked := [
+            name for name, target in moved.items() if name in cells and cells[name].locked == target
+        ]:
+            output.print_line(
+                f"Warning: locked on another channel, which stays the target: {output.format_names(locked)}. "
+                "Unlock a cell to have it observed on its confirmed channel.",
+                is_error=True,
+            )
+
+
 async def confirm_current(client: AgentClient, cells: Iterable[str], channel: int) -> None:
     """Confirm `channel` for those of `cells` that are in force, since their `current` has no other effect."""
     known = (await client.radios.get_status()).cells
@@ -111,6 +132,7 @@ async def confirm_command(
         channel = None if channel_text is None else notation.parse_channel("--channel", channel_text, numbers)
         after = await client.radios.confirm_channels(dict.fromkeys(names, channel))
     _warn_of_uncleared_cells(before, after, plan)
+    await _warn_of_locked_cells(client, after, names)
     if is_json:
         output.print_json(after)
     else:

@@ -14,6 +14,7 @@ from chanmesh.core.agent.link.state import map_values
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.transaction import Transaction
+from chanmesh.errors import ConflictError
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.feasibility import solve_document
 from chanmesh.model.observation import Conflict, collect_observed, set_observed
@@ -70,6 +71,21 @@ class ObservationFollower:
                 stated = channel if current in (None, saved[name].current) else current
                 channels[name] = self._apply_lock(name, cells[name], stated)
         return set_observed(document, channels)
+
+    def check_corrections(self, document: Document) -> None:
+        """Raise if a lock would keep `mark_cells` from following a new `current` in `document`."""
+        saved = self._revisions.saved_document.cells
+        for name, cell in document.cells.items():
+            is_corrected = name in saved and cell.current != saved[name].current
+            if (
+                is_corrected
+                and cell.current is not None
+                and cell.current != self._apply_lock(name, cell, cell.current)
+            ):
+                raise ConflictError(
+                    f"cell {name!r}: current is {cell.current}, but the cell is locked on {cell.locked}; "
+                    "nothing was saved. Unlock the cell to have it observed on another channel"
+                )
 
     def _apply_lock(self, name: str, cell: Cell, channel: int) -> int:
         """A lock on the channel in force holds (P12), so a radio that is confirmed off it has to return."""
