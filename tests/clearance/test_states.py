@@ -8,7 +8,7 @@ from chanmesh.model.clearance import Blocker
 from chanmesh.wire.clearance import ClaimReport, ClearanceMessage
 from chanmesh.wire.control import Sync
 from tests.support.cooperative import create_pair, create_separation
-from tests.support.observation import start_observation
+from tests.support.observation import set_mode, start_observation
 from tests.support.radios import CLOSED_WINDOW, RadioCooperative, create_cell_document, create_radio_pair
 
 
@@ -377,3 +377,16 @@ def test_cell_that_is_off_follows_a_rule_that_is_only_a_conflict(is_added):
     cooperative.patch_document("a", {"rules": rules if is_added else {"r": None}})
     cooperative.run_for(5)
     assert cooperative.get_cell("a").may_transmit is not is_added
+
+
+@pytest.mark.parametrize("cells", ["yzx", "xzy"])
+def test_new_cell_waits_for_the_old_channel_of_each_cell_of_a_violated_rule(cells):
+    document = create_cell_document("a", [1])
+    document["cells"]["y"] = {"channels": [1], "current": 2}
+    cooperative = RadioCooperative(document, a="absent")
+    set_mode(cooperative, "observe")
+    rule = {"type": "separation", "cells": list(cells), "distance": 1}
+    cooperative.patch_document("a", {"cells": {"z": {"channels": [2]}}, "rules": {"r": rule}})
+    cooperative.run_for(5)
+    set_mode(cooperative, "enforce")
+    assert (cooperative.get_cell("a", "y").on_air, cooperative.get_cell("a", "z").may_transmit) == (2, False)

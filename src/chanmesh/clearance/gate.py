@@ -59,7 +59,7 @@ class Gate:
             self._change_count, self.stale = cells.change_count, cells.find_stale_claims()
             targets = {cell: cells.state.targets[cell] for cell in cells.rows if cell in cells.state.targets}
             removed = (each for row in cells.rows.values() for each in row.couplings)
-            couplings = chain(list_couplings(cells.state.document), removed)
+            couplings = chain(list_couplings(cells.state.rules), removed)
             self.groups = Groups(targets, self.stale, couplings)
         if any(row.is_new for row in cells.rows.values()):
             self._saved_entries.compare_documents(self._view.unrestricted_document, self._view.saved_document)

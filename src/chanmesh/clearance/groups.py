@@ -3,12 +3,11 @@
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from chanmesh.clearance.rows import Coupling
-from chanmesh.model.document import Document
-from chanmesh.model.rules import Separation
+from chanmesh.model.rules import Rule, Separation
 
 
-def list_couplings(document: Document) -> Iterator[Coupling]:
-    for rule in document.rules.values():
+def list_couplings(rules: Mapping[str, Rule]) -> Iterator[Coupling]:
+    for rule in rules.values():
         yield Coupling(rule.cells, rule.distance if isinstance(rule, Separation) else None)
 
 

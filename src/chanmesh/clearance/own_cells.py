@@ -25,7 +25,7 @@ from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.clearance import ClearanceMode
 from chanmesh.model.document import Document
 
-NO_STATE = StateView({}, Document("", {}), {})
+NO_STATE = StateView({}, Document("", {}), {}, {})
 
 
 def _add_channels(channels: tuple[int, ...], *added: int | None) -> tuple[int, ...]:
@@ -147,7 +147,7 @@ class OwnCells:
                 self.header.has_had_state = True
                 self.record_loss()
             return
-        if state.targets is old.targets and state.document is old.document:
+        if state.targets is old.targets and state.document is old.document and state.rules is old.rules:
             self.state = state  # The epoch has changed only links.
             return
         changed = {
@@ -155,7 +155,7 @@ class OwnCells:
             for cell in ({**old.targets, **state.targets} if state.targets != old.targets else ())
             if old.targets.get(cell) != state.targets.get(cell)
         }
-        if changed or state.document.rules != old.document.rules:
+        if changed or state.rules != old.rules or state.document.rules != old.document.rules:
             self.state_epoch, self.change_count = epoch, self.change_count + 1
         self.state = state
         renamed = _find_renamed_cells(changed, old, state)
@@ -188,7 +188,7 @@ class OwnCells:
         if cell in self.state.targets:
             return replace(row, is_unplanned=_is_observed(cell, self.state))
         self._removed.put(cell, True)
-        couplings = tuple(each for each in list_couplings(old.document) if cell in each.cells)
+        couplings = tuple(each for each in list_couplings(old.rules) if cell in each.cells)
         return replace(row, peers=tuple(old.peers_by_cell.get(cell, ())), couplings=couplings)
 
     def end_catch_up(self) -> None:

@@ -14,7 +14,7 @@ from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Document
 from chanmesh.model.observation import find_conflicting_cells
 from chanmesh.model.plan_schedule import ScheduledPlan
-from chanmesh.model.rules import Constraint
+from chanmesh.model.rules import Constraint, Rule
 from chanmesh.model.terms import have_same_terms
 from chanmesh.search.interface import BoundConstraint
 
@@ -27,6 +27,8 @@ class StateView(NamedTuple):
     targets: Mapping[str, int]
     document: Document
     peers_by_cell: Mapping[str, list[str]]
+    rules: Mapping[str, Rule]
+    """The whole rules. Of those that are conflicts, `document` has only the enforced parts."""
 
 
 class LinkView:
@@ -57,7 +59,9 @@ class Commit(NamedTuple):
 
 
 def _view_state(state: OwnState | None) -> StateView | None:
-    return state and StateView(state.values, state.declarations.document, state.declarations.peers_by_cell)
+    if state is None:
+        return None
+    return StateView(state.values, state.declarations.document, state.declarations.peers_by_cell, state.rules)
 
 
 def _view_link(link: Link | None) -> LinkView | None:

@@ -4,11 +4,14 @@ from typing import NamedTuple
 
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.model.rules import Rule
 
 
 class OwnState(NamedTuple):
     declarations: DeclarationIndex
     values: dict[str, int]
+    rules: dict[str, Rule]
+    """Those of the revision as it was saved."""
 
 
 class FeedEntry(NamedTuple):

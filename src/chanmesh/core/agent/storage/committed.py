@@ -399,7 +399,8 @@ class CommittedState:
     def get_own_state(self) -> OwnState | None:
         """Return the state in force, also while the leader has yet to compare it after a gap."""
         is_held = self.header.state_epoch and self.tracker.is_intact and self.held_revision.number
-        return OwnState(self.index, self.header.values) if is_held else None
+        document = self._revisions.find_document(self.header.in_force) if is_held else None
+        return None if document is None else OwnState(self.index, self.header.values, document.rules)
 
     def close_epoch(self, epoch: int) -> None:
         self.feed.close_epoch(epoch, self.get_own_state(), self.links)
