@@ -54,6 +54,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The launcher and how it measures](decisions/launcher.md) | adopted |
 | [200,000 operators: the leader and the largest hub](decisions/leader-overload.md) | adopted |
 | [The leader at scale, and stuck changes](decisions/leader.md) | adopted |
+| [Linked towns](decisions/linked-towns.md) | built |
 | [The acceptance matrix](decisions/matrix.md) | adopted |
 | [Membership and authentication](decisions/membership.md) | adopted |
 | [Merging attempts that search the same area](decisions/merged-attempts.md) | adopted |
@@ -98,6 +99,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Protecting channels after a silent rollback](decisions/silent-rollbacks.md) | adopted |
 | [Deterministic simulation](decisions/simulation.md) | adopted |
 | [A maximum distance, forbidden ranges, receivers and wide band plans](decisions/site-rules.md) | adopted |
+| [A first night on machines that are too slow](decisions/slow-machines.md) | built |
 | [Soft boundaries](decisions/soft-boundaries.md) | built |
 | [Hard changes to small, sparse networks](decisions/sparse-changes.md) | adopted |
 | [States and causes](decisions/states-and-causes.md) | adopted |

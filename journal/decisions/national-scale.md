@@ -1,6 +1,6 @@
 # The control plane at 100,000 operators
 
-Status: one leader is kept. Streams meet their targets. The first night and the leader's failover do not.
+Status: one leader is kept. Streams meet their targets. [Slow machines](slow-machines.md) has the later work on the first night and the failover.
 
 ## The problem
 
