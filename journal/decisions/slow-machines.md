@@ -73,7 +73,7 @@ checkpoint waited for 120 s. Only members count now.
 | 25 machines | No detachment, election or silent replica. 85% had voted 20 s into the search. The checkpoint committed all members, and the first answers took 73 s at the median and 89 s at p99. 99,450 had no unverified link. The others were open at 240 s, with 170 to 900 agents in conflict. |
 | One of 32 cores | No verdict in 150 s. The search began after 46 s. The third largest hub made 572 moves and met 279 dead ends in 83 s, and its neighbours' moves then passed 1.5 for each constraint. The divergence followed. |
 
-**The guess that this input is easy and only slow was wrong.** In the engine, where a step takes no time, all but about 170 agents are consistent after 2 s. That number then stays between 150 and 235,
+**The guess that this input is easy and only slow was wrong.** In the engine, where a step takes no time, all but about 200 agents are consistent after 2 s. That number then stays between 150 and 235,
 and the second and third largest hubs keep 150 to 540 conflicts each. With the four largest hubs stepping once a second, about 125 remained after 60 s. The 300 largest operators alone show the same,
 with about 120 inconsistent. So the hubs form a hard core, which `medium` does not have at 30,000 operators. A hub has at most 50 cells, and the largest has about 500 constraints on each.
 
