@@ -77,7 +77,7 @@ P13 grants these through the limits in [the manual](../../docs/protocol.md#limit
 | A document or link is relaxed during an attempt. | Its nogoods are checked against the conjunction of the versions. |
 | An epoch moves a fixed cell during an attempt, or a premise names a channel outside that conjunction. | Nogoods that assume it hold vacuously. They can only block a change. |
 | An operator is offline after a lost registry, or beside an old disk. | Its constraints in a nogood's problem are those of every epoch that the link can be of. The premises are the channels in the participants' links. |
-| An offline operator has deferred a participant that holds an unverified link to it. | A nogood's problem also has that operator's last end towards that participant, which the link still holds. |
+| An offline operator has deferred a participant that holds an unverified link to it. | The problem of a nogood that names that operator also has its last end towards that participant, which the link still holds. |
 | An operator that was taken for offline sent other channels. | A nogood must hold for one combination of the channels that it had. |
 | A store or the registry has gone back since an operator's last read. | P3 takes any of its saves for the latest. The refuted revision must still fail with those in force. |
 | A change has no solution only because of a frozen member's domains, rules or constraints. | It is accepted as blocked. |

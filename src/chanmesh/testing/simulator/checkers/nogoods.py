@@ -34,9 +34,18 @@ _CONTRADICTION = [1, -1]
 def check_nogoods(history: History) -> Iterator[str]:
     numbers = [epoch.number for epoch in history.epochs]
     for tag, attempt in history.attempts.items():
-        if attempt.nogoods:
-            first, last = (bisect_right(numbers, each) for each in (attempt.first_epoch, attempt.last_epoch))
-            yield from _check_attempt(tag, attempt, history.epochs[max(first - 1, 0) : last], history)
+        first, last = (bisect_right(numbers, each) for each in (attempt.first_epoch, attempt.last_epoch))
+        offline = {name for nogood in attempt.nogoods for name in nogood.offline}
+        ends = {name: [*_iterate_deferred_ends(name, attempt, history.epochs[:last])] for name in offline}
+        groups: dict[tuple[str, ...], list[Nogood]] = {}
+        for nogood in attempt.nogoods:  # Only one that names an operator may use its deferred ends.
+            groups.setdefault(tuple(name for name in nogood.offline if ends[name]), []).append(nogood)
+        for names, nogoods in groups.items():
+            epochs = history.epochs[max(first - 1, 0) : last]
+            problem = _build_conjunction(
+                attempt, epochs, history, [end for name in names for end in ends[name]]
+            )
+            yield from _check_attempt(tag, attempt, epochs, history, problem, nogoods)
 
 
 def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObject]:
@@ -56,8 +65,7 @@ def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObje
         for name in offline
         if name in each.in_force
     }
-    deferred_ends = (end for name in offline for end in _iterate_deferred_ends(name, attempt, earlier))
-    return [*(revision.strictest for revision in last.values()), *deferred_ends]
+    return [revision.strictest for revision in last.values()]
 
 
 def _iterate_deferred_ends(operator: str, attempt: Attempt, epochs: Sequence[Epoch]) -> Iterator[JsonObject]:
@@ -69,10 +77,12 @@ def _iterate_deferred_ends(operator: str, attempt: Attempt, epochs: Sequence[Epo
             yield remove_neighbours(document, list_named_neighbours(document) - {peer})
 
 
-def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch], history: History) -> Problem:
+def _build_conjunction(
+    attempt: Attempt, epochs: Sequence[Epoch], history: History, deferred_ends: list[JsonObject]
+) -> Problem:
     versions: dict[str, list[JsonObject]] = {}
     committed = [revision.strictest for epoch in epochs for revision in epoch.in_force.values()]
-    committed += _list_offline_documents(attempt, history)
+    committed += _list_offline_documents(attempt, history) + deferred_ends
     tentative = [document for documents in attempt.documents.values() for document in documents]
     for document in tentative + committed:
         if document not in versions.setdefault(document["operator"], []):
@@ -128,8 +138,14 @@ def _find_pins(
     return pins
 
 
-def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], history: History) -> Iterator[str]:
-    problem = _build_conjunction(attempt, epochs, history)
+def _check_attempt(
+    tag: bytes,
+    attempt: Attempt,
+    epochs: Sequence[Epoch],
+    history: History,
+    problem: Problem,
+    nogoods: Sequence[Nogood],
+) -> Iterator[str]:
     if not all(problem.domains):
         return
     encoder = Encoder(problem)
@@ -144,7 +160,7 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
     pins = {name: _find_pins(name.removesuffix(PIN_SUFFIX), attempt, epochs, history) for name in pin_names}
     with Solver(name="minisat22", bootstrap_with=clauses) as solver:
         first_selector = 1 + max((abs(literal) for clause in clauses for literal in clause), default=0)
-        for selector, nogood in enumerate(attempt.nogoods, first_selector):
+        for selector, nogood in enumerate(nogoods, first_selector):
             name = f"nogood {nogood.id.hex()} of {nogood.author} in attempt {int.from_bytes(tag[8:])}"
             if any(opened[literal] is None for term in nogood.terms for literal in term):
                 yield f"{name} has a literal about an unknown cell"
