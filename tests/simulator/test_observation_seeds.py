@@ -90,3 +90,8 @@ def test_only_a_nogood_that_names_an_offline_member_may_assume_the_end_that_it_h
 
 def test_first_state_that_a_registry_lost_before_its_agent_stored_it_divides_no_saves():
     assert run_seed(71003833, has_faults=True, has_held_saves=True, has_observation=True).violations == []
+
+
+def test_variant_is_retried_if_a_neighbour_commits_during_the_attempt_that_refutes_it():
+    outcome = run_seed(126, has_faults=True, has_observation=True, has_held_saves=True, has_radios=True)
+    assert outcome.violations == []

@@ -496,6 +496,7 @@ class ChangeScheduler:
         self._variant_number = repair.id.number if revision == self._variant else -1
         self._context.counters["variant_attempt_count"] += revision == self._variant
         self._completions.on_repair_started()
+        self._variants.on_repair_started()
         self._repair_document = self._context.committed.index.document
         self._repair_index += kind is AttemptKind.CHANGE
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)

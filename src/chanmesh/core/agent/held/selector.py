@@ -45,7 +45,9 @@ class VariantSelector:
         self._saved = context.revisions.saved
         self._dropped_cores: list[UnsatCore] = []
         """The proofs against variants that the saved revision does not contain. The leader keeps none."""
-        self._dropped_epoch, self._retry_count, self._retry_at = 0, 0, inf
+        self._dropped_epoch = 0
+        """The applied epoch at the start of the attempt that found the first of those proofs."""
+        self._retry_count, self._retry_at = 0, inf
         self._selected: tuple[object, Revision | None] = (None, None)
         """What the last selection depended on, and its result before any new deferral."""
 
@@ -70,13 +72,17 @@ class VariantSelector:
     def request_retry(self) -> None:
         self._dropped_cores = []
 
+    def on_repair_started(self) -> None:
+        if not self._dropped_cores:
+            self._dropped_epoch = self._context.committed.header.applied_epoch
+
     def on_attempt_closed(self, attempt: AttemptState, now: float) -> None:
         """Remember the proof against the variant of `attempt`, unless the leader keeps it."""
         committed, proof = self._context.committed, self._auditor.proofs.get(attempt.id.number)
         if proof is None or self._auditor.is_owned(proof) or proof.core.is_contained_in(committed.index):
             return
         self._dropped_cores = [*self._dropped_cores, proof.core]
-        self._dropped_epoch, self._retry_count = committed.header.applied_epoch, self._retry_count + 1
+        self._retry_count += 1
         self._retry_at = now + _RETRY_BACKOFF.get_delay_s(self._retry_count)
 
     def select_variant(self, now: float) -> Revision | None:
