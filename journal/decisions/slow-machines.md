@@ -32,7 +32,7 @@ first, second, fourth and ninth largest hubs of 3,000 operators, in the engine's
 | `small-operators` | 1.6 to 2.2, and 2 more each second | |
 
 A divergence now needs 1.5 such moves besides the conflicts. The age of 10 s remains only as a minimum. On six cores, `very-tight` with 20,000 operators diverged at an age of 40 s, which is
-the work of 7.5 s on 32 cores. The hubs of `medium` stayed near 0.2 in run 3 until the false divergence.
+the work of 7.5 s on 32 cores. `small-operators` diverged at 45 s on seven. The hubs of `medium` stayed near 0.2 in run 3 until the false divergence.
 
 The stall level of a global attempt still falls with its age, since a diverging network without a hub needs that. The age is now measured against the *first round*, the time until 90% of
 the neighbours have sent values. That took 20 to 24 s at the hubs of run 3. It replaces a factor that grew with the batch's size, which said nothing about the machines.
@@ -83,13 +83,14 @@ with about 120 inconsistent. So the hubs form a hard core, which `medium` does n
 | The stall level falls after 1.5 s: min-conflicts, then regions | 177 and 179, after 7 and 8.5 s |
 | The same with 2 ticks of min-conflicts | 145 after 4 s, with 1,581 regions |
 
-Those runs were too short to show that regions fail, and no variant was adopted.
+Those runs were too short to show that regions fail, and no variant was adopted. The engine of 0.6.0 sent the same number of frames on the 300 largest operators at 1.5 and 3.5 s, and had 114 inconsistent
+agents after 8 s. So backtracking has not regressed. Whether the two solves of 0.6.0 in 46 and 56 s had this input is unknown.
 
 ## What remains
 
 - The hubs' core. The criterion of divergence takes it for a diverging network, so all agents run min-conflicts, and the stall level starts no region for 600 s. On the 25 machines the agents in conflict rose
   from 500 to 2,500 at about the time of a flood of progress reports, which suggests that divergence. A criterion that tells a core from a whole network, and a region of the hubs' cells, are untried.
 - The first round's factor delays the hubs' stall in that core too, as the factor of the batch's size did.
-- `very-tight` and `small-operators` were not run to a verdict with the new criterion. Only the time of `very-tight`'s divergence was checked.
+- `very-tight` and `small-operators` were not run to a verdict with the new criterion. Only the times of their divergence were checked.
 - The commit is still one step. A status request waited 13.7 s for it on the 25 machines.
 - A failover was not measured again with 100,000 real agents. With scripted members and before these changes, its p99 was 4.7 s after a kill and 6.1 s after a pause.
