@@ -141,6 +141,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The promise check of 0.7.0](reviews/promise-check-0.7.0.md) | current up to a5005232 |
 | [The second reading of the promise check's changes for 0.7.0](reviews/promise-check-review-0.7.0.md) | current up to d1a84f62 |
 | [An independent test of five redesigns of 0.7.0](reviews/redesign-review-0.7.0.md) | current up to dbdf4ea4, although most runs used earlier commits from da4f6335 on |
+| [The last changes to tests and checkers before 0.7.0](reviews/release-test-review-0.7.0.md) | current up to 6e01646c |
 | [The reproduction scripts against shared records and clearance](reviews/reproduction-scripts.md) | done, with one script that has no replacement as strict |
 | [Review of the tests that the recovery redesign deleted or rewrote](reviews/test-review-0.7.0.md) | done |
 | [Old failures that had no test](reviews/untraced-failures.md) | recorded |
