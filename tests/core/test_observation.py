@@ -544,6 +544,28 @@ def test_cut_over_of_a_conflict_with_a_frozen_member_without_its_record_is_block
     cooperative.check_promises()
 
 
+@pytest.mark.parametrize(("first", "second"), ["ab", "ba"])
+def test_cut_over_without_a_copy_of_the_frozen_neighbours_end_keeps_the_conflict_counted(first, second):
+    cooperative = create_observed_pair()
+    for operator in (first, second):
+        cooperative.lose_disk(operator)
+    cooperative.replace_leader(has_continuity=False)
+    for operator in (first, second):
+        cooperative.start_agent(operator)
+    cooperative.run_for(15)
+    set_mode(cooperative, "enforce")
+    cooperative.confirm_document(first)
+    cooperative.confirm_registry()
+    cooperative.run_for(60)
+    is_on_first_channel = cooperative.read_latest(first).channels in (None, {"x": 1})
+    assert read_verdict(cooperative) == (("partial", 1) if is_on_first_channel else ("solved", 0))
+    cooperative.confirm_document(second)
+    cooperative.run_for(60)
+    assert (cooperative.read_statuses(), read_verdict(cooperative)) == ({"solved"}, ("solved", 0))
+    assert len(set(read_channels(cooperative).values())) == 2
+    cooperative.check_promises()
+
+
 def test_replacement_keeps_an_observed_channel_that_the_band_plan_has_withdrawn():
     cooperative = start_observation(*create_separated_pair(), a="absent")
     schedule_withdrawal(cooperative, frozenset({1}), None, None)

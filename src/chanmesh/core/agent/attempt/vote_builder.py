@@ -145,13 +145,15 @@ class VoteBuilder:
         """Return whether `own` fits every end of `peer` that the own end in force fits.
 
         The cut-over enforces constraints, so it must fit the end in force of `peer`. If that member has
-        lost its state and its record, only the own copy is left of it.
+        lost its state and its record, only the own copy is left of it. Any channel would fit `UNKNOWN_END`.
         """
         if base.own == UNKNOWN_END:
             return not own.values
         unobserved = set(own.declaration.cells).difference(own.declaration.observed)
         if not unobserved.isdisjoint(base.own.declaration.observed) and not (
-            self._context.peers.lacks_record(peer) and satisfies_link(own, base.peer)
+            self._context.peers.lacks_record(peer)
+            and base.peer != UNKNOWN_END
+            and satisfies_link(own, base.peer)
         ):
             return False
         return _removes_only_constraints(base.own, own)
