@@ -629,3 +629,14 @@ def test_neighbour_is_incomplete_while_a_correction_that_conflicts_with_it_is_he
     cooperative.run_for(15)
     result = cooperative.read_latest("b")
     assert (result.excluded, result.conflicts) == ((), ("a",))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lock may have been in force")
+def test_cell_off_its_lock_is_not_retuned_after_a_lost_disk():
+    cooperative = start_observation(create_cell_document("a", [3, 6], locked=6))
+    cooperative.lose_disk("a")
+    cooperative.start_agent("a")
+    cooperative.run_for(15)
+    cooperative.confirm_document("a")
+    cooperative.run_for(60)
+    assert cooperative.get_air() == {"a": 3}
