@@ -6,7 +6,7 @@ A fault test or a checker may only be replaced by one that is as strict. A langu
 that modifies a test, a checker or a benchmark's check, and eleven older commits. No commit in that range changes `models/`.
 
 *As strict* means that a change stops only false reports. A verdict is by reading, unless it names a test. Nine commits were looser, and each has been narrowed or
-reverted. The reviewer wrote the repairs of eight, and nobody else has read those.
+reverted. The reviewer wrote the repairs of eight, and another language model has [read those](#the-repairs).
 
 ## Looser, and repaired
 
@@ -25,6 +25,21 @@ reverted. The reviewer wrote the repairs of eight, and nobody else has read thos
 
 The violations are in `tests/simulator/test_checker_exemptions.py`, `tests/simulator/test_observation_seeds.py`, `tests/core/test_observation.py` and
 `tests/test_promise_check_exemptions.py`.
+
+## The repairs
+
+Each repair's changes to existing tests and checkers, compared with its parent and with eaf7f683:
+
+| Commit | Parent | eaf7f683 | Reason |
+| --- | --- | --- | --- |
+| 01261d70 | Stricter | As strict | The check of locks is identical to that of eaf7f683 again. The replaced test asserted the violation, and was newer than eaf7f683. |
+| 32264568 | Stricter | Stricter for three exemptions, and as strict for confirmations | Each new condition implies the old one, and the replaced test keeps both of its cases. eaf7f683 had no exemption for a confirmation, because the product did not follow one. |
+| 9304622c | Stricter | As strict | The oracle's parts equal the product's for the rules that the load draws. eaf7f683 dropped them, so it would report true refutations. |
+| e6dcebc3 | Stricter | Stricter | The timeout is 500 s again, and the test is newer than eaf7f683. |
+| 5a1fb9bc | Stricter | Stricter | The file is identical to that before the deletion, and the test is newer than eaf7f683. |
+| f655d6c8 | Stricter | As strict | Every nogood is still checked. Only one that names the offline member may use the end that its neighbour really holds. |
+| f8b7b197 | Stricter | **Looser** | eaf7f683 excused no lost acceptance. Any earlier loss of the registry counts, even if the record was stored again since. So does a fault of the neighbour that ended before the replacement. An acceptance that an agent drops in those cases passes, if the agent warns of it. |
+| 8b8b1218 | Stricter | Stricter | It only adds a test. |
 
 ## Stricter
 
@@ -70,7 +85,9 @@ After the repairs, seeds 1 to 60 pass with `--faults --observation` in five mixe
 | --- | --- | --- | --- |
 | 68 | | A nogood excludes a solution. | The checker was wrong (28501b69). |
 | 126 | `--held --radios` | P6 | A delay in the product, fixed by 6e01646c |
-| 112 | | P1 | Open. A frozen member's replacement ends its observation on a channel that conflicts with another frozen member. No cell moves, and the result is `incomplete` and lists that member in `unverified`. |
-| 148 | `--held --radios` | P12 | Open. A revoked and restored member is observed on the withdrawn channel that its file states. The result is `incomplete` and lists the cell in `outside_band_plan`. |
+| 112 | | P1 | A wrong answer of the product since 39a9221d. See below. |
+| 148 | `--held --radios` | P12 | A false report, listed under [open findings](../../docs/testing.md#open-findings). |
 
-For the two open seeds, the reviewer read only the epochs and results around the report, and did not establish whether the checker or the product is wrong.
+In seed 112, two members in a conflict are frozen after a cold start, and the registry is then confirmed. One replacement ends its observation without the other's vote.
+Its agent has no copy of the other's end, and every channel fits an unknown end. The member reads `incomplete`, but the conflict leaves the leader's count, so the
+cooperative reads `solved` while the conflict stands. The fix makes such a cut-over wait for the neighbour's vote.
