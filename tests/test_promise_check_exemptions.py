@@ -10,7 +10,6 @@ from scripts.promise_check.checks.checkpoints import check_outages
 from scripts.promise_check.checks.epochs import find_refutation_core
 from scripts.promise_check.checks.protections import check_protections
 from scripts.promise_check.checks.reads import check_gaps
-from scripts.promise_check.checks.recovery import is_confirmed_without_answer
 from scripts.promise_check.checks.watches import check_events
 from scripts.promise_check.model.documents import normalize_document
 from scripts.promise_check.model.observation import mark_observed
@@ -249,16 +248,3 @@ def test_conflict_confirms_a_refutation_only_if_its_unobserved_cell_has_no_chann
     )
     core = find_contradiction({"a": mark_observed(document)}, lambda *each: each[2]["channels"], False)
     assert core == (None if has_solution else {"a"})
-
-
-@pytest.mark.parametrize(
-    ("kind", "fault_end_s", "is_excused"),
-    [("new-key-disk", 20, True), ("new-key-disk", 5, False), ("key-disk", 20, False)],
-)
-def test_warning_excuses_a_lost_acceptance_only_without_a_record_and_beside_a_faulty_neighbour(
-    kind, fault_end_s, is_excused
-):
-    checker = create_checker({}, faults=[{"operators": ["b"], "start_s": 1, "end_s": fault_end_s}])
-    reply = {"changes": [{"message": "may change your consent to b, who has not answered"}]}
-    write, loss = {"is_forced": True, "completed_s": 16, "reply": reply}, {"kind": kind, "time_s": 10}
-    assert is_confirmed_without_answer(checker, loss, [write], "b") == is_excused

@@ -20,7 +20,7 @@ reverted. The reviewer wrote the repairs of eight, and another language model ha
 | 8d1f5860 | The timeout of a fault test rose from 500 s to 540 s. | e6dcebc3 restores it, and the leader detaches a silent member 30 s earlier. |
 | 2d40ce21 | It deleted the test of a member that crashes and returns before the checkpoint. | 5a1fb9bc restores the test, which passes. |
 | 28501b69 | Every nogood of an attempt could use the deferred end of an offline member, even one that does not name that member. | f655d6c8 requires the name. |
-| d314870b | An agent's own warning excused a lost acceptance, also with an intact record or a healthy neighbour. | f8b7b197 requires a lost key or registry, and a fault of that neighbour. The history that needed the exemption still passes. |
+| d314870b | An agent's own warning excused a lost acceptance, also with an intact record or a healthy neighbour. | f8b7b197 requires a lost key or registry, and a fault of that neighbour. Both are now reverted, so the history that needed the exemption is reported again. |
 | 1530a8dc | The first quiet state of a withdrawal run was not checked. | 15ad66bd had already restored that check. The remaining wait only selects the baseline, and fails on a timeout. |
 
 The violations are in `tests/simulator/test_checker_exemptions.py`, `tests/simulator/test_observation_seeds.py`, `tests/core/test_observation.py` and
@@ -38,7 +38,7 @@ Each repair's changes to existing tests and checkers, compared with its parent a
 | e6dcebc3 | Stricter | Stricter | The timeout is 500 s again, and the test is newer than eaf7f683. |
 | 5a1fb9bc | Stricter | Stricter | The file is identical to that before the deletion, and the test is newer than eaf7f683. |
 | f655d6c8 | Stricter | As strict | Every nogood is still checked. Only one that names the offline member may use the end that its neighbour really holds. |
-| f8b7b197 | Stricter | **Looser** | eaf7f683 excused no lost acceptance. Any earlier loss of the registry counts, even if the record was stored again since. So does a fault of the neighbour that ended before the replacement. An acceptance that an agent drops in those cases passes, if the agent warns of it. |
+| f8b7b197 | Stricter | **Looser** | eaf7f683 excused no lost acceptance. Any earlier loss of the registry counts, even if the record was stored again since. So does a fault of the neighbour that ended before the replacement. An acceptance that an agent drops in those cases passes, if the agent warns of it. **Both it and d314870b are reverted,** so that check is again the one of eaf7f683. |
 | 8b8b1218 | Stricter | Stricter | It only adds a test. |
 
 ## Stricter

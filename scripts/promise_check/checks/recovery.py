@@ -8,25 +8,6 @@ from scripts.promise_check.model.consent import list_bound_terms
 from scripts.promise_check.model.documents import list_peers, mirror_constraint, normalize_document
 
 
-def is_confirmed_without_answer(checker, loss, replacements, peer):
-    """Return whether the operator confirmed a draft without its record, and without the faulty `peer`."""
-
-    def may_lack_copies(write):
-        is_registry_lost = any(time_s <= write["completed_s"] for time_s in checker.loss_times[None])
-        return (loss["kind"] == "new-key-disk" or is_registry_lost) and any(
-            peer in fault["operators"]
-            and fault["start_s"] <= write["completed_s"]
-            and loss["time_s"] <= fault.get("end_s", inf)
-            for fault in checker.history["faults"]
-        )
-
-    return any(
-        write["is_forced"] and f"consent to {peer}, who has not answered" in change["message"]
-        for write in filter(may_lack_copies, replacements)
-        for change in write["reply"].get("changes", ())
-    )
-
-
 def check_recovery(checker, loss):
     """Compare the first state after `loss` with every revision that may have been in force before it."""
     operator, writes = loss["operator"], checker.writes[loss["operator"]]
@@ -99,7 +80,6 @@ def check_recovery(checker, loss):
             if (
                 keeps_consent
                 and is_accepted
-                and not is_confirmed_without_answer(checker, loss, replacements, peer)
                 and entry not in (regained["accepted"].get(key), regained["declined"].get(key))
             ):
                 checker.report("V12 acceptance is not returned", f"{name} of {context}")
