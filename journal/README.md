@@ -135,6 +135,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [What the fixes of 0.6.0 cost](reviews/cost-of-the-0.6.0-fixes.md) | recorded |
 | [Review of the dependencies' contracts and of the defaults](reviews/dependency-review.md) | recorded |
 | [Design review](reviews/design-review.md) | recorded |
+| [The last promise check of 0.7.0](reviews/last-promise-check-0.7.0.md) | current up to 8213d26e |
 | [Measurements of 0.3.0 to 0.6.0, and of early 0.7.0](reviews/measurements-before-0.7.0.md) | recorded |
 | [A newcomer's trial of the architecture page](reviews/newcomer-trial.md) | done |
 | [Performance of release 0.2.0](reviews/performance-0.2.0.md) | recorded |
