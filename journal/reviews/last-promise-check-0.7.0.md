@@ -4,7 +4,7 @@ Status: current up to 8213d26e. The verdicts are model-labelled.
 
 A language model that wrote none of the product searched for wrong answers for 92 minutes, and then repeated [the promise check](../../scripts/promise_check/README.md) on the final code with new seeds.
 No recorded run lost data, or started a radio beside a neighbour's. The search found twelve wrong answers or messages, most of them in the observation mode,
-and those are fixed. **Two more were found on the final code, and are open**: findings 15 and 16. No hour of this search passed without a wrong answer.
+and those are fixed. **Two more were found on the last checked code**: finding 15 is open, and finding 16 was fixed afterwards. No hour of this search passed without a wrong answer.
 
 ## The promises
 
@@ -59,7 +59,7 @@ The search began at 14:11 UTC and ended at 15:43. The final runs ended at 16:08.
 | 13 | 15:24 | A restart, a plan | A cell on a withdrawn target keeps an earlier claim until a person confirms. The fix of 5 made that more common. | Simulator | Open delay |
 | 14 | 15:38 | The mode | A conflicting rule lost cells for the groups of a run, so a cell started beside an own radio. | Walk | 074c9266 |
 | 15 | 15:55 | The mode, a lost disk | A cell that was observed off its lock is told to retune to it. That start is cleared. | Simulator | **Open** |
-| 16 | 16:06 | A confirmation, a failed hook | `watch --confirm` retunes a radio outside any run. | Recorded run | **Open** |
+| 16 | 16:06 | A confirmation, a failed hook | `watch --confirm` retunes a radio outside any run. | Recorded run | Fixed after this check |
 
 In 16, `watch` had last delivered channel 1 for a cell, and its operator had then confirmed channel 2. A run that swapped it with another own cell failed after it had moved both radios.
 The next report gave the cell its last confirmed channel, and listed 1 to 2 in `changes`. The hook put it on 2, beside the other cell, until the run was repeated 1.2 s later. Channel 2 was still claimed,
@@ -137,3 +137,9 @@ One planned simulator mix, `--forms --radios --faults`, is not a valid combinati
 - On 8213d26e: the sweep, the walks, the upgrade and early moves.
 - The seven simulator seeds that failed on 8213d26e were not traced. Three of them report a blocked change in the area of that commit.
 - The [limits of the check](../../scripts/promise_check/README.md#limits).
+
+## After the check
+
+The fix of finding 16 is one condition in `watch`: a report leaves a cell off, instead of returning it to its confirmed channel, if an unconfirmed run may have moved it. It has a unit test, and this check was not repeated on it.
+
+Seeds 82001163, 82001277 and 82002144 pass on 6e01646c, so they are the cost of 8213d26e. Without a copy of a frozen neighbour's channels, a cut-over now waits for that neighbour. Before, it could end a conflict's count while the conflict stood.

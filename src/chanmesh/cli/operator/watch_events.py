@@ -140,6 +140,8 @@ def _select_channel(cell: CellStatus, delivered: int | None, is_confirming: bool
         return cell.target
     if delivered in cell.claims:
         return delivered
+    if is_confirming and any(channel != cell.on_air for channel in cell.claims):
+        return None  # A failed run may have moved it and its group, so `on_air` may be taken.
     # A waiting cell that the command has never been given stays absent.
     return None if delivered is None else cell.on_air
 
