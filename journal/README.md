@@ -92,7 +92,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A read-only problem, and what the search could lose](decisions/search-simplification.md) | adopted |
 | [Concurrent search spaces](decisions/search-spaces.md) | adopted |
 | [The search's backbone: priorities and value choice](decisions/search.md) | adopted |
-| [0.7.0 on separate machines](decisions/separate-machines.md) | the questions are written down, and the runs have not begun |
+| [0.7.0 on separate machines](decisions/separate-machines.md) | the first run with 20,000 agent processes collapsed, and the second showed no violation |
 | [Separate regions, and a boundary that cannot block one](decisions/separate-regions.md) | built, and partly replaced by coupled-regions: no region ignores a pending neighbour or merges after two releases any more |
 | [Recovery by shared records](decisions/shared-records.md) | decided and built |
 | [One shared search that changes enter and leave](decisions/shared-search.md) | built |

@@ -1,6 +1,6 @@
 # The control plane at 100,000 operators
 
-Status: one leader is kept. Streams meet their targets. [Slow machines](slow-machines.md) has the later work on the first night and the failover.
+Status: one leader is kept. [Separate machines](separate-machines.md) has the release's runs, in which bursts miss their target. [Slow machines](slow-machines.md) has the later work on the first night and the failover.
 
 ## The problem
 

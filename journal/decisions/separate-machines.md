@@ -1,6 +1,6 @@
 # 0.7.0 on separate machines
 
-Status: the first run with 20,000 agent processes collapsed, and the second finished. The national runs follow.
+Status: the first run with 20,000 agent processes collapsed, and the second showed no violation. At 100,000 operators the verified answers are right, and bursts and failovers miss their targets.
 
 ## The questions
 
@@ -73,3 +73,53 @@ The load was 10 additions a second, the contradictions, consents, locks and what
 | 216 | Power loss of all replicas and etcd members for 10 s | The first verdict came 16 s after their restart, and the last session after 66 s. |
 
 The slowest change took 227 s. It was the replacement of the hub's lost document, which needs 4,600 neighbours at once. It committed 65 s after the last session had opened, and five other changes were blocked until then.
+
+Six frozen members applied their documents again with `--defer-offline`.
+
+### The check
+
+The history has 6,525 acknowledged writes, 332,479 results and 2,694 epochs. **No check reported a violation.** They covered 8.3 million relations, 520 refutations and 486,234 relations
+that a lost store's channels protect, and also the radios, the listings, the audit and the final nightly run. The check of the six deferrals had not finished after 35 minutes on a shared core.
+
+The run preceded the release's last changes, and was not repeated. Only two epochs were read at all 20,000 agents, besides the first night's. The checker is slow at this size:
+it scans all events for each protected epoch, and indexes the history again for each deferral.
+
+## 100,000 operators
+
+The runs had 25 machines with 151 cores: six replicas with four cores, three etcd members, 112 agent processes, and a process for each of the six largest hubs. Each machine read its own
+agents' results, in 5 to 20 s, and the verifier ran afterwards. All but the first row ran at 6e01646c. `medium` had seed 9001, 425,101 cells and 11,540 neighbours at the largest hub.
+
+| First night | p50, s | p99, s | All, s | Verified |
+| --- | --- | --- | --- | --- |
+| `medium`, seed 2, from nothing, at e856022c | 79 | **Over 240** | **Stopped** | No |
+| `medium` with current channels | 42, 71, 79 | 45, **75**, **87** | 45, 76, 89 | Yes |
+| `firstnight-sectors`, seed 7103: 50 full towns, 1,048,879 constraints, and 30,488 neighbours at the largest hub | 79 | **90** | 200 | Yes |
+
+From nothing, 99% had a first answer after 89 s. But about 550 operators never got a final one, and 31,571 waited for a link. That run was not repeated, because the
+[hubs' core](national-scale.md) does not converge in simulation either.
+
+The three nights with current channels had the same input and machines. The checkpoint opened after about 10 s in the first, and after 35 to 40 s in the others, so the difference lies in the saves. The later two
+began on disks that had just had the previous run's stores deleted. That was not traced. The leader stalled for 9 to 12 s at the commit.
+
+| Stream of `mixed` changes | Target | p50, s | p99, s | p99 without the ten busiest operators, s |
+| --- | --- | --- | --- | --- |
+| 2,000 at 100 a second | 1 | 0.17, 0.16, 0.18 | 0.60, 0.68, 0.66 | 0.60, 0.58, 0.58 |
+| 15,000 at 1,000 a second | 5 | 0.39, 0.52, 1.07 | **20.9, 17.2, 6.2** | 0.85, 1.07, 2.85 |
+| The largest hub is killed for 20 s: the others' changes | 10 | 0.17, 0.19 | 0.52, 0.55 | 0.51, 0.54 |
+| The leader is killed | 10 | 0.37, 2.5, 2.3 | **10.4, 15.6, 15.0** | 5.6, 15.8, 15.0 |
+| The leader is paused | 10 | 1.3, 1.1 | **13.6, 13.1** | 13.5, 13.0 |
+
+Every change got a verdict. The tail of a burst belongs to the hubs, of which the largest saves 85 times a second.
+
+**In four of the five failovers, 28 to 30% of the answers were `incomplete`.** Each of those leaders began 3.3 to 5.4 s after the fault or the deposition, and needed 45 to 50 s to open all sessions. The fifth began after 2.2 s, and needed 25 s.
+The hubs listed one to ten links as unverified. The likely cause is that the time for which unseen members count as online grows only with the sessions so far, and ran out. It errs on the safe side, and is open.
+
+The verifier accepted the result after the first stream at 100 a second, and that after the third burst and the third kill. The other ten streams ran one after another, and their result was read only after each pause.
+The hubs then answered for an earlier epoch than the others, because deferred links were still being completed, so the verifier rejected those two reads as a mix of epochs. **Those ten streams are not verified.**
+
+## Mistakes
+
+- A trace script that had not been rehearsed made every new leader fail, which cost nine minutes of 25 machines.
+- The hubs' logs of the night from nothing were not copied before the machines were released.
+- In the first series at 6e01646c, some machines read their results past the start of the next stream, and skipped their share. One burst, one kill of the hub and one of the leader were discarded for that, and the cluster was started afresh.
+- The first run with 20,000 processes was rehearsed with the right agents for each machine, but with 133 hosts for each replica instead of 6,700.
