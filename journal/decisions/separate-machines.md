@@ -79,7 +79,8 @@ Six frozen members applied their documents again with `--defer-offline`.
 ### The check
 
 The history has 6,525 acknowledged writes, 332,479 results and 2,694 epochs. **No check reported a violation.** They covered 8.3 million relations, 520 refutations and 486,234 relations
-that a lost store's channels protect, and also the radios, the listings, the audit and the final nightly run. The check of the six deferrals had not finished after 35 minutes on a shared core.
+that a lost store's channels protect, and also the radios, the listings, the audit and the final nightly run. The check of the six deferrals was stopped unfinished, 40 minutes after the start of `chaos check`.
+The other results come from running the checker's steps separately.
 
 The run preceded the release's last changes, and was not repeated. Only two epochs were read at all 20,000 agents, besides the first night's. The checker is slow at this size:
 it scans all events for each protected epoch, and indexes the history again for each deferral.
@@ -115,7 +116,8 @@ Every change got a verdict. The tail of a burst belongs to the hubs, of which th
 The hubs listed one to ten links as unverified. The likely cause is that the time for which unseen members count as online grows only with the sessions so far, and ran out. It errs on the safe side, and is open.
 
 The verifier accepted the result after the first stream at 100 a second, and that after the third burst and the third kill. The other ten streams ran one after another, and their result was read only after each pause.
-The hubs then answered for an earlier epoch than the others, because deferred links were still being completed, so the verifier rejected those two reads as a mix of epochs. **Those ten streams are not verified.**
+The hubs then answered for an earlier epoch than the others, because deferred links were still being completed, so the verifier rejected those two reads as a mix of epochs. In the last read they were two epochs apart.
+With its epochs and statuses ignored, the verifier accepted its channels against all 52,000 changes. The answers during the streams were checked only for their status.
 
 ## Mistakes
 
