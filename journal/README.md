@@ -54,7 +54,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The launcher and how it measures](decisions/launcher.md) | adopted |
 | [200,000 operators: the leader and the largest hub](decisions/leader-overload.md) | adopted |
 | [The leader at scale, and stuck changes](decisions/leader.md) | adopted |
-| [Linked towns](decisions/linked-towns.md) | built |
+| [Linked towns](decisions/linked-towns.md) | built, and not enough: neither `linked-` network of 20,000 operators has a verdict in 600 s |
 | [The acceptance matrix](decisions/matrix.md) | adopted |
 | [Membership and authentication](decisions/membership.md) | adopted |
 | [Merging attempts that search the same area](decisions/merged-attempts.md) | adopted |

@@ -1,6 +1,6 @@
 # Linked towns
 
-Status: built. It continues [soft-boundaries](soft-boundaries.md), whose repairs did not converge.
+Status: built, and not enough: neither `linked-` network of 20,000 operators has a verdict in 600 s. It continues [soft-boundaries](soft-boundaries.md), whose repairs did not converge.
 
 ## The problem
 
@@ -61,3 +61,49 @@ The last two inputs had not converged after 260 waves under either rule. The pro
 | The wait has a truncated exponential density. | Before, one draw in 148 was 0. Each failed completion makes hundreds of members draw again, so it started the next one at once. |
 
 The gain of each rule was not measured alone in the product. A completion that waits at an unsolved cell, and does not fail, was not built. It would hold up the members of a solved town beside an undecidable one.
+
+## Results
+
+Real processes under the reference WAN, from nothing, one run each. Every solution was verified. The runs of 4,000 operators have seed 1, which was tuned on, and six agent processes on seven cores of a busy machine.
+
+| Version | Input, 4,000 operators | Result |
+| --- | --- | --- |
+| Before | `hubs-sectors` | 145 s |
+| Before | `linked-disk` | Stopped at 150 s, with repairs of 98, 270 and 366 cells that were stuck |
+| Hard edges until a weight of 1,000 | `linked-disk` | Stopped at 200 s. The search had ended at 190 s. |
+| Hard edges until 300, then soft at 12 | `linked-disk` | 166 s |
+| Soft at 100 for 15 waves | `linked-disk` | Stopped at 300 s, with a region of 806 cells |
+| Soft at 100 for 30 waves, and later merges | `linked-disk` | 333 s, with five processes that shared their cores with tests. The largest region had 178 cells. |
+| The rules above | `linked-sectors` | Stopped at 420 s. One town's first search ended at 398 s, and three repairs were open. |
+| Before | `port-copies` | Stopped at 240 s, with four of six ports solved |
+
+The model chose the soft weight over the hard edges. The product's fastest run had the hard edges, and these single runs do not decide between the two.
+
+| Version | Input, 20,000 operators on 32 cores | Seed | Result | CPU s |
+| --- | --- | --- | --- | --- |
+| Soft at 100 for 15 waves, and the earlier completions | `linked-disk` | 105 | Stopped at 300 s, with 12 repairs of up to 693 cells | |
+| | `linked-sectors` | 105 | Stopped at 330 s, with 7 first searches and 16 repairs | |
+| 8b8b1218, with the rules above and [restarted lanes](restarted-lanes.md) | `hubs-sectors` | 9021 | 359 s; the median was 25 s | 9,355 |
+| | `firstnight-disk`, on a host that withheld CPU time | 9022 | 339 s; 99% in 16.7 s | 4,285 |
+| | `linked-disk` | 9023 | Stopped at 600 s, with 1,213 undecided | 16,250 |
+| | `linked-sectors` | 9024 | Stopped at 600 s, with 1,343 undecided | 16,062 |
+| | `port-copies` | 9025 | Stopped at 223 s, with 446 undecided | 5,936 |
+
+The runs of 8b8b1218 were not traced, so the effect of the rules at full size is unknown.
+
+## Ports
+
+A port alone, in `benchmarks.lanes` with 512 lanes and 25% late frames, took 600, 880 and 992 ticks, and three others over 1,400. Most reach one conflict after about 450 ticks and then keep it.
+That is usually a broken tie, whose two cells each have free channels but no common one. Restarts did not end it, because each cell returned to the channel that fitted its neighbours' previous values.
+[Restarted-lanes](restarted-lanes.md) fixed that. A port of 320 cells or more never restarts.
+
+A C++ model of the ties needed about 1,100 ticks at 256 lanes. An evolution strategy over 20 parameters, with about 2,000 runs, went from 1,050 to about 900, which is within its noise.
+A weight for each channel of a tie was worse, and following a broken tie at random gained nothing clear. No constant was changed.
+
+## Open
+
+- Failed completions still take the CPU. With only three regions open, `linked-sectors` at 4,000 operators started two a second, and a wave took 2 to 3.5 s where 1 s is possible. A longer wait does not remove the cause.
+  The search could tell a member that a linked town is unsolved, or the leader could admit one moving completion at a time.
+- Members that wait start attempts of their own, which search solved towns again and run the spaces at once.
+- From nothing, the spaces of a town start after about 40 waves and double the wave time of all towns. Those of ports tripled it.
+- The cells of a repair's result join without an invitation only where a probe reaches them after the region has 8 cells, so some repairs stay partial.

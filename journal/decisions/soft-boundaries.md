@@ -1,6 +1,6 @@
 # Soft boundaries
 
-Status: built. It replaces [coupled-regions](coupled-regions.md). No full-size solve of `hubs-` or `linked-` from nothing has had a verdict, and none was given 600 s.
+Status: built. It replaces [coupled-regions](coupled-regions.md). [Linked-towns](linked-towns.md) has the later rules and runs.
 
 ## The problem
 
