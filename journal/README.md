@@ -78,6 +78,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The start of regions, their waves, and one interface](decisions/region-scheduling.md) | built |
 | [The registry and the replicas](decisions/registry.md) | adopted |
 | [Connecting hosts without an inbound port](decisions/relay.md) | adopted |
+| [Release 0.7.0 against 0.6.0 and the first version](decisions/release-measurements-0.7.0.md) | measured |
 | [Changes without a verdict, and agents without an answer](decisions/replaced-stores.md) | adopted |
 | [Why restarts did not free the hardest towns](decisions/restarted-lanes.md) | built |
 | [The CPU time of a whole run](decisions/run-cpu.md) | partly built |
