@@ -140,6 +140,7 @@ One planned simulator mix, `--forms --radios --faults`, is not a valid combinati
 
 ## After the check
 
-The fix of finding 16 is one condition in `watch`: a report leaves a cell off, instead of returning it to its confirmed channel, if an unconfirmed run may have moved it. It has a unit test, and this check was not repeated on it.
+The fix of finding 16 is one condition in `watch`: a report leaves a cell off, instead of returning it to its confirmed channel, if an unconfirmed run may have moved it. It has a unit test. Its author then made five recorded runs on 597b561a, beside the test suite.
+Seed 8406 and the new seeds 8501, 8502 and 8504 passed. Seed 8503, in the observation mode with losses, failed with a report that is [probably false](../../docs/testing.md#open-findings).
 
 Seeds 82001163, 82001277 and 82002144 pass on 6e01646c, so they are the cost of 8213d26e. Without a copy of a frozen neighbour's channels, a cut-over now waits for that neighbour. Before, it could end a conflict's count while the conflict stood.
