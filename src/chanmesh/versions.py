@@ -13,7 +13,7 @@ class Build(Struct, frozen=True, array_like=True, gc=False):
         return f"release {self.release} ({version})" if self.release else version
 
 
-_BUILD = Build("0.7.0", 7)
+_BUILD = Build("0.8.0", 8)
 
 
 def get_build() -> Build:
