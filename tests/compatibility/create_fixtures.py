@@ -17,6 +17,7 @@ import sqlite3
 import sys
 import tarfile
 import tempfile
+import time
 from itertools import product
 from pathlib import Path
 
@@ -161,9 +162,9 @@ class Recording(contextlib.AsyncExitStack):
         await self.start_coordinator(self.address)
         await self.start_host()
 
-    async def start_host(self):
+    async def start_host(self, **settings):
         await self.host_stack.aclose()
-        settings = HostSettings(self.path / "agents", advertise=UNCONNECTABLE_ADDRESS)
+        settings = HostSettings(self.path / "agents", advertise=UNCONNECTABLE_ADDRESS, **settings)
         self.host = await self.host_stack.enter_async_context(FilteredHost(settings))
 
     async def wait_for_status(self, is_expected):
@@ -423,6 +424,53 @@ async def record_held_and_claimed(recording):
     await record_backups(recording)
 
 
+async def record_mirrored_and_watched(recording):
+    """Each agent has a mirror, and a hook of a has confirmed a retuning. A mirror seals the credentials."""
+    mirror_directory, state_path = recording.path / "mirror", recording.path / "watch.json"
+    mirror_directory.mkdir()
+    await recording.start_host(mirror_directory=mirror_directory)
+    arguments = ("--exec=true", "--confirm", f"--state={state_path}", "--operator=a")
+    watch = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "chanmesh", "watch", *arguments, f"--data-dir={recording.path / 'agents'}"
+    )
+
+    async def has_delivered(channel):
+        cell = (await recording.host.services["a"].radios.read_status()).cells["x"]
+        state = json.loads(state_path.read_text()) if state_path.exists() else {"assignment": {}}
+        return (cell.state, cell.on_air, state["assignment"].get("x")) == ("on_air", channel, channel)
+
+    for service in recording.host.services.values():
+        result = await service.read_assignment()
+        if result.operator != "a":
+            await service.radios.confirm_radios(Confirmation(epoch=result.epoch))
+    await wait_until(lambda: has_delivered(4))
+    await recording.solve_patch("a", {"cells": {"x": {"channels": [5]}}})
+    await wait_until(lambda: has_delivered(5))
+    watch.terminate()
+    await watch.wait()
+    await record_backups(recording)
+    shutil.copytree(mirror_directory, recording.output_directory / "mirror")
+    shutil.copy(state_path, recording.output_directory)
+    shutil.copy(recording.path / "agents" / "a" / "recovery-key", recording.output_directory)
+
+
+async def record_withdrawals(recording):
+    """The mode is `observe`, a deadline is pending, and the next withdrawal is announced."""
+    wide, narrow, narrowest = (BandPlan(12_500, (Band(1, last),)) for last in (99, 89, 79))
+    client, day_s = recording.client, 86_400
+    await client.publish_band_plan(wide, is_forced=True)
+    start_at = time.time() + 30_000 * day_s
+    await client.publish_band_plan(narrow, is_confirmed=True, deadline_at=start_at - day_s)
+    await client.publish_band_plan(narrowest, start_at=start_at, deadline_at=start_at + day_s)
+    await client.set_mode("observe")
+    await asyncio.sleep(3)
+    await recording.record_results()
+    for operator, service in recording.host.services.items():
+        recording.expected["revisions"][operator] = (await service.get_document())[0]
+    recording.expected["schedule"] = (await client.get_status()).band_plan_schedule
+    await record_backups(recording)
+
+
 def clear_metadata(member):
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
@@ -448,6 +496,8 @@ async def create_fixtures(output_directory, names):
         "earlier-terms": record_earlier_terms,
         "old-store": record_old_store,
         "held-and-claimed": record_held_and_claimed,
+        "mirrored-and-watched": record_mirrored_and_watched,
+        "withdrawals": record_withdrawals,
     }.items():
         if names and name not in names:
             continue

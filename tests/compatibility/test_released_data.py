@@ -1,5 +1,6 @@
 """Data that released versions stored must open whole. `create_fixtures.py` wrote the archives."""
 
+import asyncio
 import contextlib
 import gzip
 import hashlib
@@ -31,6 +32,7 @@ from chanmesh.model.consent import CHANGE_KINDS
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.instructions import Confirmation
 from chanmesh.model.parsing import parse_document
+from chanmesh.model.plan_schedule import PlanSchedule
 from chanmesh.model.result import Result
 from chanmesh.net import pki
 from tests.support.control_plane import Cooperative, wait_until
@@ -38,8 +40,8 @@ from tests.support.fixture_identities import issue_identity
 from tests.support.transport import run_async
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-LATEST_RELEASE = "d4a437fe"
-"""The commit that wrote the fixtures of 0.7.0, the first release with shared records."""
+RELEASES_WITH_RECORDS = ("d4a437fe", "be5338c4")
+"""A candidate of 0.7.0 and that release, which is the first with shared records."""
 RECOVERY_METRICS = (
     "core_error_count",
     "storage_error_count",
@@ -294,7 +296,8 @@ async def test_unreadable_proof_is_derived_again(tmp_path, release, name):
         assert (await cooperative.solve_channels("a", "w0", [14])).status == "solved"
 
 
-@pytest.mark.parametrize(("release", "name"), [("9229f1d0", "counted"), (LATEST_RELEASE, "counted")])
+@pytest.mark.parametrize("name", ["counted"])
+@pytest.mark.parametrize("release", ["9229f1d0", *RELEASES_WITH_RECORDS])
 @run_async
 async def test_stored_counting_proof_is_audited(tmp_path, release, name):
     async with StoredCooperative(tmp_path, release, name) as cooperative:
@@ -335,6 +338,68 @@ async def test_variant_stays_in_force_and_a_claim_stays_reserved(tmp_path, relea
         assert await read_state() == "waiting"
         await a.radios.confirm_radios(Confirmation(channels={"x": 5}))
         await wait_until(is_cleared)
+
+
+@parametrize_fixtures("mirrored-and-watched")
+@run_async
+async def test_mirror_is_restored(tmp_path, release, name):
+    extract_fixture(tmp_path / "stored", release, name)
+    restored = OperatorDirectory(tmp_path / "restored")
+    arguments = (f"--data-dir={restored.path}", f"--recovery-key={tmp_path / 'stored' / 'recovery-key'}")
+    command = [sys.executable, "-m", "chanmesh", "restore", tmp_path / "stored" / "mirror", *arguments]
+    subprocess.run(command, check=True)
+    cooperative = StoredCooperative(tmp_path / "running", release, name)
+    cooperative.confirms_registry = True
+    for path in (directory := cooperative.path / "agents" / "a").glob("store.sqlite*"):
+        path.unlink()
+    with contextlib.closing(sqlite3.connect(restored.store_path, isolation_level=None)) as store:
+        store.execute("DELETE FROM entries WHERE key = ?", (_COOPERATIVE_KEY.encode(),))
+    shutil.copy(restored.store_path, directory)
+    async with cooperative:
+        assert (await cooperative.services["a"].get_document())[1] == parse_document(
+            cooperative.documents["a"]
+        )
+        assert (await cooperative.services["a"].read_assignment()).assignment["x"] == 5
+        await cooperative.solve_change("a", [7])
+
+
+@parametrize_fixtures("mirrored-and-watched")
+@run_async
+async def test_hook_resumes_from_its_state_file_and_gets_only_the_next_retuning(tmp_path, release, name):
+    log_path = tmp_path / "events.jsonl"
+
+    def list_changes():
+        lines = log_path.read_text().split("\n")[:-1] if log_path.exists() else []
+        changes = (item for line in lines if line for item in json.loads(line)["changes"].items())
+        return [(cell, old, new) for cell, (old, new) in changes if old != new]
+
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+        watch = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "chanmesh", "watch", "--confirm", f"--exec=(cat; echo) >> {log_path}"),
+            *(f"--state={tmp_path / 'watch.json'}", "--operator=a", f"--data-dir={tmp_path / 'agents'}"),
+        )
+        cooperative.push_async_callback(watch.wait)
+        cooperative.callback(watch.terminate)
+
+        async def is_watched():
+            return (await cooperative.services["a"].radios.read_status()).watcher == "confirming"
+
+        await wait_until(is_watched)
+        await cooperative.solve_change("a", [7])
+        assert await wait_until(list_changes) == [("x", 5, 7)]
+
+
+@parametrize_fixtures("withdrawals")
+@run_async
+async def test_schedule_and_mode_are_kept(tmp_path, release, name):
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+        schedule = (await cooperative.client.get_status()).band_plan_schedule
+        assert schedule == msgspec.convert(cooperative.expected["schedule"], PlanSchedule)
+        assert schedule.announcement and schedule.deadline and schedule.is_observing
+        for operator, service in cooperative.services.items():
+            stored = cooperative.expected["results"][operator][-1]
+            assert (await service.read_assignment()).assignment == stored["assignment"]
+            assert (await service.get_document())[0] == cooperative.revisions[operator]
 
 
 @parametrize_fixtures("excluded")
@@ -446,7 +511,9 @@ async def test_registry_backup_is_restored(tmp_path, release, name):
 
 @pytest.mark.parametrize("is_registry", [False, True])
 @pytest.mark.parametrize("name", ["refuted", "mail", "open-change", "unapplied-epoch"])
-@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1", "1900b0f", "4406ac5", "9229f1d0", LATEST_RELEASE])
+@pytest.mark.parametrize(
+    "release", ["a9e4e19", "12c98d1", "1900b0f", "4406ac5", "9229f1d0", *RELEASES_WITH_RECORDS]
+)
 @run_async
 async def test_backup_of_unfinished_work_is_restored(tmp_path, release, name, is_registry):
     cooperative = StoredCooperative(tmp_path, release, name)
@@ -468,7 +535,7 @@ async def test_unfinished_recovery_is_finished(tmp_path, release, name):
         services = cooperative.services
         # An earlier release has no record, so a store without its state needs a confirmed document.
         is_frozen = name in ("lost-document", "old-store") or (release, name) == ("9229f1d0", "lost-link")
-        if is_frozen or (name == "open-rejoin" and release != LATEST_RELEASE):
+        if is_frozen or (name == "open-rejoin" and release not in RELEASES_WITH_RECORDS):
             await cooperative.confirm_document("c")
 
         async def is_solved():
