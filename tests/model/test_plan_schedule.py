@@ -24,7 +24,7 @@ def test_steps_follow_the_times():
 def test_cancellation_restores_the_plan_until_the_deadline():
     extended = MOVING.publish_plan(NARROW, None, 30, 15)
     for state in (ANNOUNCED, MOVING, extended):
-        assert state.cancel_withdrawal() == state.publish_plan(WIDE, None, None, 5) == ScheduledPlan(WIDE)
+        assert state.cancel_withdrawal() == ScheduledPlan(WIDE)
     with pytest.raises(ConflictError):
         ENDED.cancel_withdrawal()
 
@@ -35,8 +35,12 @@ def test_cancellation_withdraws_no_channel_that_the_start_has_added():
 
 
 def test_plan_that_replaces_an_announcement_needs_a_confirmation():
-    assert "replaces the announced" in ANNOUNCED.describe_immediate_effect(BandPlan(1, (Band(1, 12),)), 1)
-    assert ANNOUNCED.describe_immediate_effect(WIDE, 1) is None
+    wider = ANNOUNCED.publish_plan(BandPlan(1, (Band(1, 12),)), None, None, 5)
+    assert ANNOUNCED.describe_losses(wider, 1) == (
+        "this drops the announced plan, which starts at 1970-01-01 00:00:10 UTC, "
+        "and the announced deadline, 1970-01-01 00:00:20 UTC"
+    )
+    assert ANNOUNCED.publish_plan(WIDE, None, None, 5) == ANNOUNCED
 
 
 def test_plan_that_only_adds_channels_keeps_the_deadline():

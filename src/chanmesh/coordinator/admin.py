@@ -87,7 +87,7 @@ class PublishBandPlan(Request, frozen=True):
     is_forced: bool = False
     """Allow a plan in which channel numbers mean other frequencies."""
     is_confirmed: bool = False
-    """Allow a plan that withdraws channels. `is_forced` does too."""
+    """Allow the loss of a start or a deadline, and a withdrawal of channels, which `is_forced` allows too."""
     start_at: float | None = None
     """Until this time the plan is only announced."""
     deadline_at: float | None = None

@@ -5,6 +5,7 @@ Times are in seconds since 1970.
 """
 
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -94,30 +95,37 @@ class ScheduledPlan(NamedTuple):
             if schedule.deadline is not None and plan is not None:
                 state = ScheduledPlan(plan, replace(schedule, deadline=None, transmit_plans=(plan,)))
             else:
-                assert schedule.announcement is not None
-                state = state._start_plan(schedule.announcement.plan, schedule.announcement.deadline_at)
+                announced = schedule.announcement
+                assert announced is not None
+                state = state._set_announcement(None)._set_deadline(announced.deadline_at)
+                state = state._set_plan(announced.plan)
             yield state
 
-    def _start_plan(self, plan: BandPlan | None, deadline_at: float | None) -> "ScheduledPlan":
-        """Put `plan` into force, which ends the announcement and replaces the deadline."""
+    def _set_plan(self, plan: BandPlan | None) -> "ScheduledPlan":
+        """The channels of `plan` are no longer expired."""
         schedule, previous = self.schedule, self.plan
         transmit_plans: tuple[BandPlan, ...] = ()
         if plan is not None and previous is not None and previous.has_same_frequencies(plan):
             kept = (each for each in schedule.transmit_plans if plan.find_withdrawn_channel(each) is not None)
             transmit_plans = (*kept, plan) if schedule.transmit_plans else ()
-        previous = previous if schedule.deadline is None else schedule.deadline.previous_plan
+        return ScheduledPlan(plan, replace(schedule, transmit_plans=transmit_plans))
+
+    def _set_deadline(self, deadline_at: float | None) -> "ScheduledPlan":
+        """Call it before `_set_plan`: a new deadline records the plan that a cancellation restores."""
+        previous = self.plan if self.schedule.deadline is None else self.schedule.deadline.previous_plan
         deadline = None if deadline_at is None else Deadline(deadline_at, previous)
-        return ScheduledPlan(
-            plan, replace(schedule, announcement=None, deadline=deadline, transmit_plans=transmit_plans)
-        )
+        return ScheduledPlan(self.plan, replace(self.schedule, deadline=deadline))
+
+    def _set_announcement(self, announcement: Announcement | None) -> "ScheduledPlan":
+        return ScheduledPlan(self.plan, replace(self.schedule, announcement=announcement))
 
     def publish_plan(
         self, plan: BandPlan | None, start_at: float | None, deadline_at: float | None, time: float
     ) -> "ScheduledPlan":
-        """Return the state after a publication at `time`. It replaces any announcement."""
+        """Return the state after a publication at `time`. `describe_losses` says what it has dropped."""
         pending, is_announced = self.schedule.deadline, start_at is not None and start_at > time
         if plan is None:
-            return self._start_plan(None, None)
+            return self._set_announcement(None)._set_deadline(None)._set_plan(None)
         if deadline_at is not None and deadline_at <= max(start_at or time, time):
             raise InputError(
                 f"the deadline must be after {'the start' if is_announced else 'the present time'}"
@@ -130,41 +138,72 @@ class ScheduledPlan(NamedTuple):
                 "a plan with another unit or origin cannot be combined with a start or deadline"
             )
         if start_at is not None and is_announced:
-            if pending is not None and start_at < pending.at:
-                raise ConflictError(
-                    "the start precedes the deadline of the withdrawal in progress; choose a later start, or "
-                    "publish the plan without one"
-                )
-            announcement = Announcement(plan, start_at, deadline_at)
-            return ScheduledPlan(self.plan, replace(self.schedule, announcement=announcement))
-        if deadline_at is None and pending is not None:
-            if plan.find_withdrawn_channel(pending.previous_plan) is None:
-                return self._start_plan(plan, None)
-            if plan.find_withdrawn_channel(self.plan) is not None:
-                raise ConflictError(
-                    "the deadline of the withdrawal in progress would apply to further channels; state it, "
-                    "or another one, with --deadline"
-                )
-            deadline_at = pending.at
-        return self._start_plan(plan, deadline_at)
+            return self._set_announcement(Announcement(plan, start_at, deadline_at))._check_order()
+        if deadline_at is None and pending is not None and not _has_all_channels(plan, self.plan):
+            raise ConflictError(
+                "the deadline of the withdrawal in progress would apply to further channels; state it, "
+                "or another one, with --deadline"
+            )
+        # An announced plan was derived from the plan in force, so its start would undo a change of that.
+        is_unchanged = (
+            not is_renumbered and _has_all_channels(plan, self.plan) and _has_all_channels(self.plan, plan)
+        )
+        state = self if is_unchanged else self._set_announcement(None)
+        if deadline_at is not None:
+            state = state._set_deadline(deadline_at)._check_order()
+        return state._set_plan(plan)
 
-    def describe_immediate_effect(self, plan: BandPlan, member_count: int) -> str | None:
-        """Return what has to be confirmed before `plan` is published without a start."""
-        effects = [describe_withdrawal(self.plan, plan, member_count)]
-        if self.schedule.announcement is not None and plan != self.plan:
-            effects.append("the plan replaces the announced one, with its start and its deadline")
-        return "; ".join(filter(None, effects)) or None
+    def _check_order(self) -> "ScheduledPlan":
+        announced, pending = self.schedule.announcement, self.schedule.deadline
+        if announced is not None and pending is not None and announced.start_at < pending.at:
+            raise ConflictError(
+                f"the announced start, {_format_time(announced.start_at)}, would precede the deadline of the "
+                f"withdrawal in progress, {_format_time(pending.at)}; announce a later start, or set an "
+                "earlier deadline"
+            )
+        return self
+
+    def describe_losses(self, new: "ScheduledPlan", member_count: int) -> str | None:
+        """Return the channels and times that `new` drops, for which the administrator is asked first."""
+        old_announced, new_announced = self.schedule.announcement, new.schedule.announcement
+        dropped = []
+        if self.schedule.deadline is not None and new.schedule.deadline is None:
+            dropped.append(f"the pending deadline, {_format_time(self.schedule.deadline.at)}")
+        if old_announced is not None and new_announced is None:
+            dropped.append(f"the announced plan, which starts at {_format_time(old_announced.start_at)}")
+        old_deadline_at, new_deadline_at = (
+            each and each.deadline_at for each in (old_announced, new_announced)
+        )
+        if old_deadline_at and not new_deadline_at:
+            dropped.append(f"the announced deadline, {_format_time(old_deadline_at)}")
+        losses = [new.plan and describe_withdrawal(self.plan, new.plan, member_count)]
+        losses.append(f"this drops {', and '.join(dropped)}" if dropped else None)
+        return "; ".join(filter(None, losses)) or None
 
     def cancel_withdrawal(self) -> "ScheduledPlan":
         """Take back the announcement or, if there is none, the withdrawal whose deadline is pending."""
         if self.schedule.announcement is not None:
-            return ScheduledPlan(self.plan, replace(self.schedule, announcement=None))
+            return self._set_announcement(None)
         if self.schedule.deadline is None:
-            raise ConflictError("no plan is announced and no deadline is pending; publish a plan instead")
-        previous = self.schedule.deadline.previous_plan
-        if previous is not None and (channel := previous.find_withdrawn_channel(self.plan)) is not None:
             raise ConflictError(
-                f"the previous plan lacks channels that cells may have taken since the start, such as "
-                f"{previous.format_channel(channel)}; publish a plan that has the channels of both"
+                "no plan is announced and no deadline is pending; to take back a withdrawal that has no "
+                "deadline, publish the earlier plan"
             )
-        return self._start_plan(previous, None)
+        previous = self.schedule.deadline.previous_plan
+        if previous is None or (channel := previous.find_withdrawn_channel(self.plan)) is None:
+            return self._set_deadline(None)._set_plan(previous)
+        if _has_all_channels(self.plan, previous):
+            return self._set_deadline(None)
+        raise ConflictError(
+            f"the previous plan lacks channels that cells may have taken since the start, such as "
+            f"{previous.format_channel(channel)}; publish a plan that has the channels of both, then cancel"
+        )
+
+
+def _has_all_channels(plan: BandPlan | None, other: BandPlan | None) -> bool:
+    """Return whether `plan` has every channel of `other`. None has all channels."""
+    return plan is None or plan.find_withdrawn_channel(other) is None
+
+
+def _format_time(time: float) -> str:
+    return f"{datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M:%S} UTC"

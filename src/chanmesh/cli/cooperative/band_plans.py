@@ -79,7 +79,13 @@ def _print_status(status: CooperativeStatus) -> None:
 @click.option("--cancel", "is_cancellation", is_flag=True, help="Take back a withdrawal before its deadline.")
 @click.option("--remove", "is_removal", is_flag=True, help="Let agents accept any channel again.")
 @click.option("--force", "is_forced", is_flag=True, help="Allow another unit or origin than the present one.")
-@click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Withdraw channels without asking.")
+@click.option(
+    "--yes",
+    "-y",
+    "is_confirmed",
+    is_flag=True,
+    help="Withdraw channels or drop a start or deadline without asking.",
+)
 @add_json_option
 @pass_client
 async def band_plan_command(
@@ -103,16 +109,19 @@ async def band_plan_command(
         raise click.UsageError("pass only one of FILE, --cancel and --remove")
     if not path and (start_at, deadline_at) != (None, None):
         raise click.UsageError("--start and --deadline need FILE")
-    if path:
-        new, status = load_band_plan(path), await client.get_status()
-        is_announced = start_at is not None and start_at > time.time()
-        state = ScheduledPlan(status.band_plan, status.band_plan_schedule)
-        warning = not is_announced and state.describe_immediate_effect(new, status.member_count)
-        if warning and not (is_confirmed or is_forced) and changes.is_interactive():
-            is_confirmed = click.confirm(f"Warning: {warning}. Publish it?", abort=True, err=True)
-        await client.publish_band_plan(new, is_forced, is_confirmed, start_at, deadline_at)
-    elif is_removal:
-        await client.remove_band_plan()
+    if path or is_removal:
+        new = load_band_plan(path) if path else None
+        if not is_confirmed and changes.is_interactive():
+            status = await client.get_status()
+            state = ScheduledPlan(status.band_plan, status.band_plan_schedule)
+            new_state = state.publish_plan(new, start_at, deadline_at, time.time())
+            if warning := state.describe_losses(new_state, 0 if is_forced else status.member_count):
+                question = "Remove the plan?" if is_removal else "Publish it?"
+                is_confirmed = click.confirm(f"Warning: {warning}. {question}", abort=True, err=True)
+        if new is None:
+            await client.remove_band_plan(is_confirmed)
+        else:
+            await client.publish_band_plan(new, is_forced, is_confirmed, start_at, deadline_at)
     elif is_cancellation:
         await client.cancel_withdrawal()
     status = await client.get_status()

@@ -147,8 +147,9 @@ class CooperativeClient:
         """Take back the announced plan or, if there is none, the withdrawal whose deadline is pending."""
         await self._send_request("DELETE", "band-plan/withdrawal", None)
 
-    async def remove_band_plan(self) -> None:
-        await self._send_request("DELETE", "band-plan", None)
+    async def remove_band_plan(self, is_confirmed: bool = False) -> None:
+        """`is_confirmed` is needed if this drops an announcement or a pending deadline."""
+        await self._send_request("DELETE", f"band-plan?confirm={int(is_confirmed)}", None)
 
     async def set_mode(self, mode: CooperativeMode) -> None:
         await self._send_request("PUT", "mode", {"mode": mode})

@@ -53,15 +53,11 @@ class BandPlanRecord:
                 f"{new.describe_unit()} in the new plan; to publish it anyway, use --force"
             )
         state = self._state.publish_plan(new, request.start_at, request.deadline_at, wall_time)
-        warning = (
-            new
-            and not state.schedule.announcement
-            and self._state.describe_immediate_effect(new, member_count)
-        )
-        if warning and not (request.is_confirmed or request.is_forced):
-            raise ConflictError(
-                f"{warning}; announce it with --start or, to publish it now, use --yes (confirm=1 in the API)"
-            )
+        # --force also confirms a withdrawal of channels, but not the loss of a start or a deadline.
+        warning = self._state.describe_losses(state, 0 if request.is_forced else member_count)
+        if warning and not request.is_confirmed:
+            advice = "announce it with --start or, " if new and new == state.plan != old else ""
+            raise ConflictError(f"{warning}; {advice}to go ahead now, use --yes (confirm=1 in the API)")
         self._store_request(state, wall_time)
 
     def cancel_withdrawal(self, wall_time: float) -> None:

@@ -54,10 +54,12 @@ class Administrator:
                 start_at,
                 deadline_at or inf,
             )
-        elif deadline_at is None and not withdrawn <= self._previous:
-            self._start_plan(withdrawn, self._deadline_at)
         else:
-            self._start_plan(withdrawn, deadline_at or inf)
+            announcement = self._announced, self._start_at
+            is_unchanged = self._state.plan is not None and withdrawn == self._history.band_plans[-1][1]
+            self._start_plan(withdrawn, deadline_at or self._deadline_at)
+            if is_unchanged:
+                self._announced, self._start_at = announcement
         self._publish_state(state)
         self._scheduler.call_later(STEP_INTERVAL_S, self._advance_schedule)
 
@@ -74,7 +76,7 @@ class Administrator:
         if self._start_at < inf:
             self._announced, self._start_at = _NO_CHANNELS, inf
         else:
-            self._start_plan(self._previous, inf)
+            self._start_plan(self._previous & self._history.band_plans[-1][1], inf)
         self._publish_state(state)
 
     def _start_plan(self, withdrawn: frozenset[int], deadline_at: float) -> None:
