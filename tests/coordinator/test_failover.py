@@ -5,6 +5,7 @@ import threading
 import time
 from collections import Counter
 from itertools import product
+from types import SimpleNamespace
 
 import pytest
 
@@ -198,17 +199,18 @@ async def test_failover_after_an_outage_of_the_registry_is_a_cold_start(tmp_path
 
 @pytest.mark.parametrize("clock", ["monotonic", "time"])
 def test_pause_of_the_process_or_its_machine_ends_continuity(monkeypatch, clock):
-    tracker, read_clock = continuity.Continuity(), getattr(time, clock)
-    tracker.on_fenced_step()
+    registry = SimpleNamespace(list_connections=lambda: frozenset([0]), is_sufficient=bool)
+    tracker, read_clock = continuity.Continuity(registry), getattr(time, clock)
+    tracker.on_checked(number := tracker.begin_check())
     tracker.on_registry_reached()
     assert tracker.is_intact
     monkeypatch.setattr(time, clock, lambda: read_clock() + continuity.MAX_GAP_S + 1)
     assert not tracker.is_intact
     tracker.on_registry_reached()
-    tracker.on_fenced_step()  # Its frame may have waited in a socket since before the pause.
+    next_number = tracker.begin_check()
+    tracker.on_checked(number)  # Its frame may have waited in a socket since before the pause.
     assert not tracker.is_intact
-    tracker.on_election_polled()
-    tracker.on_fenced_step()
+    tracker.on_checked(next_number)
     assert tracker.is_intact
 
 

@@ -30,7 +30,7 @@ class GatedLease:
         self.task = asyncio.create_task(self.pipeline.run())
 
     def _record_publication(self, link, publication):
-        self.published.append((publication.epoch, publication.is_fenced))
+        self.published.append(publication.epoch)
 
     async def commit(self, writes):
         self.transactions.append(dict(writes))
@@ -56,10 +56,10 @@ async def test_steps_during_a_commit_share_the_next_one_and_are_published_after_
     assert not lease.published and not lease.pipeline.is_idle
     lease.outcomes.put_nowait(None)
     await wait_until(lambda: len(lease.transactions) == 2)
-    assert (lease.published, lease.transactions[1]) == ([(1, True)], {"a": b"2", "b": None})
+    assert (lease.published, lease.transactions[1]) == ([1], {"a": b"2", "b": None})
     lease.outcomes.put_nowait(None)
     await wait_until(lambda: lease.pipeline.is_idle)
-    assert (lease.published, lease.epochs) == ([(1, True), (2, True), (3, True)], [1, 3])
+    assert (lease.published, lease.epochs) == ([1, 2, 3], [1, 3])
     lease.task.cancel()
 
 
@@ -73,7 +73,7 @@ async def test_read_during_a_commit_gets_a_later_fence_and_no_answer_if_that_fai
         lease.outcomes.put_nowait(outcome)
     with pytest.raises(RegistryError):
         await lease.task
-    assert (lease.published, len(lease.transactions)) == ([(1, True)], 2)
+    assert (lease.published, len(lease.transactions)) == ([1], 2)
 
 
 @run_async

@@ -40,6 +40,8 @@ class Hello(Struct, array_like=True, tag=0):
 
     It then opens sessions without waiting for the new one's.
     """
+    check_number: int = 0
+    """As in `CheckRequest`."""
 
 
 class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
@@ -100,7 +102,24 @@ class RegistryLatency(Struct, frozen=True, array_like=True, tag=8):
     latency_s: float
 
 
-Event = Hello | Attach | Detach | Relay | Call | ConnectionRequest | Refusal | Copies | RegistryLatency
+class CheckRequest(Struct, frozen=True, array_like=True, tag=9):
+    """Asks the leader to check the registry's head, and then to return `number`."""
+
+    number: int
+
+
+Event = (
+    Hello
+    | Attach
+    | Detach
+    | Relay
+    | Call
+    | ConnectionRequest
+    | Refusal
+    | Copies
+    | RegistryLatency
+    | CheckRequest
+)
 
 
 class Reply(Struct, array_like=True):
@@ -143,8 +162,8 @@ class Publication(Struct, array_like=True):
     """The changes of the leader's `ReplicaState.revisions`."""
     replicas: dict[str, ReplicaList] = {}
     """The leader's `ReplicaState.replicas`, after a change."""
-    is_fenced: bool = False
-    """The step has just written to the registry, or confirmed that it is unchanged."""
+    check_number: int = 0
+    """The leader has checked the registry's head since the replica sent this number."""
     is_standby: bool | None = None
     """Whether this replica should keep a copy of the registry. None if that is unchanged."""
     is_paced: bool | None = None

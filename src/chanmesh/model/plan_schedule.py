@@ -176,7 +176,7 @@ class ScheduledPlan(NamedTuple):
         )
         if old_deadline_at and not new_deadline_at:
             dropped.append(f"the announced deadline, {_format_time(old_deadline_at)}")
-        losses = [new.plan and describe_withdrawal(self.plan, new.plan, member_count)]
+        losses = [describe_withdrawal(self.plan, new.plan, member_count)] if new.plan else []
         losses.append(f"this drops {', and '.join(dropped)}" if dropped else None)
         return "; ".join(filter(None, losses)) or None
 

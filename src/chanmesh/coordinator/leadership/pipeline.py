@@ -71,10 +71,10 @@ class CommitPipeline:
         while await self._has_work.wait():
             steps, self._waiting, self._waiting_row_count = self._waiting, [], 0
             self._on_progress()
-            is_fenced = await self._commit_steps(steps)
+            await self._commit_steps(steps)
             self._is_publishing = True
             while steps:
-                await self._publish_step(steps.pop(0), is_fenced)
+                await self._publish_step(steps.pop(0))
                 if steps:
                     await asyncio.sleep(0)
             self._is_publishing = False
@@ -82,8 +82,7 @@ class CommitPipeline:
                 self._has_work.clear()
                 self._on_progress()
 
-    async def _commit_steps(self, steps: list[StepResult]) -> bool:
-        """Return whether the registry has confirmed the lease."""
+    async def _commit_steps(self, steps: list[StepResult]) -> None:
         writes, started_at = steps[0].writes, time.monotonic()
         for step in steps[1:]:
             writes.update(step.writes)
@@ -93,14 +92,12 @@ class CommitPipeline:
         elif any(step.needs_fence for step in steps):
             await self._lease.confirm()
         else:
-            return False
+            return
         self._counters["registry_commits" if writes else "registry_fences"] += 1
         self._counters["registry_wait_microseconds"] += int((time.monotonic() - started_at) * 1e6)
-        return True
 
-    async def _publish_step(self, step: StepResult, is_fenced: bool) -> None:
+    async def _publish_step(self, step: StepResult) -> None:
         for link, publication in step.publications:
-            publication.is_fenced = is_fenced
             self._publish(link, publication)
         if step.row_calls:
             content = msgspec.msgpack.encode(await self._lease.read_rows())

@@ -254,7 +254,9 @@ class Leadership:
         self._has_unrecorded_writes |= bool(output.writes)
         row_calls = self._answer_queries()
         publications = self._take_publications()
-        needs_fence = output.needs_fence or any(each.replies or each.is_snapshot for _, each in publications)
+        needs_fence = output.needs_fence or any(
+            each.replies or each.is_snapshot or each.check_number for _, each in publications
+        )
         step = StepResult(writes, needs_fence or bool(row_calls), self._core.epoch, publications, row_calls)
         self.pipeline.add_step(step)
         self._counters["leader_steps"] += 1
@@ -355,15 +357,17 @@ class Leadership:
                     self._handle_call(link, event)
                 case uplink.Refusal(operator, build):
                     self._administration.health.record_refusal(operator, build, time.time())
-                case uplink.Hello(address, build, copies, rotation, has_directory):
+                case uplink.Hello(address, build, copies, rotation, has_directory, check_number):
                     link.address, link.build, link.has_directory = address, build, has_directory
-                    link.publication.is_snapshot = True
+                    link.publication.is_snapshot, link.publication.check_number = True, check_number
                     link.publication.is_paced = time.monotonic() >= self._paced_from
                     self._links.append(link)
                     self._record_replicas()
                     announcement = msgspec.msgpack.decode(rotation, type=Rotation)
                     self._administration.rotation.merge_announcement(announcement, time.monotonic())
                     self._merge_copies(copies)
+                case uplink.CheckRequest(number):
+                    link.publication.check_number = number
                 case uplink.RegistryLatency(latency_s):
                     link.registry_latency_s = latency_s
                 case uplink.Copies():

@@ -26,7 +26,7 @@ import contextlib
 import logging
 import math
 from base64 import b64decode
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
 from pathlib import Path
 from typing import Any
 
@@ -131,12 +131,26 @@ class EtcdRegistry:
         return await self.gateway.call_hedged(-math.inf, method, request, timeout_s)
 
     async def watch_reachability(self, on_reached: Callable[[], None]) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.gateway.connections.keep_open())
+            tasks.create_task(self._poll_leader(on_reached))
+
+    async def _poll_leader(self, on_reached: Callable[[], None]) -> None:
         while True:
             with contextlib.suppress(RegistryError):
                 await self._read_leader()
                 on_reached()
                 await asyncio.sleep(WATCH_INTERVAL_S - _WATCH_RETRY_INTERVAL_S)
             await asyncio.sleep(_WATCH_RETRY_INTERVAL_S)
+
+    def list_connections(self) -> frozenset[int]:
+        return self.gateway.connections.list_open()
+
+    def is_sufficient(self, connections: Set[int]) -> bool:
+        return self.gateway.connections.is_sufficient(connections)
+
+    async def probe_connections(self, connections: Set[int] | None) -> bool:
+        return await self.gateway.connections.probe_members(connections)
 
     async def report_leaderless(self, address: str, operator_count: int) -> None:
         grant = await self.gateway.call("lease/grant", {"TTL": DEFAULT_LEASE_TTL_S}, 1.0)

@@ -15,6 +15,7 @@ import aiohttp
 import msgspec
 
 from chanmesh.coordinator.registry.etcd_certificates import CLIENT_FILE
+from chanmesh.coordinator.registry.etcd_connections import MemberConnections
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.errors import InputError
 from chanmesh.net.pki import AUTHORITY_FILE
@@ -56,9 +57,11 @@ class EtcdGateway:
         self._latencies_s: dict[str, float] = {}
         """For each method, a moving average over the successful calls."""
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context), headers=_HEADERS)
+        self.connections = MemberConnections(self._urls, context)
 
     async def close(self) -> None:
         await self._session.close()
+        await self.connections.close()
 
     async def call(self, method: str, request: dict[str, Any], timeout_s: float) -> dict[str, Any]:
         """Send one request. After a failure, whose outcome is unknown, the next call uses another member.

@@ -1,6 +1,6 @@
 """What a coordinator replica needs from a registry."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 from typing import Protocol
 
 from chanmesh.errors import ChanmeshError
@@ -60,6 +60,15 @@ class Registry(Protocol):
 
     async def watch_reachability(self, on_reached: Callable[[], None]) -> None:
         """Call `on_reached`, from any thread, every `WATCH_INTERVAL_S` while the registry answers."""
+
+    def list_connections(self) -> frozenset[int]:
+        """Return an id for each open connection to a process of the registry, if they are sufficient."""
+
+    def is_sufficient(self, connections: Set[int]) -> bool:
+        """Return whether every commit has reached a process with one of `connections`."""
+
+    async def probe_connections(self, connections: Set[int] | None) -> bool:
+        """Return whether sufficient of `connections` answer a new request. None opens and accepts any."""
 
     async def report_leaderless(self, address: str, operator_count: int) -> None:
         """Record for a few seconds that the replica at `address` reaches no leader."""

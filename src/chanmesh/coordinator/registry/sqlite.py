@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import sqlite3
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -86,6 +86,16 @@ class SqliteRegistry:
         while True:
             on_reached()
             await asyncio.sleep(WATCH_INTERVAL_S)
+
+    def list_connections(self) -> frozenset[int]:
+        """The one connection lasts as long as this process."""
+        return frozenset([0])
+
+    def is_sufficient(self, connections: Set[int]) -> bool:
+        return bool(connections)
+
+    async def probe_connections(self, connections: Set[int] | None) -> bool:
+        return connections is None or self.is_sufficient(connections)
 
     async def report_leaderless(self, address: str, operator_count: int) -> None:
         """There is no other replica to tell."""

@@ -7,7 +7,7 @@ exceed the lease, and the next leader, to which every member reconnects at once,
 import asyncio
 import threading
 import time
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Mapping, Set
 from typing import TypeVar
 
 from chanmesh.coordinator.registry.interface import Lease, Registry, RegistryError
@@ -73,6 +73,15 @@ class ThreadedRegistry:
 
     async def watch_reachability(self, on_reached: Callable[[], None]) -> None:
         await self._thread.run(self._registry.watch_reachability(on_reached))
+
+    def list_connections(self) -> frozenset[int]:
+        return self._registry.list_connections()
+
+    def is_sufficient(self, connections: Set[int]) -> bool:
+        return self._registry.is_sufficient(connections)
+
+    async def probe_connections(self, connections: Set[int] | None) -> bool:
+        return await self._thread.run(self._registry.probe_connections(connections))
 
     async def report_leaderless(self, address: str, operator_count: int) -> None:
         await self._thread.run(self._registry.report_leaderless(address, operator_count))

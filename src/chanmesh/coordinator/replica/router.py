@@ -78,7 +78,9 @@ class Router:
         self.on_revocation: Callable[[], None] = lambda: None
         self.on_rotation: Callable[[bytes], None] = lambda _: None
         """Gets `Publication.rotation`, before hosts get that publication's policy."""
-        self.on_fenced_step: Callable[[], None] = lambda: None
+        self.begin_check: Callable[[], int] = lambda: 0
+        self.on_checked: Callable[[int], None] = lambda _: None
+        """These two are the methods of `Continuity`."""
         self._state, self._authority = state, authority
         self._counters = counters
         self._send_event: Callable[[uplink.Event], None] | None = None
@@ -110,7 +112,12 @@ class Router:
     def open_uplink(self, address: str, send_event: Callable[[uplink.Event], None]) -> None:
         self._send_event = send_event
         rotation = msgspec.msgpack.encode(read_rotation(self._authority))
-        send_event(uplink.Hello(address, get_build(), self.collect_copies(), rotation, bool(self.directory)))
+        copies, has_directory = self.collect_copies(), bool(self.directory)
+        send_event(uplink.Hello(address, get_build(), copies, rotation, has_directory, self.begin_check()))
+
+    def request_check(self) -> None:
+        if self.has_leader.is_set():
+            self._relay_event(uplink.CheckRequest(self.begin_check()))
 
     def close_uplink(self) -> None:
         """End all sessions. The directory stays, so a change of leader marks nobody offline."""
@@ -181,8 +188,8 @@ class Router:
 
     def _update_state(self, publication: uplink.Publication) -> None:
         state = self._state
-        if publication.is_fenced:
-            self.on_fenced_step()
+        if publication.check_number:
+            self.on_checked(publication.check_number)
         if publication.epoch or publication.is_snapshot:
             state.record_epoch(publication.epoch)
         state.member_names.merge_rows(dict.fromkeys(publication.member_names, True))

@@ -73,13 +73,14 @@ class Replica:
         self.leadership: Leadership | None = None
         self.address = ""
         self._registry = registry
-        self._continuity = Continuity()
+        self._continuity = Continuity(registry)
         self.latency_meter = LatencyMeter()
         self._options = options
         self.endpoints = Endpoints(self.authority, self.router, self.counters, lambda: self.leadership)
         self.listener = self.endpoints.listener
         self.router.on_rotation = self._apply_rotation
-        self.router.on_fenced_step = self._continuity.on_fenced_step
+        self.router.begin_check = self._continuity.begin_check
+        self.router.on_checked = self._continuity.on_checked
         self._uplink_context = TlsContext(self.authority.certificate_pem)
         self._failure: ChanmeshError | None = None
         self._lease_value = ""
@@ -165,6 +166,8 @@ class Replica:
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
             self.router.report_registry_latency(self.latency_meter.bounds_s[1])
+            if self._continuity.is_check_due:
+                self.router.request_check()
             self.router.disconnect_expired_hosts(time.time())
             if time.time() >= self._reissue_at:
                 issuers = self.authority.issuers
@@ -184,6 +187,7 @@ class Replica:
 
     async def _run_elections(self) -> None:
         is_first_outcome = True
+        await self._registry.probe_connections(None)  # The first leader's check then covers them.
         while self._failure is None:
             try:
                 outcome = await self._elect_leader()
@@ -192,7 +196,6 @@ class Replica:
                 self.counters["registry_errors"] += 1
                 self._log_warning("the registry is unreachable", error)
             else:
-                self._continuity.on_election_polled()
                 if not isinstance(outcome, str):
                     await self._lead_term(outcome)
                 elif self._following is None or self._following[0] != outcome or self._following[1].done():
@@ -231,20 +234,21 @@ class Replica:
             await asyncio.sleep(_URGENT_ELECTION_INTERVAL_S)
         return await self._registry.elect_leader(self._lease_value)
 
-    def _get_start_kind(self) -> StartKind:
-        if self._continuity.is_intact:
+    async def _find_start_kind(self) -> StartKind:
+        if await self._continuity.prove():
             return StartKind.CONTINUED
         return StartKind.FIRST if self.state.is_first_start else StartKind.COLD
 
     async def _lead_term(self, lease: Lease) -> None:
         self.counters["elections"] += 1
         election_delay_s = 2 * _ELECTION_INTERVAL_S
-        start_kind, self.router.is_standby = self._get_start_kind(), False
+        self.router.is_standby = False
         try:
             await self._stop_following()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(lease.keep_alive())
-                stored = await lease.read_rows()
+                proof = tasks.create_task(self._find_start_kind())
+                stored, start_kind = await lease.read_rows(), await proof
                 options = self._options
                 # With 100,000 members it takes seconds, after which the hosts would leave a silent replica.
                 self.leadership = leadership = await asyncio.to_thread(
