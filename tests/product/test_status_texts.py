@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.coordinator.leadership.membership import Membership
 from chanmesh.errors import ConflictError
 from tests.support.live import WITH_NINE, WITHOUT_NINE, poll_until
 
@@ -53,3 +54,15 @@ def test_name_that_differs_only_in_letter_case_is_not_invited(live, names):
     with pytest.raises(ConflictError, match="only in letter case"):
         live.run_coroutine(client.invite_operators(names))
     assert len(live.run_coroutine(client.invite_operators(["birch"]))) == 1
+
+
+def test_former_member_keeps_its_name_in_any_letter_case(live, monkeypatch):
+    live.add_operator("alder")
+    client = live.cooperative.client
+    live.run_coroutine(client.revoke_member("alder"))
+    with pytest.raises(ConflictError, match="only in letter case"):
+        live.run_coroutine(client.invite_operators(["Alder"]))
+    with monkeypatch.context() as patch:  # Release 0.6.0 admitted both names.
+        patch.setattr(Membership, "_refuse_similar_names", lambda *_: None)
+        live.run_coroutine(client.invite_operators(["Alder"]))
+    assert len(live.run_coroutine(client.invite_operators(["alder"], is_replacement=True))) == 1

@@ -148,6 +148,7 @@ class Membership:
     def _refuse_similar_names(self, operators: list[str], now: float) -> None:
         """Two names that differ only in letter case would turn a typo into consent to another member."""
         known = {*self.members, *self.get_invitation_expiries(now), *self.list_unrecorded_members()}
+        known.update(filter(self._is_retired, self.revocations))
         spellings = {name.lower(): name for name in known}
         for operator in operators:
             if (
