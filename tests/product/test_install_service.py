@@ -14,10 +14,10 @@ from tests.support.shell import Shell
 HOOK = 'echo "100% $CHANMESH_EPOCH" \\\\ >> hook.log;\ncat >> hook.log'
 
 
-def read_unit(path):
+def read_unit(path, section="Service"):
     parser = configparser.ConfigParser(interpolation=None)
     parser.read(path)
-    return parser["Service"]
+    return parser[section]
 
 
 def split_command(line):
@@ -66,6 +66,10 @@ def test_commands_of_the_units_run_an_operator(processes, tmp_path):
     agent_unit = read_unit(units / "chanmesh-agent.service")
     assert split_command(agent_unit["ReadWritePaths"]) == [f"-{tmp_path}/alder", f"-{tmp_path}/second disk"]
     assert agent_unit["User"] == tmp_path.owner()
+    assert "RestartPreventExitStatus" not in agent_unit  # A late mount also gives exit code 2.
+    for name, paths in (("agent", ["alder"]), ("backup", ["alder", "second disk"])):
+        mounts = read_unit(units / f"chanmesh-{name}.service", "Unit")["RequiresMountsFor"]
+        assert split_command(mounts) == [str(tmp_path / path) for path in paths]
     if shutil.which("systemd-analyze"):
         check = subprocess.run(
             ["systemd-analyze", "verify", *units.iterdir()], capture_output=True, text=True
@@ -90,7 +94,10 @@ def test_commands_of_the_units_run_an_operator(processes, tmp_path):
 def test_user_units_are_replaced_only_by_force_and_bad_options_write_nothing(live, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "config"))
     alder, units = live.add_operator("alder"), tmp_path / "config" / "systemd" / "user"
+    (tmp_path / "hook.toml").write_text('exec = "true"\nconfirm = true\n')
     for options, expected in {
+        f"--config {tmp_path / 'hook.toml'}": "has no setting 'exec'; pass --exec",
+        f"--backup {alder.directory / 'daily.backup'}": "inside the data directory",
         "--exec true": "--exec needs --confirm",
         "--name ../x": "--name is '../x'",
         "--mirror-dir missing": "is no directory",

@@ -52,6 +52,18 @@ def _list_arguments(options: Iterable[click.Option], values: Mapping[str, Any]) 
             yield f"{option.opts[0]}={value.expanduser().absolute() if isinstance(value, Path) else value}"
 
 
+def _check_config_keys(path: Path | None) -> None:
+    """The agent's unit gets the file itself, so it may have only the agent's settings."""
+    context = click.get_current_context()
+    for option in context.command.params:
+        if option.name in (context.default_map or {}) and option not in _AGENT_OPTIONS:
+            flag = option.opts[0]
+            raise InputError(
+                f"{path}: the agent reads this file, and has no setting {flag.removeprefix('--')!r}; "
+                f"pass {flag} on the command line"
+            )
+
+
 def _find_owner(path: Path) -> str:
     try:
         return path.owner()
@@ -108,6 +120,7 @@ def install_service_command(
     """
     if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,99}", name):
         raise InputError(f"--name is {name!r}; expected 1 to 100 ASCII letters, digits, '.', '_' or '-'")
+    _check_config_keys(values["config"])
     check_api_address(values["api_listen"], values["insecure_api"])
     check_hook_options(
         values["command"], values["is_confirming"], values["is_per_cell"], values["stale_after_s"]
@@ -119,6 +132,8 @@ def install_service_command(
     for path in (*mirror_paths, *(each.parent for each in backup_paths)):
         if not path.is_dir():
             raise InputError(f"{path} is no directory; create it for the owner of {data_path}")
+    if any(path.resolve().parent == data_path.resolve() for path in backup_paths):
+        raise InputError(f"{backup_path} is inside the data directory; choose a path on another disk")
     location, formatter = (
         f"--data-dir={data_path}",
         UnitFormatter(name, _find_owner(data_path) if is_system else None),
@@ -128,13 +143,13 @@ def install_service_command(
         file_name = "watch-state.json" if values["is_confirming"] else "notification-state.json"
         hook_arguments.append(f"--state={data_path / file_name}")
     units = formatter.format_agent(
-        [location, *_list_arguments(_AGENT_OPTIONS, values)], [data_path, *mirror_paths]
+        [location, *_list_arguments(_AGENT_OPTIONS, values)], data_path, mirror_paths
     )
     units |= formatter.format_watch(
         hook_arguments, Path.cwd() if values["command"] else None, values["command_timeout_s"]
     )
     for path in backup_paths:
-        units |= formatter.format_backup([str(path), location])
+        units |= formatter.format_backup([str(path), location], [data_path, path.parent])
     user_directory = Path(os.environ.get("XDG_CONFIG_HOME") or "~/.config").expanduser() / "systemd" / "user"
     default_directory = SYSTEM_UNIT_DIRECTORY if is_system else user_directory
     _write_units(unit_directory or default_directory, units, is_forced)

@@ -33,6 +33,10 @@ def _format_directory(path: Path) -> str:
     return str(path).replace("%", "%%").rstrip("/") + "/"
 
 
+def _require_mounts(paths: Iterable[Path]) -> _Settings:
+    return {"RequiresMountsFor": " ".join(_quote_word(str(path)) for path in paths)}
+
+
 def _format_unit(**sections: _Settings) -> str:
     return _HEADER + "\n".join(
         f"[{name}]\n" + "".join(f"{key}={value}\n" for key, value in settings.items())
@@ -47,11 +51,14 @@ class UnitFormatter:
     user: str | None
     """The account that system units run as. None selects units for the present user's service manager."""
 
-    def _format_service(self, description: str, dependency: str, settings: _Settings) -> str:
+    def _format_service(
+        self, description: str, dependency: str, settings: _Settings, data_path: Path | None = None
+    ) -> str:
         return _format_unit(
             Unit={
                 "Description": description,
                 **({"After": dependency, "Wants": dependency} if dependency else {}),
+                **(_require_mounts([data_path]) if data_path else {}),
                 "StartLimitIntervalSec": 0,
             },
             Service={**self._get_common_settings(), "Restart": "always", **settings},
@@ -62,7 +69,9 @@ class UnitFormatter:
         """A core dump would hold private keys."""
         return {**({"User": self.user} if self.user else {}), "UMask": "0077", "LimitCORE": 0}
 
-    def format_agent(self, arguments: Sequence[str], written_paths: Sequence[Path]) -> dict[str, str]:
+    def format_agent(
+        self, arguments: Sequence[str], data_path: Path, mirror_paths: Sequence[Path]
+    ) -> dict[str, str]:
         """Return the unit by its file name. Only the system's service manager can confine it."""
         confinement = {
             "PrivateDevices": "true",
@@ -70,19 +79,19 @@ class UnitFormatter:
             "ProtectHome": "read-only",
             "ProtectSystem": "strict",
             # With "-", the agent also starts while its mirror's disk is missing.
-            "ReadWritePaths": " ".join(_quote_word(f"-{path}") for path in written_paths),
+            "ReadWritePaths": " ".join(_quote_word(f"-{path}") for path in (data_path, *mirror_paths)),
         }
         settings = {
             "ExecStart": _format_command(["agent", *arguments]),
             "RestartSec": 1,
-            "RestartPreventExitStatus": 2,  # A configuration error.
             "TimeoutStopSec": STOP_TIMEOUT_S,
             "LimitNOFILE": 65_536,
             "NoNewPrivileges": "true",
             **(confinement if self.user else {}),
         }
         dependency = "network-online.target" if self.user else ""
-        return {f"{self.name}-agent.service": self._format_service("chanmesh agent", dependency, settings)}
+        text = self._format_service("chanmesh agent", dependency, settings, data_path)
+        return {f"{self.name}-agent.service": text}
 
     def format_watch(
         self, arguments: Sequence[str], directory: Path | None, command_timeout_s: float
@@ -98,11 +107,12 @@ class UnitFormatter:
         text = self._format_service("chanmesh watch", f"{self.name}-agent.service", settings)
         return {f"{self.name}-watch.service": text}
 
-    def format_backup(self, arguments: Sequence[str]) -> dict[str, str]:
+    def format_backup(self, arguments: Sequence[str], directories: Sequence[Path]) -> dict[str, str]:
         settings = {"Type": "oneshot", "ExecStart": _format_command(["backup", *arguments])}
         return {
             f"{self.name}-backup.service": _format_unit(
-                Unit={"Description": "chanmesh backup"}, Service={**self._get_common_settings(), **settings}
+                Unit={"Description": "chanmesh backup", **_require_mounts(directories)},
+                Service={**self._get_common_settings(), **settings},
             ),
             f"{self.name}-backup.timer": _format_unit(
                 Unit={"Description": "Daily chanmesh backup"},
