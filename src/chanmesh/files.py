@@ -50,6 +50,13 @@ def resolve_output_path(path: Path) -> Path:
     return target
 
 
+def find_unused_path(path: Path, suffix: str = "") -> Path:
+    """Return the first unused name that has a number between `path` and its `suffix`."""
+    stem = str(path).removesuffix(suffix)
+    paths = (Path(f"{stem}.{number}{suffix}") for number in range(1, 1 << 32))
+    return next(each for each in paths if not os.path.lexists(each))
+
+
 @contextlib.contextmanager
 def create_temporary_file(directory: Path) -> Iterator[Path]:
     """Yield an empty private file, after deleting those that killed processes left in `directory`.

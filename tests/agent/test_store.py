@@ -116,8 +116,8 @@ def test_store_of_another_operator_is_refused(tmp_path):
 
 def test_newer_store_version_is_refused(tmp_path):
     with open_store(tmp_path), contextlib.closing(sqlite3.connect(tmp_path / "store.sqlite")) as connection:
-        connection.execute("PRAGMA user_version = 3")
-    with pytest.raises(StorageError, match="store version 3"):
+        connection.execute("PRAGMA user_version = 4")
+    with pytest.raises(StorageError, match="store version 4"):
         open_store(tmp_path)
 
 
@@ -125,7 +125,7 @@ def test_opening_a_store_of_version_1_makes_older_releases_refuse_it(tmp_path):
     with open_store(tmp_path) as store:
         store._connection.execute("PRAGMA user_version = 1")
     with open_store(tmp_path) as store:
-        assert store._connection.execute("PRAGMA user_version").fetchone() == (2,)
+        assert store._connection.execute("PRAGMA user_version").fetchone() == (3,)
 
 
 def test_foreign_file_is_refused_and_left_unchanged(tmp_path):

@@ -11,7 +11,7 @@ import pytest
 
 from chanmesh.agent.api.metrics import render_metrics
 from chanmesh.agent.mirror.file import MirrorFile
-from chanmesh.agent.writes import DocumentWriter
+from chanmesh.agent.mirror.sync import Mirror
 from chanmesh.errors import InputError, UndecidedError
 from chanmesh.model.clearance import RetuningCounts
 from tests.support.cooperative import create_separation
@@ -167,13 +167,18 @@ def test_next_save_repairs_the_mirror(alder, tmp_path, fault):
     assert alder.read_json("get --wait")["assignment"] == {"harbour": 1, "vault": 5, "mast": 6}
 
 
+def damage_longest_row(path):
+    """Damage it in both tables."""
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        query = "SELECT name, value FROM sealed_rows ORDER BY length(value) DESC"
+        name, value = connection.execute(query).fetchone()
+        for table in ("sealed_rows", "spare_rows"):
+            connection.execute(f"UPDATE {table} SET value = ? WHERE name = ?", (value[::-1], name))
+
+
 def test_damaged_mirror_is_not_restored(alder, tmp_path):
     lose_disk(alder, tmp_path)
-    with closing(sqlite3.connect(get_mirror_path(alder), isolation_level=None)) as connection:
-        query = "SELECT rowid, value FROM sealed_rows ORDER BY length(value) DESC"
-        rowid, value = connection.execute(query).fetchone()
-        flipped = value[:-1] + bytes([value[-1] ^ 1])
-        connection.execute("UPDATE sealed_rows SET value = ? WHERE rowid = ?", (flipped, rowid))
+    damage_longest_row(get_mirror_path(alder))
     assert "damaged" in alder.run_command("restore second-disk/mirror --recovery-key key", exit_code=2)
     assert not alder.directory.exists()
 
@@ -195,14 +200,12 @@ def test_another_history_overwrites_no_mirror(alder, tmp_path, has_key):
     alder.run_command(f"restore {kept_path} --recovery-key key --data-dir elsewhere")
 
 
-def test_mirror_that_appears_with_a_later_revision_is_kept(alder, tmp_path):
+def test_mirror_that_appears_with_a_later_revision_is_restored(alder, tmp_path):
     alder.delete_store()
     (tmp_path / "second-disk").rename(tmp_path / "unmounted")
     alder.start_frozen_agent()
     (tmp_path / "unmounted").rename(tmp_path / "second-disk")
-    assert "restart the agent" in alder.apply_document("--force", 1, cells={"other": {"channels": [3]}})
-    alder.stop_agent()
-    alder.start_agent()
+    poll_until(lambda: (core := alder.host.runners["alder"].core) and core.saved_revision)
     assert alder.read_json("get --wait")["assignment"] == {"harbour": 1}
 
 
@@ -247,7 +250,7 @@ def test_mirror_has_the_certificate_of_a_rotation(live, alder, tmp_path):
 
 def test_repeat_of_an_interrupted_write_waits_for_the_mirror(alder, tmp_path, monkeypatch):
     with monkeypatch.context() as patch:  # A request ends with its connection, at any of its waits.
-        patch.setattr(DocumentWriter, "_sync_mirror", AsyncMock())
+        patch.setattr(Mirror, "sync", AsyncMock())
         alder.run_command("add cell vault --channels 5")
     assert "No change" in alder.run_command("add cell vault --channels 5 --replace")
     lose_disk(alder, tmp_path)
@@ -258,11 +261,7 @@ def test_repeat_of_an_interrupted_write_waits_for_the_mirror(alder, tmp_path, mo
 
 def test_damaged_mirror_of_a_lost_store_does_not_refuse_the_replacement(alder):
     alder.delete_store()
-    with closing(sqlite3.connect(get_mirror_path(alder))) as connection, connection:
-        connection.execute(
-            "UPDATE sealed_rows SET value = zeroblob(length(value)) "
-            "WHERE length(value) = (SELECT max(length(value)) FROM sealed_rows)"
-        )
+    damage_longest_row(get_mirror_path(alder))
     alder.start_frozen_agent()
     alder.apply_document(cells=CELLS)
     assert len(list(alder.mirror_directory.iterdir())) == 2

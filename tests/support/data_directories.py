@@ -41,4 +41,5 @@ def remove_checksum(path):
     """Give the backup the format of 0.5.0."""
     with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as backup:
         backup.execute("DELETE FROM files WHERE name = 'checksum'")
+        backup.execute("DELETE FROM entries WHERE key = CAST('checksum' AS BLOB)")
         backup.execute("VACUUM")

@@ -14,7 +14,15 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
-from chanmesh.agent.store import DatabaseReader, StorageError, read_cooperative_id, read_store_owner
+from chanmesh.agent.directory import MIN_TOKEN_LENGTH
+from chanmesh.agent.store import (
+    DamagedStoreError,
+    DatabaseReader,
+    StorageError,
+    is_damage,
+    read_cooperative_id,
+    read_store_owner,
+)
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import build_end
@@ -23,6 +31,7 @@ from chanmesh.errors import ChanmeshError
 from chanmesh.migration.store import ConvertedStore
 from chanmesh.model.document import Document
 from chanmesh.net import pki
+from chanmesh.net.connection import parse_address
 
 TOKEN_FILE = "api-token"
 CHECKSUM_NAME = "checksum"
@@ -42,10 +51,13 @@ def report_damage(subject: str) -> Iterator[None]:
     """Damaged bytes can cause any exception in the code that interprets them. Its text may be private."""
     try:
         yield
-    except (ChanmeshError, sqlite3.Error) as error:
-        raise StorageError(str(error)) from error
+    except sqlite3.Error as error:
+        raise (DamagedStoreError if is_damage(error) else StorageError)(str(error)) from error
+    except ChanmeshError as error:
+        is_access_error = type(error) is StorageError and error.__cause__ is not None
+        raise (StorageError if is_access_error else DamagedStoreError)(str(error)) from error
     except Exception as error:
-        raise StorageError(f"{subject} is damaged ({type(error).__name__})") from error
+        raise DamagedStoreError(f"{subject} is damaged ({type(error).__name__})") from error
 
 
 def compute_checksum(connection: sqlite3.Connection) -> bytes:
@@ -59,7 +71,7 @@ def compute_checksum(connection: sqlite3.Connection) -> bytes:
 def check_integrity(connection: sqlite3.Connection, path: Path) -> None:
     (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     if verdict != "ok":
-        raise StorageError(f"{path} is corrupt: {verdict}")
+        raise DamagedStoreError(f"{path} is corrupt: {verdict}")
 
 
 def check_file_size(connection: sqlite3.Connection, path: Path) -> None:
@@ -80,28 +92,40 @@ def parse_identity_file(content: bytes) -> pki.Identity:
     return pki.parse_identity(x509.load_pem_x509_certificate(content).public_bytes(Encoding.DER))
 
 
-def check_credentials(files: Mapping[str, bytes], connection: sqlite3.Connection, operator: str) -> None:
-    """Check that `files` are intact, and belong to the store `connection` of `operator`."""
-    with report_damage(pki.AUTHORITY_FILE):
-        issuers = x509.load_pem_x509_certificates(files[pki.AUTHORITY_FILE])
-        for issuer in issuers:
-            issuer.verify_directly_issued_by(issuer)
-        cooperative_id = pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])
-    if read_cooperative_id(connection) not in (None, cooperative_id):
+def check_credential_file(name: str, files: Mapping[str, bytes], operator: str, authority: bytes) -> None:
+    """Check the file `name` among `files`. `authority` has intact certificates of issuers, or is empty."""
+    if name not in files:
+        raise DamagedStoreError(f"{name} is missing")
+    with report_damage(name):
+        content = files[name]
+        if name == pki.AUTHORITY_FILE:
+            issuers = x509.load_pem_x509_certificates(content)
+            for issuer in issuers:
+                issuer.verify_directly_issued_by(issuer)
+            if len(issuers) != content.count(b"-----BEGIN") or len(issuers) != content.count(b"-----END"):
+                raise StorageError(f"{name} has an incomplete certificate")
+        elif name == pki.IDENTITY_FILE:
+            certificate, key = x509.load_pem_x509_certificate(content), pki.decode_key(content)
+            if (parse_identity_file(content).name, certificate.public_key()) != (operator, key.public_key()):
+                raise StorageError(f"{name} is not a key of {operator!r} with its certificate")
+            # After a forced rotation, none of them is its issuer.
+            for issuer in x509.load_pem_x509_certificates(authority) if authority else ():
+                if issuer.subject == certificate.issuer:
+                    certificate.verify_directly_issued_by(issuer)
+        elif "\0" in (text := content.decode("utf-8-sig")):
+            raise StorageError(f"{name} holds a zero byte")
+        elif name == TOKEN_FILE and len(text.strip()) < MIN_TOKEN_LENGTH:
+            raise StorageError(f"{name} has fewer than {MIN_TOKEN_LENGTH} characters")
+        elif name == pki.COORDINATORS_FILE and not [parse_address(each) for each in text.split()]:
+            raise StorageError(f"{name} has no address")
+
+
+def check_credentials(files: Mapping[str, bytes], cooperative_id: bytes | None, operator: str) -> None:
+    """Check that `files` are intact, and belong to a store of `operator` that names `cooperative_id`."""
+    for name in (pki.AUTHORITY_FILE, pki.IDENTITY_FILE, pki.COORDINATORS_FILE, TOKEN_FILE):
+        check_credential_file(name, files, operator, files.get(pki.AUTHORITY_FILE, b""))
+    if cooperative_id not in (None, pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])):
         raise StorageError(f"the store and {pki.AUTHORITY_FILE} name different cooperatives")
-    with report_damage(pki.IDENTITY_FILE):
-        certificate = x509.load_pem_x509_certificate(files[pki.IDENTITY_FILE])
-        key = pki.decode_key(files[pki.IDENTITY_FILE])
-        name = parse_identity_file(files[pki.IDENTITY_FILE]).name
-        if (name, certificate.public_key()) != (operator, key.public_key()):
-            raise StorageError(f"{pki.IDENTITY_FILE} is not a key of {operator!r} with its certificate")
-        for issuer in issuers:  # After a forced rotation, none of them is its issuer.
-            if issuer.subject == certificate.issuer:
-                certificate.verify_directly_issued_by(issuer)
-    for file_name in (pki.COORDINATORS_FILE, TOKEN_FILE):
-        with report_damage(file_name):
-            if "\0" in files[file_name].decode():
-                raise StorageError(f"{file_name} holds a zero byte")
 
 
 def check_rows(connection: sqlite3.Connection, agent: Agent) -> None:

@@ -1,6 +1,7 @@
 """The agent's own files in an operator's data directory. `net.pki` defines the credentials beside them."""
 
 import contextlib
+import os
 import secrets
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,7 +14,7 @@ from chanmesh.model.parsing import validate_operator_name
 from chanmesh.model.result import SecondCopy
 from chanmesh.net.pki import IDENTITY_FILE, Credentials
 
-_MIN_TOKEN_LENGTH = 16
+MIN_TOKEN_LENGTH = 16
 
 
 class Endpoints(msgspec.Struct, frozen=True):
@@ -45,6 +46,11 @@ class OperatorDirectory:
         return self.path / "last-backup.json"
 
     @property
+    def mirror_marker_path(self) -> Path:
+        """The file that names the mirror directory, once that has been created."""
+        return self.path / "mirror-directory"
+
+    @property
     def is_enrolled(self) -> bool:
         return (self.path / IDENTITY_FILE).exists()
 
@@ -59,9 +65,9 @@ class OperatorDirectory:
 
     def read_token(self) -> str:
         token = self._read_file(self.token_path).decode(errors="replace").strip()
-        if len(token) < _MIN_TOKEN_LENGTH:
+        if len(token) < MIN_TOKEN_LENGTH:
             raise InputError(
-                f"{self.token_path}: the token has {len(token)} characters, expected {_MIN_TOKEN_LENGTH} or "
+                f"{self.token_path}: the token has {len(token)} characters, expected {MIN_TOKEN_LENGTH} or "
                 "more; delete the file and restart the agent to get a new one"
             )
         return token
@@ -106,6 +112,19 @@ def refuse_parent_directory(path: Path) -> None:
                 f"{path} holds operators' directories, such as {children[0].path}; "
                 "pass --data-dir with a subdirectory for this operator, or move them away"
             )
+
+
+def list_repairable_directories(path: Path) -> list[OperatorDirectory]:
+    """Like `find_operator_directories`, but a directory with a store counts without its identity file."""
+
+    def is_repairable(directory: OperatorDirectory) -> bool:
+        return os.path.exists(directory.path / IDENTITY_FILE) or os.path.exists(directory.store_path)
+
+    if is_repairable(OperatorDirectory(path)):
+        return [OperatorDirectory(path)]
+    return list(
+        filter(is_repairable, map(OperatorDirectory, sorted(path.iterdir()) if path.is_dir() else ()))
+    )
 
 
 def find_operator_directories(path: Path) -> list[OperatorDirectory]:

@@ -15,9 +15,14 @@ from aiohttp import web
 
 from chanmesh.agent.api import create_application
 from chanmesh.agent.commit_pool import CommitPool
-from chanmesh.agent.directory import Endpoints, OperatorDirectory, find_operator_directories
+from chanmesh.agent.directory import (
+    Endpoints,
+    OperatorDirectory,
+    find_operator_directories,
+    list_repairable_directories,
+)
 from chanmesh.agent.mirror.disk import MirrorDisk
-from chanmesh.agent.mirror.restoring import open_mirrored_store
+from chanmesh.agent.mirror.restoring import MirroredDirectory
 from chanmesh.agent.mirror.sync import Mirror
 from chanmesh.agent.runner import AgentRunner, Runtime
 from chanmesh.agent.scheduler import Scheduler
@@ -198,6 +203,7 @@ class Host:
 
     async def _start(self) -> None:
         settings, resources = self._settings, self._resources
+        mirrored = await self._repair_directories()
         directories = find_operator_directories(settings.data_directory)
         credentials = [pki.Credentials.load(directory.path) for directory in directories]
         self._control = control = ControlClient(credentials, self, settings.coordinators)
@@ -207,7 +213,7 @@ class Host:
         self._mesh = Mesh(control.identity, control.revocations, self, settings.mesh)
         resources.callback(self._mesh.close)
         resources.push_async_callback(self._close_runners)
-        await self._start_runners(credentials)
+        await self._start_runners(credentials, mirrored)
         with translate_bind_errors(settings.listen):
             peer_address = await self._mesh.listen(settings.listen)
         api_address = await self._start_api()
@@ -237,24 +243,37 @@ class Host:
         if self._endpoints_retry is not None:
             self._endpoints_retry.cancel()
 
-    async def _start_runners(self, credentials: list[pki.Credentials]) -> None:
+    async def _repair_directories(self) -> dict[Path, MirroredDirectory]:
+        """Return each data directory that has a mirror, once nothing in it is worse than the mirror's."""
+        settings = self._settings
+        if settings.mirror_directory is None:
+            return {}
+        disk = MirrorDisk(settings.mirror_directory, settings.data_directory)
+        self._resources.callback(disk.close)
+        directories = list_repairable_directories(settings.data_directory)
+        mirrored = {directory.path: MirroredDirectory(directory, disk) for directory in directories}
+        for directory in mirrored.values():
+            await asyncio.to_thread(directory.repair_files)
+        return mirrored
+
+    async def _start_runners(
+        self, credentials: list[pki.Credentials], mirrored: dict[Path, MirroredDirectory]
+    ) -> None:
         """Every store that opened gets a runner, which closes it if another one failed."""
-        loop, mirror_directory = asyncio.get_running_loop(), self._settings.mirror_directory
-        disk = None
-        if mirror_directory is not None:
-            disk = MirrorDisk(mirror_directory, self._settings.data_directory)
-            self._resources.callback(disk.close)
+        loop = asyncio.get_running_loop()
         # Several threads would contend for the GIL at each system call, and take four times the CPU time.
         with ThreadPoolExecutor(1) as executor:
-            openings = [loop.run_in_executor(executor, _open_files, entry, disk) for entry in credentials]
+            openings = [
+                loop.run_in_executor(executor, _open_files, entry, mirrored.get(entry.directory))
+                for entry in credentials
+            ]
             results = await asyncio.gather(*openings, return_exceptions=True)
         errors = [result for result in results if isinstance(result, BaseException)]
         for entry, result in zip(credentials, results, strict=True):
             if not isinstance(result, BaseException):
                 store, token, mirror = result
-                if mirror is not None:
-                    await self._resources.enter_async_context(mirror)
-                runner = self.runners[entry.operator] = AgentRunner(entry.operator, store, self._runtime)
+                runner = AgentRunner(entry.operator, store, self._runtime, mirror)
+                self.runners[entry.operator] = runner
                 with contextlib.suppress(ChanmeshError):  # The coordinator replaces a damaged copy.
                     runner.set_band_plan(read_versioned_plan(entry.directory))
                 self.services[entry.operator] = AgentService(
@@ -263,7 +282,6 @@ class Host:
                     entry.directory,
                     partial(self.get_connectivity, entry.operator),
                     partial(self._mesh.describe_paths, entry.operator),
-                    mirror,
                 )
         if errors:
             raise errors[0]
@@ -279,14 +297,16 @@ class Host:
         return await start_http_server(runner, self._settings.api_listen, self._resources)
 
 
-def _open_files(credentials: pki.Credentials, disk: MirrorDisk | None) -> tuple[Store, str, Mirror | None]:
+def _open_files(
+    credentials: pki.Credentials, mirrored: MirroredDirectory | None
+) -> tuple[Store, str, Mirror | None]:
     directory = OperatorDirectory(credentials.directory)
     try:
         directory.path.chmod(0o700)
         token = directory.create_token()
     except OSError as error:
         raise ChanmeshError(f"{directory.path}: {error}") from error
-    if disk is None:
+    if mirrored is None:
         return open_store(directory, credentials.operator)[0], token, None
-    store, mirror = open_mirrored_store(directory, credentials.operator, disk)
+    store, mirror = mirrored.open_store(credentials.operator)
     return store, token, mirror

@@ -68,7 +68,7 @@ class RadioService:
         try:
             if self._runner.has_unsynced_request:
                 async with asyncio.timeout(COMMIT_TIMEOUT_S):
-                    await self._runner.wait_until_durable()
+                    await self._runner.wait_until_stored()
         except TimeoutError:
             raise UndecidedError(f"the store did not finish a write within {COMMIT_TIMEOUT_S:g} s") from None
         return self._extend_status(status)
@@ -228,7 +228,7 @@ class RadioService:
         """The reply is built before the sync, so it has nothing that a crash could undo."""
         status, plan = self._runner.get_clearance().get_status(), self._get_band_plan()
         result = self._find_result()
-        await self._runner.wait_until_durable()
+        await self._runner.wait_until_stored()
         version = _compute_version(status, plan, result)
         return Instructions(self._extend_status(status), version, run, result, plan)
 

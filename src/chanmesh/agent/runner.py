@@ -21,6 +21,7 @@ import msgspec
 from chanmesh.agent.commit_pool import CommitPool
 from chanmesh.agent.document_size import LARGE_MESSAGE_BYTES, DocumentSize
 from chanmesh.agent.memory import EngineLimit
+from chanmesh.agent.mirror.sync import Mirror, MirrorError, StoreOpener
 from chanmesh.agent.scheduler import Job, Scheduler
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.backoff import Backoff
@@ -68,6 +69,8 @@ JOINER_DELAY_S = 2.0
 READ_DELAY_S = 0.01
 """A save's sync waits this long for the client's request of the verdict, which then needs no other sync."""
 COMMIT_TIMEOUT_S = 5.0
+MIRROR_READ_TIMEOUT_S = 1.0
+"""A read waits this long for the saves and the facts about radios behind it to reach a working mirror."""
 MAX_STAGED_BYTES = 4 << 20
 RESTART_BACKOFF = Backoff(0.05, 5.0)
 
@@ -114,8 +117,12 @@ class AgentRunner:
     _clearance: Clearance
     """Built with each core, and valid while `core` is not None."""
 
-    def __init__(self, operator: str, store: Store, runtime: Runtime) -> None:
+    def __init__(self, operator: str, store: Store, runtime: Runtime, mirror: Mirror | None = None) -> None:
         self.operator = operator
+        self.mirror = mirror
+        self._is_store_open = True
+        """False while the mirror replaces the store. No core runs then."""
+        self._store_lock = asyncio.Lock()
         self.core: Agent | None = None
         """None before the first step, between a failure and the restart, and after `close`."""
         self.inbox: deque[tuple[str, bytes, float]] = deque()
@@ -154,6 +161,8 @@ class AgentRunner:
         self.band_plan = VersionedBandPlan()
         self._error = ChanmeshError(f"the agent of {operator!r} is starting")
         self._retired_counters: Counter[str] = Counter()
+        if mirror is not None:
+            mirror.start(self._replace_store)
         self.request_step()
 
     @property
@@ -171,7 +180,7 @@ class AgentRunner:
     def get_core(self) -> Agent:
         """A core whose steps keep failing is rebuilt on demand, so that its document can be corrected."""
         is_restartable = self._failure_count and not (self._is_closed or self._is_committing)
-        if self.core is None and is_restartable:
+        if self.core is None and is_restartable and self._is_store_open:
             try:
                 self._restart_core()
             except Exception as error:
@@ -294,8 +303,29 @@ class AgentRunner:
             self.request_step()
         return ticket
 
-    async def wait_until_durable(self) -> None:
-        """Return once everything that the current core has accepted is on disk."""
+    async def wait_until_durable(self, subject: str = "the change") -> None:
+        """Return once everything that the current core has accepted is in the store and in any mirror.
+
+        Every reply that acknowledges a write waits for this. `subject` names that write in an error.
+        """
+        await self.wait_until_stored()
+        if self.mirror is not None:
+            try:
+                await self.mirror.sync()
+            except MirrorError as error:
+                raise MirrorError(
+                    f"{error}; {subject} is only on the first disk, so repeat the write"
+                ) from None
+
+    async def wait_for_working_mirror(self, timeout_s: float = MIRROR_READ_TIMEOUT_S) -> None:
+        """Give the saves and the facts about radios in the store `timeout_s` to reach the mirror."""
+        if (mirror := self.mirror) is not None and mirror.lacks_urgent_commit and not mirror.error:
+            with contextlib.suppress(MirrorError, TimeoutError):  # The status then has the error.
+                async with asyncio.timeout(timeout_s):
+                    await mirror.sync()
+
+    async def wait_until_stored(self) -> None:
+        """Return once everything that the current core has accepted is on the first disk."""
         waiter = asyncio.get_running_loop().create_future()
         self._sync_waiters.append(waiter)
         self.request_step()
@@ -310,9 +340,10 @@ class AgentRunner:
         if epoch > self._durable_epoch and not self._failure_count:
             with contextlib.suppress(StorageError, TimeoutError):
                 async with asyncio.timeout(COMMIT_TIMEOUT_S):
-                    await self.wait_until_durable()
+                    await self.wait_until_stored()
         if min(epoch, state_epoch) > self._durable_epoch:
             raise UndecidedError(f"the store of {self.operator!r} cannot write the channels of epoch {epoch}")
+        await self.wait_for_working_mirror()
 
     def get_durable_state(self) -> tuple[int, InForce | None]:
         """Return the last epoch whose state in force is on disk, and that state."""
@@ -353,10 +384,34 @@ class AgentRunner:
             return
         self._is_closed = True
         self._retire_core(ChanmeshError(f"the agent of {self.operator!r} is stopping"))
+        async with self._store_lock:
+            await self._wait_for_commit()
+            await asyncio.to_thread(self._close_store)
+        if self.mirror is not None:
+            await self.mirror.close()
+
+    async def _wait_for_commit(self) -> None:
         if self._is_committing:
             self._committing_waiters.append(waiter := asyncio.get_running_loop().create_future())
             await asyncio.gather(waiter, return_exceptions=True)
-        await asyncio.to_thread(self._close_store)
+
+    async def _replace_store(self, open_store: StoreOpener) -> None:
+        """Stop the core, and start a new one on the result of `open_store`. After a failure, none runs."""
+        async with self._store_lock:
+            if self._is_closed:
+                raise self._error
+            self._is_store_open = False
+            self._retire_core(
+                UndecidedError("the store is being restored from its mirror; repeat the request")
+            )
+            if self._last_sync is not None:
+                self._send_unavailable_sync(self._last_sync)
+            await self._wait_for_commit()
+            self._store.discard_staged_writes()
+            await asyncio.to_thread(self._store.close)
+            self._store = await asyncio.to_thread(open_store)
+            self._is_store_open, self._history, self._failure_count, self._resume_at = True, None, 0, 0.0
+            self.request_step()
 
     def _close_store(self) -> None:
         try:
@@ -420,7 +475,7 @@ class AgentRunner:
             self._runtime.scheduler.set_timer(job, due_at)
 
     def _step(self, may_search: bool = True) -> None:
-        if self._is_closed:
+        if self._is_closed or not self._is_store_open:
             return
         if self._is_committing:
             self._has_missed_step = True
@@ -620,6 +675,8 @@ class AgentRunner:
             if commit_error is not None:
                 raise commit_error
             _resolve_waiters(waiters)
+            if self.mirror is not None and self.mirror.lacks_urgent_commit and not self.mirror.error:
+                self.mirror.request_refresh()
             if self.core is not None:
                 self._failure_count, has_saved = 0, self.core.saved_revision != self._durable_revision
                 self._record_durable_state(self.core)
@@ -654,6 +711,8 @@ class AgentRunner:
         if self.core is None and self._last_sync is not None:  # No core can start, and report that.
             self._send_unavailable_sync(self._last_sync)
         self._retire_core(client_error)
+        if self.mirror is not None:
+            self.mirror.request_verification()
         if not self._is_committing:
             self._store.discard_staged_writes()
         self._resume_at = time.monotonic() + RESTART_BACKOFF.get_delay_s(self._failure_count)

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from chanmesh.agent import consent, protections
 from chanmesh.agent.api.backend import FrozenError
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.mirror.sync import Mirror, MirrorError
 from chanmesh.agent.protections import get_committed_values
 from chanmesh.agent.radio_service import RadioService
 from chanmesh.agent.reads import add_durable_state, establish_read, list_durable_retunings, read_result
@@ -88,7 +87,6 @@ class AgentService:
         directory: Path,
         get_connectivity: Callable[[], Connectivity],
         describe_paths: Callable[[], tuple[dict[str, str], dict[str, str]]],
-        mirror: Mirror | None = None,
     ) -> None:
         self.operator = runner.operator
         self.token = token
@@ -97,8 +95,8 @@ class AgentService:
         self._directory = directory
         self._get_connectivity = get_connectivity
         self._describe_paths = describe_paths
-        self._mirror = mirror
-        self._writer = DocumentWriter(runner, mirror, get_connectivity)
+        self._mirror = runner.mirror
+        self._writer = DocumentWriter(runner, get_connectivity)
         self._local_what_if_lock = asyncio.Lock()
         self._local_what_if: asyncio.Task[WhatIfResult] | None = None
 
@@ -120,7 +118,7 @@ class AgentService:
         while True:
             try:
                 core = await establish_read(self._runner)
-                await self._runner.wait_until_durable()
+                await self._runner.wait_until_stored()
                 if self._runner.core is core:
                     return delete_removal_markers(self._directory)
             except ChanmeshError:
@@ -212,15 +210,8 @@ class AgentService:
         core = self._runner.get_core()
         revision, document = core.saved_revision, core.document
         if self._runner.has_unsynced_request:
-            await self._runner.wait_until_durable()
-        mirror = self._mirror
-        if (
-            mirror is not None
-            and not mirror.error
-            and revision > (mirror.copy.revision if mirror.copy else 0)
-        ):
-            with contextlib.suppress(MirrorError):  # The status then has the error.
-                await mirror.sync()
+            await self._runner.wait_until_stored()
+        await self._runner.wait_for_working_mirror(inf)
         return revision, document
 
     async def get_document_in_force(self) -> tuple[int, Document]:
@@ -396,7 +387,7 @@ class AgentService:
             with contextlib.suppress(ChanmeshError, TimeoutError):
                 remaining_s = deadline - asyncio.get_running_loop().time()
                 async with asyncio.timeout(min(REFRESH_TIMEOUT_S, remaining_s)):
-                    await self._runner.wait_until_durable()
+                    await self._runner.wait_until_stored()
         return replace(result, consent_changes=changes, held=tuple(held))
 
     async def _wait_for_links(self, core: Agent, peers: set[str], deadline: float) -> str:

@@ -4,7 +4,7 @@
 transaction. It blocks, so the driver calls it on a worker thread and does not use the store meanwhile.
 
 A commit deletes a bounded number of a prefix's rows. A tombstone hides the others until later commits have
-deleted them.
+deleted them. Each commit also updates the checksum of `store_checksum`.
 """
 
 import contextlib
@@ -15,14 +15,22 @@ import sqlite3
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
+from chanmesh.agent.store_checksum import (
+    CHECKSUM_KEY,
+    COOPERATIVE_KEY,
+    TOMBSTONE_PREFIX,
+    Checksum,
+    ChecksumTracker,
+    read_summed_rows,
+)
 from chanmesh.core.io import StoreReader
 from chanmesh.core.transaction import MemoryRows
 from chanmesh.errors import ChanmeshError, ConflictError
 from chanmesh.files import FileIdentity, sync_path
 
 APPLICATION_ID = 0x43484D41
-STORE_VERSION = 2
-"""Version 1 has the same tables. `migration.store` converts its rows."""
+STORE_VERSION = 3
+"""Earlier versions have the same tables, and no checksum. `migration.store` converts their rows."""
 
 MAX_STATEMENT_ROW_COUNT = 333
 """A row has three parameters, and SQLite before 3.32 allows 999."""
@@ -37,8 +45,6 @@ RESERVED_DISK_BYTES = 512 * 2**20
 MAX_PRELOADED_PAGE_COUNT = 128
 """A larger store is read faster with a query for each table."""
 
-_COOPERATIVE_KEY = "cooperative"
-TOMBSTONE_PREFIX = "tombstone/"
 _TOMBSTONE_VALUE = b"\xc0"  # A backup's rows must be valid MessagePack.
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
 
@@ -75,11 +81,22 @@ PRAGMA wal_autocheckpoint = 100;
 PRAGMA journal_size_limit = 1048576;
 """
 
-CommitTracker = Callable[[Iterable[str]], contextlib.AbstractContextManager[object]]
+CommitTracker = Callable[[Mapping[str, bytes | None]], contextlib.AbstractContextManager[object]]
 
 
 class StorageError(ChanmeshError):
     """The disk refused a read or a write, or the file is not a usable store."""
+
+
+class DamagedStoreError(StorageError):
+    """The file is readable, but its content is not what was written."""
+
+
+def is_damage(error: sqlite3.Error) -> bool:
+    """Return False for an error that says nothing about the content, such as a full disk or a lock."""
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
+    damage_codes = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+    return code & 0xFF in damage_codes or code == sqlite3.SQLITE_IOERR_READ
 
 
 def _get_prefix_end(prefix: bytes) -> bytes:
@@ -111,14 +128,14 @@ def read_store_owner(connection: sqlite3.Connection, path: Path) -> str:
 
 
 def read_cooperative_id(connection: sqlite3.Connection) -> bytes | None:
-    return DatabaseReader(connection).get(_COOPERATIVE_KEY)
+    return DatabaseReader(connection).get(COOPERATIVE_KEY)
 
 
 def bind_cooperative(connection: sqlite3.Connection, path: Path, cooperative_id: bytes) -> None:
     """Raise `StorageError` for another cooperative's store, whose epochs would look like lost ones."""
     stored = read_cooperative_id(connection)
     if cooperative_id and stored is None:
-        connection.execute("INSERT INTO entries VALUES (?, ?)", (_COOPERATIVE_KEY.encode(), cooperative_id))
+        connection.execute("INSERT INTO entries VALUES (?, ?)", (COOPERATIVE_KEY.encode(), cooperative_id))
     elif cooperative_id and stored != cooperative_id:
         raise StorageError(
             f"{path} belongs to another cooperative than the credentials in the data directory; "
@@ -191,7 +208,7 @@ class Store:
         self.path = path
         self.staged_bytes = 0
         self.track_commit: CommitTracker = contextlib.nullcontext
-        """Entered around each commit, with the keys that it writes."""
+        """Entered around each commit, with the summed rows that it changes."""
         self._staged_prefixes: list[str] = []
         self._staged: dict[str, bytes | None] = {}
         with self._translate_errors(), contextlib.ExitStack() as resources:
@@ -232,6 +249,7 @@ class Store:
                 raise StorageError(f"{path}: another process, such as a backup, is reading the store")
             with contextlib.suppress(sqlite3.OperationalError):
                 self._upgrade_file()
+            self._checksums = ChecksumTracker(read_summed_rows(self._connection))
             self._identity.record_wal_inode()
             self._resources = resources.pop_all()
 
@@ -245,6 +263,20 @@ class Store:
     @property
     def has_pending_deletions(self) -> bool:
         return bool(self._tombstones)
+
+    @property
+    def checksum(self) -> Checksum | None:
+        """That of the last commit."""
+        return self._checksums.checksum
+
+    @property
+    def was_damaged(self) -> bool:
+        """Whether the rows failed their checksum when the store was opened. A commit accepts them."""
+        return self._checksums.was_damaged
+
+    @property
+    def is_file_replaced(self) -> bool:
+        return not self._identity.is_unchanged()
 
     def has_spare_disk_space(self) -> bool:
         """Return whether `RESERVED_DISK_BYTES` are free, besides the WAL that deleting all rows can need."""
@@ -282,7 +314,7 @@ class Store:
             raise self._build_error(error) from error
         if not (stored or self._staged):
             return []
-        deleted = (*self._staged_prefixes, *self._tombstones, TOMBSTONE_PREFIX)
+        deleted = (*self._staged_prefixes, *self._tombstones, TOMBSTONE_PREFIX, CHECKSUM_KEY)
         rows: dict[str, bytes | None] = {key: value for key, value in stored if not key.startswith(deleted)}
         rows.update((key, value) for key, value in self._staged.items() if key.startswith(prefix))
         return sorted((key, value) for key, value in rows.items() if value is not None)
@@ -301,8 +333,17 @@ class Store:
     def commit(self) -> None:
         """Make the staged writes durable, all or none. They are no longer staged, also after a failure."""
         prefixes, writes = list(dict.fromkeys(self._staged_prefixes + self._tombstones)), self._staged
+        changes, crcs = self._checksums.plan_commit(self._staged_prefixes, writes)
         self.discard_staged_writes()
-        with self.track_commit(writes), self._translate_errors(), self._connection:
+        with self.track_commit(changes):
+            added = {key: value for key, value in changes.items() if key.startswith(CHECKSUM_KEY)}
+            self._write_rows(prefixes, writes | added)
+            self._checksums.apply_commit(changes, crcs)
+        if prefixes and not self._tombstones:
+            self._release_free_pages()
+
+    def _write_rows(self, prefixes: list[str], writes: Mapping[str, bytes | None]) -> None:
+        with self._translate_errors(), self._connection:
             self._check_file_identity()
             rows, tombstones = self._plan_deletions(prefixes, writes)
             rows += [
@@ -316,8 +357,6 @@ class Store:
             for start in range(0, len(rows), MAX_STATEMENT_ROW_COUNT):
                 self._insert_changes(rows[start : start + MAX_STATEMENT_ROW_COUNT], bool(prefixes))
         self._tombstones = tombstones
-        if prefixes and not tombstones:
-            self._release_free_pages()
 
     def _insert_changes(self, rows: list[tuple[int, bytes, bytes]], has_prefixes: bool) -> None:
         # Prefix deletions must precede puts.
@@ -333,7 +372,7 @@ class Store:
             self._connection.executescript(statement.format(",".join(literals)))
 
     def _check_file_identity(self) -> None:
-        if not self._identity.is_unchanged():
+        if self.is_file_replaced:
             raise StorageError(
                 f"{self.path} or its WAL file was deleted or replaced while the agent ran; restart the agent"
             )

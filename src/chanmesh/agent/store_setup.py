@@ -9,7 +9,12 @@ from chanmesh.agent.backup_checks import report_damage
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.recovery_key import load_key_file, save_key_file
 from chanmesh.agent.store import DatabaseReader, StorageError, Store, create_store, open_existing
-from chanmesh.core.agent.storage.marks import build_join_rows, create_recovery_key, read_recovery_key
+from chanmesh.core.agent.storage.marks import (
+    build_damage_rows,
+    build_join_rows,
+    create_recovery_key,
+    read_recovery_key,
+)
 from chanmesh.core.io import StoreReader
 from chanmesh.errors import ChanmeshError, InputError
 from chanmesh.migration.store import ConvertedStore
@@ -34,6 +39,10 @@ def open_store(directory: OperatorDirectory, operator: str, is_first: bool = Fal
     """Return the store and its recovery key. A new store is marked, unless `is_first`."""
     store = Store(directory.store_path, operator, pki.read_cooperative_id(directory.path))
     try:
+        if store.was_damaged:
+            logger.error("the store's rows do not match their checksum", extra={"operator": operator})
+            store.stage((), build_damage_rows())
+            store.commit()
         if (key := read_store_key(store)) is None:
             key = load_key_file(directory.path, operator) or create_recovery_key(os.urandom)
             store.stage((), build_join_rows(key, is_first))

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from chanmesh.agent import protections
 from chanmesh.agent.memory import estimate_growth_bytes, require_memory, translate_memory_error
-from chanmesh.agent.mirror.sync import Mirror, MirrorError
+from chanmesh.agent.mirror.sync import MirrorError
+from chanmesh.agent.mirror.writer import WriteKind
 from chanmesh.agent.reads import establish_read, read_result
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.core.agent import Agent
@@ -79,11 +80,8 @@ async def wait_for_draft(runner: AgentRunner) -> None:
 
 
 class DocumentWriter:
-    def __init__(
-        self, runner: AgentRunner, mirror: Mirror | None, get_connectivity: Callable[[], Connectivity]
-    ) -> None:
+    def __init__(self, runner: AgentRunner, get_connectivity: Callable[[], Connectivity]) -> None:
         self._runner = runner
-        self._mirror = mirror
         self._get_connectivity = get_connectivity
 
     def has_unconfirmed_lock(self, core: Agent) -> bool:
@@ -101,8 +99,11 @@ class DocumentWriter:
                 await establish_read(runner)
         if edit.is_replacement:
             await wait_for_draft(runner)
-        if self._mirror is not None and runner.get_core().editor.find_repeat(edit.idempotency) is None:
-            await self._sync_mirror("nothing was saved")
+        if runner.mirror is not None and runner.get_core().editor.find_repeat(edit.idempotency) is None:
+            try:
+                await runner.mirror.sync(WriteKind.PROBE)
+            except MirrorError as error:
+                raise MirrorError(f"{error}; nothing was saved") from None
         needs_links = runner.get_core().needs_current_links(limited)
         has_current_links = await refresh_links(runner) if needs_links else runner.get_core().is_ready
         core = runner.get_core()
@@ -110,8 +111,7 @@ class DocumentWriter:
         check_corrections(core, limited)
         reply = core.submit_edit(limited, has_current_links)
         warnings = [describe_recovery(core.document)] if is_recovery else []
-        await runner.wait_until_durable()
-        await self._sync_mirror(f"revision {reply.revision} is only on the first disk, so repeat the write")
+        await runner.wait_until_durable(f"revision {reply.revision}")
         if self.has_unconfirmed_lock(core) and may_state_lock(edit.apply, core.document):
             await self._confirm_locks(reply.revision)
         pending = core.editor.list_pending_withdrawals()
@@ -127,13 +127,6 @@ class DocumentWriter:
         warnings += protections.describe_withdrawals(pending)
         warnings += protections.describe_pending_locks(core)
         return replace(reply, warning=" ".join(warnings[: protections.MAX_LISTED_COUNT]))
-
-    async def _sync_mirror(self, consequence: str) -> None:
-        try:
-            if self._mirror is not None:
-                await self._mirror.sync()
-        except MirrorError as error:
-            raise MirrorError(f"{error}; {consequence}") from None
 
     async def _confirm_locks(self, revision: int) -> None:
         """Wait until the leader has withdrawn or committed the votes that would move a locked cell."""

@@ -118,9 +118,11 @@ def backup_command(backup_path: Path, data_directory: Path) -> None:
     from chanmesh.agent.backup import create_backup
 
     directory = find_operator_directory(data_directory, get_environment_operator())
-    operator, revision = create_backup(directory, backup_path)
+    operator, revision, kept_path = create_backup(directory, backup_path)
     content = f"revision {revision}" if revision else "no document"
     click.echo(f"Backed up {operator} to {backup_path}, with {content}.")
+    if kept_path is not None:
+        click.echo(f"The earlier backup has results that the store lacks, so it is kept as {kept_path}.")
 
 
 @click.command("restore")

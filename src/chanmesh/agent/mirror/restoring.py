@@ -1,20 +1,44 @@
-"""Restores a data directory from a mirror: on request, and at a start that finds the store behind it."""
+"""Restores a data directory from a mirror: on request, and whenever the agent finds it damaged or old."""
 
 import contextlib
 import logging
+import os
 import sqlite3
 from pathlib import Path
 
-from chanmesh.agent.backup import build_backup, restore_database
+from chanmesh.agent import backup_checks as checks
+from chanmesh.agent.backup import build_backup, find_enrolled_operator, restore_database
+from chanmesh.agent.credential_files import (
+    find_cooperative_id,
+    merge_addresses,
+    read_credential_files,
+    select_credentials,
+    write_credential_files,
+)
 from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.mirror.comparison import (
+    Relation,
+    compare_with_mirror,
+    is_other_cooperative,
+    load_mirrored_store,
+)
 from chanmesh.agent.mirror.disk import MirrorDisk
-from chanmesh.agent.mirror.file import SUFFIX, MirrorContent, MirrorFile, format_file_name, parse_operator
+from chanmesh.agent.mirror.file import (
+    SUFFIX,
+    DamagedMirrorError,
+    MirrorContent,
+    MirrorFile,
+    format_file_name,
+    parse_operator,
+)
 from chanmesh.agent.mirror.sync import Mirror
-from chanmesh.agent.mirror.writer import MirrorWriter, is_ahead, read_identifiers
+from chanmesh.agent.mirror.writer import MirrorWriter, select_repairs
 from chanmesh.agent.recovery_key import decode_key, load_key_file
-from chanmesh.agent.store import StorageError, Store
+from chanmesh.agent.store import DamagedStoreError, StorageError, Store, lock_directory, open_existing
+from chanmesh.agent.store_copy import StoreCopy
 from chanmesh.agent.store_setup import find_stored_key, open_store
 from chanmesh.errors import InputError
+from chanmesh.model.result import SecondCopy
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +63,8 @@ def _select_file(source: Path, directory: OperatorDirectory, key_text: str | Non
     operators = [name for name in dict.fromkeys(map(parse_operator, paths)) if name is not None]
     if not operators:
         raise InputError(f"{source} has no mirror, whose file name is OPERATOR.KEY-ID{SUFFIX}")
+    if (enrolled := find_enrolled_operator(directory)) in operators:
+        operators = [enrolled]
     errors: list[InputError] = []
     for operator in operators:
         try:
@@ -48,7 +74,9 @@ def _select_file(source: Path, directory: OperatorDirectory, key_text: str | Non
             continue
         path = source / format_file_name(operator, key) if source.is_dir() else source
         if not path.exists():
-            raise InputError(f"{source} has no mirror of {operator!r} under this recovery key")
+            kept = sorted(source.glob(f"{path.stem}.*{SUFFIX}"))
+            advice = f"; name a file that was set aside, such as {kept[-1]}" if kept else ""
+            raise InputError(f"{source} has no mirror of {operator!r} under this recovery key{advice}")
         return operator, MirrorFile(path, key)
     if len(errors) > 1 and key_text is not None:
         raise InputError(f"the recovery key is mistyped, or is that of no operator with a mirror in {source}")
@@ -58,7 +86,12 @@ def _select_file(source: Path, directory: OperatorDirectory, key_text: str | Non
 def _restore_content(
     content: MirrorContent, path: Path, directory: OperatorDirectory, operator: str, is_forced: bool
 ) -> None:
-    with contextlib.closing(build_backup(operator, content.rows, content.files)) as backup:
+    """The directory's credentials stand in for damaged ones, which 0.7.0 could copy into a mirror."""
+    files = content.files | {directory.mirror_marker_path.name: os.fsencode(os.path.abspath(path.parent))}
+    with contextlib.suppress(OSError):
+        own = select_credentials(read_credential_files(directory), {}, operator)
+        files |= own | select_credentials(content.files, {}, operator)
+    with contextlib.closing(build_backup(operator, content.rows, files)) as backup:
         restore_database(backup, path, directory, is_forced)
 
 
@@ -66,45 +99,115 @@ def restore_mirror(source: Path, directory: OperatorDirectory, key_text: str | N
     """Restore as from a backup, and return the operator's name."""
     operator, file = _select_file(source, directory, key_text)
     try:
-        if file.read_manifest() is None:
+        if (content := file.read_content()) is None:
             raise StorageError("it is empty")
-        content = file.read_content()
     except (StorageError, OSError) as error:
         raise InputError(f"{file.path} is not a usable mirror: {error}") from error
     _restore_content(content, file.path, directory, operator, is_forced)
     return operator
 
 
-def open_mirrored_store(
-    directory: OperatorDirectory, operator: str, disk: MirrorDisk
-) -> tuple[Store, Mirror]:
-    store, key = _open_latest_store(directory, operator, disk)
-    writer = MirrorWriter(directory, operator, key, disk.directory)
-    store.track_commit = writer.track_commit
-    return store, Mirror(operator, writer, disk)
+def _read_store(directory: OperatorDirectory, operator: str) -> StoreCopy | str:
+    """Return the store, or why it is lost. Raise if it cannot be read and may be intact."""
+    path = directory.store_path
+    if not os.path.lexists(path):
+        return "the store is missing"
+    try:
+        with checks.report_damage("the store"), open_existing(path) as connection:
+            store = StoreCopy.read_from(connection, path)
+        store.check_owner(operator, find_cooperative_id(read_credential_files(directory)))
+    except DamagedStoreError as error:
+        return f"the store is damaged: {error}"
+    return store
 
 
-def _open_latest_store(directory: OperatorDirectory, operator: str, disk: MirrorDisk) -> tuple[Store, bytes]:
-    """Like `open_store`, but first return the acknowledged revisions that only the mirror still has.
+def _find_reason_to_restore(store: StoreCopy | str, content: MirrorContent, operator: str) -> str:
+    with contextlib.suppress(DamagedMirrorError):
+        if isinstance(store, str):
+            load_mirrored_store(content, operator)
+            return store
+        if compare_with_mirror(store, content) is Relation.MIRROR_IS_LATER:
+            return "the mirror has changes that the store lacks"
+    return ""
 
-    An unreadable mirror does not prevent the start. Its first write reports the failure.
-    """
-    store, key = open_store(directory, operator)
-    file = MirrorFile(disk.directory / format_file_name(operator, key), key)
-    with contextlib.ExitStack() as cleanup:
-        cleanup.callback(store.close)
-        identifiers = read_identifiers(store)
 
-        def read_later_content() -> MirrorContent | None:
-            manifest = file.read_manifest()
-            return file.read_content() if manifest and is_ahead(file, manifest, identifiers) else None
+class MirroredDirectory:
+    """One operator's data directory with its mirror. All methods block."""
 
-        content = None
-        with contextlib.suppress(StorageError, sqlite3.Error, OSError):
-            content = disk.run_at_start(read_later_content)
-        if content is None:
-            cleanup.pop_all()
-            return store, key
-    logger.warning("the store lacks revisions, and is restored from its mirror", extra={"operator": operator})
-    _restore_content(content, file.path, directory, operator, is_forced=True)
-    return open_store(directory, operator)
+    def __init__(self, directory: OperatorDirectory, disk: MirrorDisk) -> None:
+        self._directory = directory
+        self._disk = disk
+        self._notice = ""
+        self._copy: SecondCopy | None = None
+
+    def repair_files(self) -> None:
+        """Before a start, replace a store or credentials that are missing, damaged or older than the mirror.
+
+        An unreadable mirror does not prevent the start. Its first write reports the failure.
+        """
+        directory = self._directory
+        os.close(lock_directory(directory.path))
+        if (operator := find_enrolled_operator(directory)) is None:
+            return
+        try:
+            store = _read_store(directory, operator)
+            keys = [find_stored_key(directory)]
+            if isinstance(store, str) or keys[0] is None:
+                with contextlib.suppress(InputError):
+                    keys = [load_key_file(directory.path, operator), *keys]
+            if (key := next(filter(None, keys), None)) is None:
+                return
+            file = MirrorFile(self._disk.directory / format_file_name(operator, key), key)
+            content = self._disk.run_at_start(file.read_content)
+        except (StorageError, sqlite3.Error, OSError):
+            return
+        if content is not None:
+            self._apply_content(content, file.path, operator, store)
+
+    def open_store(self, operator: str) -> tuple[Store, Mirror]:
+        store, key = open_store(self._directory, operator)
+        path = self._disk.directory / format_file_name(operator, key)
+
+        def restore_store(content: MirrorContent) -> tuple[Store, MirrorWriter]:
+            self._apply_content(content, path, operator, _read_store(self._directory, operator))
+            return self._create_writer(operator, *open_store(self._directory, operator))
+
+        mirror = Mirror(operator, self._create_writer(operator, store, key)[1], self._disk, restore_store)
+        mirror.copy = self._copy
+        return store, mirror
+
+    def _create_writer(self, operator: str, store: Store, key: bytes) -> tuple[Store, MirrorWriter]:
+        writer = MirrorWriter(self._directory, store, operator, key, self._disk.directory)
+        writer.notice = self._notice
+        return store, writer
+
+    def _apply_content(
+        self, content: MirrorContent, path: Path, operator: str, store: StoreCopy | str
+    ) -> None:
+        directory = self._directory
+        try:
+            own = read_credential_files(directory)
+            if is_other_cooperative(content, find_cooperative_id(own)):
+                return
+            reason = _find_reason_to_restore(store, content, operator)
+            files = select_repairs(select_credentials(own, content.files, operator), own)
+            if reason:
+                files = merge_addresses(files, select_credentials(content.files, {}, operator))
+            if names := write_credential_files(directory, files, own):
+                self._record_notice(operator, f"{names[-1]} was restored from the mirror")
+            directory.create_token()
+        except OSError as error:
+            raise StorageError(f"cannot restore into {directory.path}: {error}") from error
+        if reason:
+            self._record_notice(operator, f"the store was restored from the mirror, because {reason}")
+            _restore_content(content, path, directory, operator, is_forced=True)
+        if reason or (
+            isinstance(store, StoreCopy) and content.manifest.revision <= store.agent.saved_revision
+        ):
+            self._copy = SecondCopy(
+                "mirror", str(path), content.manifest.revision, content.manifest.written_at, False
+            )
+
+    def _record_notice(self, operator: str, notice: str) -> None:
+        self._notice = notice
+        logger.warning("a copy was not trusted", extra={"operator": operator, "reason": notice})

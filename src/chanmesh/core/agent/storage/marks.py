@@ -6,7 +6,7 @@ from msgspec.msgpack import encode
 
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, RECOVERY_KEY_BYTES, Header
 from chanmesh.core.io import StoreReader
-from chanmesh.core.recovery.states import MARK_KEY
+from chanmesh.core.recovery.states import MARK_KEY, STATE_KEY, Suspect
 from chanmesh.core.transaction import Transaction
 
 
@@ -23,6 +23,11 @@ def read_recovery_key(store: StoreReader) -> bytes | None:
 def build_restore_rows() -> dict[str, bytes]:
     """Return the rows to add to a backup, which may lack the last revisions and the state in force."""
     return {MARK_KEY: encode(True)}
+
+
+def build_damage_rows() -> dict[str, bytes]:
+    """Return the rows that freeze a store with a damaged row, until its operator confirms a document."""
+    return {STATE_KEY: encode((Suspect(lacks_revision=True),))} | build_restore_rows()
 
 
 def build_join_rows(recovery_key: bytes, is_first: bool) -> dict[str, bytes]:

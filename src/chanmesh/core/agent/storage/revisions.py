@@ -40,6 +40,11 @@ class RevisionLog:
         """Whether this store saved `revision`. Its document may have been pruned since."""
         return revision.number == 0 or self._identifiers.get(revision.number) == revision.identifier
 
+    def descends_from(self, revision: Revision) -> bool:
+        """Whether this store has the save behind `revision` under any number, or has pruned that number."""
+        is_pruned = revision.number < self.saved.number and revision.number not in self._identifiers
+        return revision.number == 0 or is_pruned or revision.identifier in self._identifiers.values()
+
     def list_stored(self) -> list[Revision]:
         """Return the revisions whose documents are not pruned. A delta's snapshot outlasts its identifier."""
         numbers = sorted(self.rows.documents.keys() & self._identifiers.keys())
