@@ -18,7 +18,8 @@ import pytest
 from chanmesh.agent import backup as agent_backup
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.agent.store import _COOPERATIVE_KEY, read_cooperative_id
+from chanmesh.agent.store import read_cooperative_id
+from chanmesh.agent.store_checksum import COOPERATIVE_KEY
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.checkers.verify import verify_results
 from chanmesh.control_client.enrolment import hash_authority
@@ -107,7 +108,7 @@ class StoredCooperative(Cooperative):
         for store_path in (*path.glob("agents/*/store.sqlite"), *path.glob("a.backup")):
             # The store names the certificate authority of the fixture, which the new credentials replace.
             with contextlib.closing(sqlite3.connect(store_path, isolation_level=None)) as store:
-                store.execute("DELETE FROM entries WHERE key = ?", (_COOPERATIVE_KEY.encode(),))
+                store.execute("DELETE FROM entries WHERE key = ?", (COOPERATIVE_KEY.encode(),))
         for registry_path in path.glob("replica0/registry.sqlite"):
             delete_registry_authority(registry_path)
         for marker_path in path.glob("replica0/last-epoch"):
@@ -353,7 +354,7 @@ async def test_mirror_is_restored(tmp_path, release, name):
     for path in (directory := cooperative.path / "agents" / "a").glob("store.sqlite*"):
         path.unlink()
     with contextlib.closing(sqlite3.connect(restored.store_path, isolation_level=None)) as store:
-        store.execute("DELETE FROM entries WHERE key = ?", (_COOPERATIVE_KEY.encode(),))
+        store.execute("DELETE FROM entries WHERE key = ?", (COOPERATIVE_KEY.encode(),))
     shutil.copy(restored.store_path, directory)
     async with cooperative:
         assert (await cooperative.services["a"].get_document())[1] == parse_document(

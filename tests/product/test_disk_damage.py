@@ -73,7 +73,7 @@ class Scenario:
         return state | {"document": agent.document, "retunings": agent.history.list_retunings()}
 
     def start_agent(self):
-        """Return once the agent has checked both disks. A directory that it refuses may not harm the other."""
+        """Return once the agent has checked both disks, or has refused to start."""
         with contextlib.suppress(ChanmeshError):
             self.alder.start_agent(is_connected=False)
             self.verify_disks()
