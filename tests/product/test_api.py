@@ -159,7 +159,7 @@ def test_idempotency_key_covers_method_and_body(url):
         ("PUT", "document", DOCUMENT, {"If-Match": 'W/"1"'}, "If-Match"),
         ("PUT", "document", DOCUMENT, {"Idempotency-Key": "k" * 256}, "Idempotency-Key"),
         ("PATCH", "document", '{"cells": {}, "cells": {}}', {}, "duplicate key 'cells'"),
-        ("PATCH", "document", r'{"cells": {"\ud800": {}}}', {}, "invalid name"),
+        ("PATCH", "document", r'{"cells": {"\ud800": {}}}', {}, "lone surrogate"),
         (
             "PATCH",
             "document",

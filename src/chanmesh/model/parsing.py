@@ -84,6 +84,19 @@ def _build_object(pairs: list[tuple[str, object]]) -> dict[str, object]:
 
 
 _json_decoder = json.JSONDecoder(object_pairs_hook=_build_object)
+_SURROGATE_ESCAPE = re.compile(r"\\u[dD][89a-fA-F]")
+
+
+def _load_json(text: str) -> object:
+    """An escape can encode a lone surrogate, which no reply, row or message can contain."""
+    data = _json_decoder.decode(text)
+    if _SURROGATE_ESCAPE.search(text):
+        try:
+            json.dumps(data, ensure_ascii=False).encode()
+        except UnicodeEncodeError as error:
+            excerpt = ascii(error.object[max(error.start - 40, 0) : error.end + 10])
+            raise ValueError(f"{excerpt} has a lone surrogate, which is not a character") from None
+    return data
 
 
 def _decode(loads: Callable[[str], object], format_name: str, content: bytes | str, source: str) -> object:
@@ -98,7 +111,7 @@ def _decode(loads: Callable[[str], object], format_name: str, content: bytes | s
 
 def decode_json(content: bytes | str, source: str = "") -> object:
     """Decode JSON into builtins. A duplicate key is an error."""
-    return _decode(_json_decoder.decode, "JSON", content, source)
+    return _decode(_load_json, "JSON", content, source)
 
 
 def _load_toml(text: str) -> object:

@@ -3,7 +3,6 @@
 import asyncio
 
 from aiohttp import web
-from msgspec import json
 
 from chanmesh.agent.api.backend import Backend
 from chanmesh.agent.api.requests import check_query, read_write_request
@@ -21,23 +20,12 @@ _BYTES_PER_UPLOADED_BYTE = 50
 """The memory of a table's rows and entries."""
 
 
-def _check_texts(upload: Upload) -> None:
-    """A JSON escape can encode a lone surrogate, which no reply that quotes the text could contain."""
-    try:
-        json.encode((upload.layout, [file.name for file in upload.files]))
-    except UnicodeEncodeError as error:
-        raise InputError(
-            f"{format_value(error.object)} in layout or files has a surrogate, which is not a character"
-        ) from None
-
-
 async def convert_tables(request: web.Request, operator: str, service: Backend) -> web.Response:
     from chanmesh.model.tables.conversion import convert_upload
 
     check_query(request)
     write = await read_write_request(request)
     upload = await write.parse_body(lambda data: convert_struct(require_object(data, "the body"), Upload))
-    _check_texts(upload)
     if not upload.files:
         raise InputError("files is empty; expected at least one file")
     if (status := service.get_status()).needs_replacement or status.is_restored:
