@@ -1,7 +1,7 @@
 """The answer to a what-if, which says what saving a document would do, and the limit on answering others'."""
 
 from collections.abc import Iterable
-from math import ceil
+from math import ceil, inf
 from typing import Literal
 
 from msgspec import Struct
@@ -20,6 +20,8 @@ WhatIfStatus = Literal["fits", "fits_alone", "retunes_neighbours", "unchecked", 
 BUDGET_WINDOW_S = 7 * 86_400.0
 BUDGET_FRACTION = 0.25
 MIN_ANSWER_COUNT = 8
+_RENEWAL_INTERVAL_S = 3_600.0
+"""A repeated channel renews its charge at most this often, because each renewal needs a sync."""
 
 
 class NeighbourRequest(Struct, frozen=True):
@@ -89,16 +91,22 @@ class NeighbourWhatIf(Struct, frozen=True):
 
 
 class WhatIfBudget(Struct, array_like=True):
-    """What one other operator's what-ifs have drawn from this agent since `started_at`.
+    """What one other operator's what-ifs have drawn from this agent in the last `BUDGET_WINDOW_S`.
 
-    They may see `BUDGET_FRACTION` of each cell's channels. An answer, such as a nogood, tests about one
-    channel, so answers are limited alike. A refusal is an answer too, so the first one lasts for the window.
+    They may learn `BUDGET_FRACTION` of each cell's channels. An answer, such as a nogood, can also show that
+    a channel is absent, so answers are limited alike. A refusal is an answer too, so the first one lasts
+    until a charge expires.
     """
 
     started_at: float = 0.0
+    """The time of the charges that `shown_at` and `answers` lack."""
     channels: dict[str, set[int]] = {}
     answer_count: int = 0
     is_exhausted: bool = False
+    shown_at: dict[str, dict[int, float]] = {}
+    """When each of `channels` was last charged, to within `_RENEWAL_INTERVAL_S`."""
+    answers: list[tuple[float, int]] = []
+    """(time, count) of the charges in `answer_count`."""
 
     def try_charge(
         self,
@@ -109,13 +117,44 @@ class WhatIfBudget(Struct, array_like=True):
         now: float,
     ) -> bool:
         """Return whether the (cell, channel) pairs in `shown` and `answer_count` answers may be sent."""
-        if now >= self.started_at + BUDGET_WINDOW_S:
-            self.started_at, self.channels, self.answer_count, self.is_exhausted = now, {}, 0, False
-        limits = {name: ceil(BUDGET_FRACTION * len(document.cells[name].channels)) for name in shared_cells}
-        self.answer_count += answer_count
-        self.is_exhausted |= self.answer_count > max(MIN_ANSWER_COUNT, sum(limits.values()))
+        self._expire_charges(now - BUDGET_WINDOW_S)
+        if self.is_exhausted:
+            return False
+        if answer_count:
+            self.answer_count += answer_count
+            self.answers.append((now, answer_count))
+        limit = sum(_compute_channel_limit(document, cell) for cell in shared_cells)
+        self.is_exhausted = self.answer_count > max(MIN_ANSWER_COUNT, limit)
         for cell, channel in shown:
             if not self.is_exhausted:
                 self.channels.setdefault(cell, set()).add(channel)
-                self.is_exhausted = len(self.channels[cell]) > limits.get(cell, 0)
+                times = self.shown_at.setdefault(cell, {})
+                if now >= times.get(channel, -inf) + _RENEWAL_INTERVAL_S:
+                    times[channel] = now
+                self.is_exhausted = len(self.channels[cell]) > _compute_channel_limit(document, cell)
         return not self.is_exhausted
+
+    def _expire_charges(self, cutoff: float) -> None:
+        """Remove the charges up to the time `cutoff`."""
+        previous = (self.channels, self.answer_count)
+        undated_count = self.answer_count - sum(count for _, count in self.answers)
+        self.answers = [(time, count) for time, count in self.answers if time > cutoff]
+        self.answer_count = sum(count for _, count in self.answers)
+        self.answer_count += undated_count if self.started_at > cutoff else 0
+        self.shown_at = {
+            cell: kept
+            for cell, channels in self.channels.items()
+            if (
+                kept := {
+                    channel: time
+                    for channel in sorted(channels)
+                    if (time := self.shown_at.get(cell, {}).get(channel, self.started_at)) > cutoff
+                }
+            )
+        }
+        self.channels = {cell: set(times) for cell, times in self.shown_at.items()}
+        self.is_exhausted &= (self.channels, self.answer_count) == previous
+
+
+def _compute_channel_limit(document: Document, cell: str) -> int:
+    return ceil(BUDGET_FRACTION * len(document.cells[cell].channels)) if cell in document.cells else 0

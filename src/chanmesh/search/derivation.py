@@ -76,6 +76,8 @@ class Derivation(Struct, frozen=True, array_like=True, gc=False):
     """In a step of the concurrent spaces: the meaning of the coded literals that it needs to read."""
     claim_slots: tuple[Slots, ...] = ()
     """The slots that the aliases of this derivation's claim name, other than the blocks."""
+    asker_constraints: tuple[str, tuple[tuple[str, bool], ...]] | None = None
+    """In a what-if: its asker, and (name, is_own) of the only constraints with it that the step may use."""
 
     def compute_id(self, attempt_tag: bytes) -> bytes:
         """Return the id that `nogood` must have."""

@@ -4,10 +4,11 @@ A link starts with none, and earns it through dead ends, where textbook ABT woul
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
+from chanmesh.model.channel_sets import list_intervals
 from chanmesh.search.outbox import Outbox
-from chanmesh.search.problem import Arc, Cell, Peer
+from chanmesh.search.problem import Arc, Cell, Peer, iterate_bits
 
 _OWN_DEAD_END_COUNT = 24
 
@@ -23,6 +24,7 @@ class DisclosureBudget:
         """The channels that were charged to the budget, by (peer, own cell)."""
         self._sent_values: dict[tuple[str, Cell], set[int]] = {}
         self._peer_values: dict[Arc, set[int]] = {}
+        self._inferred_masks: dict[tuple[Peer, Cell], int] = {}
         self.exhausted_cells: set[Cell] = set()
         """The cells that have held their whole list on a link."""
 
@@ -81,6 +83,30 @@ class DisclosureBudget:
             self.charge_channels(peer, cell, channels)
             if len(sent) >= len(cell.channels):
                 self.exhausted_cells.add(cell)
+
+    def record_exclusions(self, arcs: Mapping[Arc, int], values: Mapping[Cell, int]) -> None:
+        """Report what each peer infers if a nogood needs its arc to exclude the mask in `arcs`.
+
+        The cell has a channel that the arc excludes, which counts as one unless the peer knows such a channel
+        (`values` has the candidates). If the mask is half of what the arc excludes, all of it counts.
+        """
+        for arc, mask in arcs.items():
+            cell, key = arc.cell, (arc.peer, arc.cell)
+            known = self._inferred_masks.get(key, 0) | cell.initial_value
+            if not mask & ~known or arc.peer_channel is None:
+                continue
+            excluded = arc.constraint.get_conflicts(arc.index, (arc.peer_channel, arc.peer_channel))
+            if 2 * mask.bit_count() < sum(stop - start for start, stop in list_intervals(excluded)):
+                if mask & (known | values.get(cell, 0)):
+                    continue
+                mask &= -mask
+            self._inferred_masks[key] = known | mask
+            channels = tuple(cell.channels[index] for index in iterate_bits(mask & ~known))
+            self._outbox.output.disclosed.append((arc.peer.name, cell.name, channels))
+
+    def clear_inferred_masks(self) -> None:
+        """The domains have changed, so the masks have other meanings."""
+        self._inferred_masks.clear()
 
     def charge_channels(self, peer: Peer, cell: Cell, channels: Iterable[int]) -> None:
         """Charge and report the `channels` of `cell`, which `peer` receives or can infer."""

@@ -57,6 +57,8 @@ class AttemptContext:
     """The cells whose `preferred` channels are those of a lost state. Any other cell moves before them."""
     is_shared: bool = False
     """It is the search of many changes."""
+    asker: str | None = None
+    """The other operator whose what-if this is. The audit tells it only of constraints that were charged."""
 
     @property
     def has_many_towns(self) -> bool:
@@ -88,7 +90,7 @@ class SearchOutput:
     writes: dict[str, bytes | None] = field(default_factory=dict)
     """Rows of this attempt. None deletes. A restart may lose them."""
     disclosed: list[tuple[str, str, tuple[int, ...]]] = field(default_factory=list)
-    """(peer, own cell, channels) that `items` and `datagrams` show a neighbour beyond `Search.values`."""
+    """(peer, own cell, channels) that a neighbour is shown or can infer, beyond `Search.values`."""
     refutation: Refutation | None = None
     wake_at: float | None = None
     """When to step again without new input. `now` continues a bounded slice of local solving."""

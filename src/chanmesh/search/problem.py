@@ -135,13 +135,14 @@ class Peer:
 class Arc:
     """A bound constraint, seen from this agent's cell."""
 
-    __slots__ = ("cell", "constraint", "index", "mask", "peer", "peer_cell", "peer_channel")
+    __slots__ = ("cell", "constraint", "index", "mask", "name", "peer", "peer_cell", "peer_channel")
 
     def __init__(self, cell: Cell, peer: Peer, bound: BoundConstraint) -> None:
         self.cell = cell
         self.peer = peer
         self.peer_cell = bound.peer_cell
         self.constraint: Constraint = bound.constraint
+        self.name = bound.name
         self.index = 0 if bound.is_own else 1
         self.peer_channel: int | None = None
         self.mask = 0

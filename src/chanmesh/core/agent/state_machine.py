@@ -363,7 +363,7 @@ class Agent:
             if channels.setdefault(name, cell.channels) != cell.channels:
                 kept = (each for each in cell.channels if is_stopped or each == values.get(name))
                 channels[name] = {*channels[name], *kept}
-        shown = log.count_channels(channels, self._committed.links)
+        shown = log.count_channels(channels, self._committed.links, self.document_in_force)
         return {
             name: CellDisclosure(len(listed), shown.get(name, {}), log.lost_at is not None)
             for name, listed in channels.items()

@@ -14,17 +14,26 @@ from chanmesh.core.agent.band_plan_moves import find_private_moves, is_plan_chec
 from chanmesh.core.agent.link.state import map_values
 from chanmesh.core.consent.binding import list_enforced
 from chanmesh.model.document import Document, split_reference
+from chanmesh.model.ties import TieIndex
 from chanmesh.search.derivation import LOG_PREFIX
 from chanmesh.search.interface import AttemptContext, SearchOutput
 from chanmesh.wire.control import Revision
 from chanmesh.wire.fields import PIN_SUFFIX
 from chanmesh.wire.peer import AttemptKind
-from chanmesh.wire.search.abt import PriorityUpdate
+from chanmesh.wire.search import SearchItem
+from chanmesh.wire.search.abt import Backtrack, PriorityUpdate
 
 SYNC_INTERVAL_S = 1.0
 """A crash loses the rows of this long, apart from those that `SearchRun` stores before it sends a nogood."""
 
 LONG_LOCAL_SOLVE_S = 10.0
+
+
+def _is_nogood_about(item: SearchItem, author: str, owner: str) -> bool:
+    """Return whether `item` is a nogood of `author` with a literal that `owner` can open, if forwarded."""
+    if not isinstance(item, Backtrack) or item.nogood.author != author:
+        return False
+    return any(name == owner for term in item.nogood.terms for name, _ in term)
 
 
 @dataclass(eq=False)
@@ -50,6 +59,9 @@ class SearchRun:
         self._unwritten: dict[str, bytes | None] = {}
         self._write_at = self._first_write_at = inf
         self._has_unwritten_derivation = False
+        is_asked = self._attempt.kind is AttemptKind.WHAT_IF and not self._overlay.is_initiator
+        self._asker = self._attempt.initiators[0] if is_asked else None
+        self._ties: tuple[Document, TieIndex] | None = None
         has_pins = self._overlay.pins and self._attempt.kind is not AttemptKind.RELAXED
         self._pin_names = [self._context.operator + PIN_SUFFIX] if has_pins else []
         """The pseudo-peer of the pins. A search cannot add a fixed peer after its start."""
@@ -78,6 +90,7 @@ class SearchRun:
             load,
             committed.collect_regained_cells(),
             attempt.is_batch,
+            self._asker,
         )
         self.search.begin_attempt(search_context, now)
 
@@ -183,7 +196,7 @@ class SearchRun:
             self._solving_since = now
         if output.assumed_peers:
             self.assumed_peers |= self._unreachable.intersection(output.assumed_peers)
-        if self._attempt.kind is AttemptKind.WHAT_IF and not self._try_charge_budget(output):
+        if self._asker is not None and not self._try_charge_budget(self._asker, output):
             return None
         for peer, cell, channels in output.disclosed:
             for channel in channels:
@@ -198,16 +211,22 @@ class SearchRun:
         self.tick_at = inf if output is None or output.tick_at is None else output.tick_at
         return output
 
-    def _try_charge_budget(self, output: SearchOutput) -> bool:
+    def _try_charge_budget(self, asker: str, output: SearchOutput) -> bool:
         """Charge what a step shows the asker of a what-if to that operator's durable budget."""
-        context, index, (asker, *_) = self._context, self._overlay.index, self._attempt.initiators
-        if asker == context.operator:
-            return True
+        context, index = self._context, self._overlay.index
         cells, committed = index.get_declaration(asker).cells, context.committed.header.values
         values = self.search.values or committed
         shown = [(cell, values[cell]) for cell in cells if values.get(cell) != committed.get(cell)]
         shown += [(cell, each) for peer, cell, row in output.disclosed if peer == asker for each in row]
-        items: list[object] = [item for peer, _, item in output.items if peer == asker]
+        if shown:
+            if self._ties is None or self._ties[0] is not index.document:
+                self._ties = (index.document, TieIndex(index.document))
+            shown = sorted(self._ties[1].add_implied_channels(shown) - committed.items())
+        items: list[object] = [
+            item
+            for peer, _, item in output.items
+            if peer == asker or _is_nogood_about(item, context.operator, asker)
+        ]
         items += [item for peers, datagram in output.datagrams if asker in peers for item in datagram]
         answer_count = sum(not isinstance(item, PriorityUpdate) for item in items) + bool(output.refutation)
         wall_time = context.wall_clock() or 0.0

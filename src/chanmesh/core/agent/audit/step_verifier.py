@@ -150,6 +150,13 @@ class ProofStepVerifier:
             self._dead_end_checker.add_entries(entries)
         return self._constraints[peer]
 
+    def _select_constraints(self, derivation: Derivation, peers: Iterable[str]) -> Iterator[Entry]:
+        """The asker of a what-if is told the used constraints, so only the charged ones may be used."""
+        asker, names = derivation.asker_constraints or (None, ())
+        charged = {("constraint", asker, *name) for name in names}
+        for peer in peers:
+            yield from (each for each in self._list_constraints(peer) if peer != asker or each.key in charged)
+
     def start_step(self, derivation: Derivation, premises: Sequence[Nogood]) -> None:
         """Begin to check that the nogood of `derivation` follows from `premises`."""
         checker = self._checker
@@ -183,7 +190,7 @@ class ProofStepVerifier:
             goals, self._direct_keys = reduction.goals, list(reduction.used_keys)
             usage_bounds = reduction.usage_bounds
             self.used.add_cells(reduction.named_cells, self._index)
-        for key, (first, second), definition in chain(*map(self._list_constraints, peers)) if goals else ():
+        for key, (first, second), definition in self._select_constraints(derivation, peers) if goals else ():
             is_own_first = first in checker.domains
             own_cell, peer_cell = (first, second) if is_own_first else (second, first)
             checker.add_constraint(key, own_cell, peer_cell, definition, is_own_first)

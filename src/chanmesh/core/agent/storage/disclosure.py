@@ -19,6 +19,7 @@ from chanmesh.core.recovery.stamps import StampLog
 from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.document import Document
+from chanmesh.model.ties import TieIndex
 from chanmesh.model.what_if import BUDGET_WINDOW_S, WhatIfBudget
 from chanmesh.wire.control import Update
 
@@ -178,16 +179,19 @@ class DisclosureLog:
         self._transaction.require_sync()
 
     def count_channels(
-        self, channels: Mapping[str, Collection[int]], links: Mapping[str, Link]
+        self, channels: Mapping[str, Collection[int]], links: Mapping[str, Link], document: Document
     ) -> dict[str, dict[str, int]]:
-        """Return, for each cell and each neighbour, how many of its `channels` were shown."""
-        shown = {(peer, *item) for peer, link in links.items() for item in map_values(link.own).items()}
+        """Return, for each cell and neighbour, how many `channels` it knows, also by ties of `document`."""
+        shown = {peer: set(map_values(link.own).items()) for peer, link in links.items()}
         for cell, row in self._cells.items():
             for peer, data in row.masks.items():
                 mask = int.from_bytes(data)
-                shown.update((peer, cell, each) for each, index in row.indexes.items() if mask >> index & 1)
+                pairs = shown.setdefault(peer, set())
+                pairs.update((cell, each) for each, index in row.indexes.items() if mask >> index & 1)
+        ties = TieIndex(document)
         counts: dict[str, dict[str, int]] = {cell: {} for cell in channels}
-        for peer, cell, channel in sorted(shown):
-            if cell in counts:
-                counts[cell][peer] = counts[cell].get(peer, 0) + (channel in channels[cell])
+        for peer, pairs in sorted(shown.items()):
+            for cell, channel in ties.add_implied_channels(pairs):
+                if cell in counts:
+                    counts[cell][peer] = counts[cell].get(peer, 0) + (channel in channels[cell])
         return {cell: row for cell, row in counts.items() if row}

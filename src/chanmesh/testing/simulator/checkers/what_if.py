@@ -64,13 +64,10 @@ def _needs_move(acceptance: JsonObject, operator: str, before: Snapshot) -> bool
 
 
 def _is_over_budget(budget: WhatIfBudget, document: JsonObject, asker: str) -> bool:
-    """What-ifs may see a quarter of each shared cell's channels, and get as many answers or eight."""
-    limits = {
-        name: ceil(len(cell["channels"]) / 4)
-        for name, cell in document["cells"].items()
-        if is_shared(document, name, asker)
-    }
-    return budget.answer_count > max(8, sum(limits.values())) or any(
+    """What-ifs may learn a quarter of each list, with as many answers as the shared lists give, or 8."""
+    limits = {name: ceil(len(cell["channels"]) / 4) for name, cell in document["cells"].items()}
+    answer_limit = sum(limit for name, limit in limits.items() if is_shared(document, name, asker))
+    return budget.answer_count > max(8, answer_limit) or any(
         len(channels) > limits.get(name, 0) for name, channels in budget.channels.items()
     )
 
