@@ -6,6 +6,9 @@
  * A member that takes no step is offline. A vote commits in the step that casts it, and its owner learns the
  * outcome in any later step. Stamps come from one counter, but the design only tests them for set membership.
  *
+ * A save by the agent itself changes no grant, and names the operator's last save. So `saved` stands for that
+ * stamp, and the agent's save is only the vote that follows it.
+ *
  * -DNO_X removes rule X. -DANY_FAULT also allows the combinations outside the fault model, and then checks
  * only the properties that hold there, unless -DALL_PROPERTIES is given. -DWITHOUT_E2 lifts only exclusion E2.
  * -DSAFETY_ONLY omits the final recovery, for speed.

@@ -18,6 +18,7 @@ from chanmesh.core.agent.storage.disclosure import find_origin
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import Gap
 from chanmesh.core.recovery.record import open_record
+from chanmesh.core.recovery.stamps import get_operator_stamp, is_own_save
 from chanmesh.errors import UndecidedError
 from chanmesh.model.glossary import MARKED_REASON
 from chanmesh.wire.control import (
@@ -50,6 +51,8 @@ class StoreRecovery:
         self._is_checked = False
         """Since this start, the stamps of an update have been compared with the store."""
         self._has_new_gap = False
+        self._lost_own_number = 0
+        """The last revision that the agent saved by itself on another disk."""
 
     # Evidence
 
@@ -310,7 +313,18 @@ class StoreRecovery:
         if self._tracker.is_suspect:
             raise UndecidedError(f"{MARKED_REASON}, so it may lack revisions; nothing was saved")
         lost = frozen.lost_revision if (frozen := self._tracker.frozen) else NO_REVISION
-        return max(self._context.revisions.saved.number, lost.number, self._header.covered_number) + 1
+        numbers = (lost.number, self._header.covered_number, self._lost_own_number)
+        return max(self._context.revisions.saved.number, *numbers) + 1
+
+    @property
+    def lacks_own_save(self) -> bool:
+        """Whether the agent has to mark its cells again, because it did so last on another disk."""
+        return self._lost_own_number > 0 and self._header.gap is None and not self._tracker.needs_replacement
+
+    def issue_identifier(self, is_own: bool) -> bytes:
+        """Return that of the next save. With `is_own`, only the cells' `observed` fields may change."""
+        saved, self._lost_own_number = self._context.revisions.saved, 0
+        return self._context.stamps.issue() + (get_operator_stamp(saved.identifier) if is_own else b"")
 
     def repeat_revision(self, number: int) -> None:
         """Save the document again as revision `number`. It keeps its stamp, so no backup becomes old."""
@@ -325,9 +339,12 @@ class StoreRecovery:
         for revision in sorted((update.in_force, update.refuted, update.saved), key=lambda each: each.number):
             if 0 < revisions.saved.number <= revision.number and not revisions.contains(revision):
                 is_repeat = revision.identifier == revisions.saved.identifier
-                self.repeat_revision(
-                    revision.number + (not is_repeat or revision.number == revisions.saved.number)
-                )
+                if is_own_save(revision.identifier) and not is_repeat:
+                    self._lost_own_number = revision.number
+                else:
+                    self.repeat_revision(
+                        revision.number + (not is_repeat or revision.number == revisions.saved.number)
+                    )
 
     def needs_new_revision(self, has_proof: bool) -> bool:
         """Return whether to save the document again, since the revision in force gets no new verdict."""

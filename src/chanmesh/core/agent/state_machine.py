@@ -273,7 +273,11 @@ class Agent:
         return self.editor.submit_edit(edit, has_current_links)
 
     def save_document(
-        self, document: Document, idempotency: tuple[str, bytes] | None = None, defers_offline: bool = False
+        self,
+        document: Document,
+        idempotency: tuple[str, bytes] | None = None,
+        defers_offline: bool = False,
+        is_own: bool = False,
     ) -> int:
         """Save `document` without any guard, and return its revision, which the next step makes durable.
 
@@ -283,7 +287,7 @@ class Agent:
         self._context.has_event = True
         old_locks = find_held_locks(self.document, committed.header.values)
         committed.superseded.add_revision(number, document, not self.needs_replacement, committed.header)
-        self.revisions.save(document, Revision(number, self._context.stamps.issue()), idempotency)
+        self.revisions.save(document, Revision(number, self._recovery.issue_identifier(is_own)), idempotency)
         if self.observation.record_save(self.revisions.saved):
             self.attempts.leave_superseded_attempts(restarts_batch=True)
         if frozen is not None:
@@ -478,8 +482,8 @@ class Agent:
         updates, self._updates = self._updates, []
         for update in updates:
             self._apply_update(update, now)
-        if self._is_writable and (document := self.observation.find_due_document()) is not None:
-            self.save_document(document)
+        if self._is_writable and (document := self._find_due_document()) is not None:
+            self.save_document(document, is_own=True)
             attempts.leave_superseded_attempts()
         self._apply_reachability(now)
         copy_at = self._exchange_copies(now) if attempts.incarnation else inf
@@ -498,6 +502,11 @@ class Agent:
                 return True
             self._event_at = min(self._event_at, self._resume_at)
         return False
+
+    def _find_due_document(self) -> Document | None:
+        if self._recovery.lacks_own_save:
+            return self.observation.mark_cells(self.document)
+        return self.observation.find_due_document()
 
     def _start_attempts(self, now: float) -> None:
         batch_at = self._batch.step(now)

@@ -3,6 +3,9 @@
 A stamp is the random id of one start of the agent, followed by a counter. The store keeps the last stamp of
 each start. No stamp leaves the machine before its fsync, so an intact store knows every stamp that it is
 shown, apart from those of the disks that it replaced.
+
+The identifier of an operator's save is its stamp. That of a save by the agent itself is its stamp followed by
+that of the operator's last save, from which any store can derive it again.
 """
 
 from collections.abc import Callable
@@ -13,6 +16,21 @@ STAMP_PREFIX = "stamp/"
 ADOPTION_KEY = "adoption-epoch"
 BOOT_ID_BYTES = 8
 _COUNTER_BYTES = 6
+_STAMP_BYTES = BOOT_ID_BYTES + _COUNTER_BYTES
+
+
+def is_own_save(identifier: bytes) -> bool:
+    """Releases up to 0.6.0 gave each save 8 random bytes."""
+    return len(identifier) >= _STAMP_BYTES + BOOT_ID_BYTES
+
+
+def get_operator_stamp(identifier: bytes) -> bytes:
+    """Return the stamp of the operator's last save up to the revision with `identifier`."""
+    return identifier[_STAMP_BYTES:] if is_own_save(identifier) else identifier
+
+
+def _get_own_stamp(identifier: bytes) -> bytes:
+    return identifier[:_STAMP_BYTES] if is_own_save(identifier) else identifier
 
 
 class StampLog:
@@ -35,7 +53,7 @@ class StampLog:
 
     def contains(self, stamp: bytes) -> bool:
         """Return whether this store has issued or adopted `stamp`, or a later one of the same start."""
-        return stamp <= self._last_stamps.get(stamp[:BOOT_ID_BYTES], b"")
+        return _get_own_stamp(stamp) <= self._last_stamps.get(stamp[:BOOT_ID_BYTES], b"")
 
     def is_foreign(self, stamp: bytes, epoch: int) -> bool:
         """Return whether `stamp`, which the registry recorded in `epoch`, shows that this store is old."""
@@ -43,7 +61,7 @@ class StampLog:
 
     def adopt_stamps(self, epoch: int, *stamps: bytes) -> None:
         """Account for `stamps`, whatever their dates, and for all stamps that were recorded up to `epoch`."""
-        for stamp in stamps:
+        for stamp in map(_get_own_stamp, stamps):
             if not self.contains(stamp):
                 self._last_stamps.put(stamp[:BOOT_ID_BYTES], stamp)
         if epoch > self.adoption_epoch:

@@ -14,7 +14,7 @@
 from msgspec.structs import replace
 
 from chanmesh.core.recovery.record import RecordedState, open_record
-from chanmesh.core.recovery.stamps import StampLog
+from chanmesh.core.recovery.stamps import StampLog, get_operator_stamp
 from chanmesh.core.recovery.states import (
     MARK_KEY,
     STATE_KEY,
@@ -107,10 +107,13 @@ class StoreTracker:
         return ReportKind.ABSENT if is_absent else ReportKind.UNKNOWN
 
     def lacks_saved_revision(self, update: Update) -> bool:
-        return self._stamps.is_foreign(update.saved.identifier, update.saved_epoch)
+        """Return whether the store lacks the operator's last save. The agent repeats its own."""
+        stamps = (update.saved.identifier, get_operator_stamp(update.saved.identifier))
+        return all(self._stamps.is_foreign(stamp, update.saved_epoch) for stamp in stamps)
 
     def has_foreign_stamp(self, update: Update) -> bool:
-        return self.lacks_saved_revision(update) or self._stamps.is_foreign(update.stamp, update.stamp_epoch)
+        stamps = ((update.saved.identifier, update.saved_epoch), (update.stamp, update.stamp_epoch))
+        return any(self._stamps.is_foreign(stamp, epoch) for stamp, epoch in stamps)
 
     # Transitions
 
