@@ -10,6 +10,6 @@
 | Does a change of the plan in force keep the announcement? | Keep it. Drop it after asking. | Drop it after asking. Its start would withdraw the added channels again, or restore the removed ones. |
 | An extension passes the announced start. | Drop the announcement, move its start, or refuse. | Refuse, and name both times. |
 | An announcement is repeated without `--deadline`. | Keep the old deadline, or drop it after asking. | Ask. A kept deadline would switch off radios where 0.7.0's page says that none is. |
-| `--cancel` for a withdrawal without a deadline. | Store the previous plan for ever, or refuse. | Refuse, as before, and name the command that does it. A repeated `--cancel` must not reopen channels that were withdrawn years ago. |
+| `--cancel` for a withdrawal without a deadline. | Refuse (0.7.0), or store the previous plan for ever, or until the next publication. | The last. Refusing was tried first, but contradicts the operations page. With the second, one `--cancel` too many would reopen channels that were withdrawn years ago. |
 
 **Check.** `tests/coordinator/test_schedule_model.py` runs 6,000 random commands against a model on plain sets. All its 20 seeds fail on 0.7.0.

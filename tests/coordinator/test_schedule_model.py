@@ -1,6 +1,8 @@
 """Random sequences of the operations page's commands, against a model on plain sets of channels."""
 
+import contextlib
 import random
+import time as clock
 from dataclasses import dataclass, replace
 
 import pytest
@@ -9,6 +11,8 @@ from chanmesh.coordinator.admin import PublishBandPlan
 from chanmesh.coordinator.leadership.band_plans import BandPlanRecord
 from chanmesh.errors import ConflictError
 from chanmesh.model.band_plan import Band, BandPlan
+from tests.support.control_plane import Cooperative
+from tests.support.transport import run_async
 
 CHANNELS = frozenset(range(1, 6))
 UNRESTRICTED = CHANNELS | {99}
@@ -24,6 +28,7 @@ class Model:
     start_at: int | None = None
     announced_deadline_at: int | None = None
     expired: frozenset = frozenset()
+    plan_before_start: frozenset | None = None
 
     def put_in_force(self, plan, deadline_at):
         before = self.plan_before_deadline if self.deadline_at else self.plan
@@ -44,6 +49,8 @@ class Model:
             return ended.advance_time(time)
         if self.start_at and self.start_at <= time:
             started = self.put_in_force(self.announced_plan, self.announced_deadline_at)
+            if not self.announced_deadline_at and self.plan != UNRESTRICTED:
+                started = replace(started, plan_before_start=self.plan)
             return started.drop_announcement().advance_time(time)
         return self
 
@@ -61,13 +68,19 @@ class Model:
             new = new if plan == self.plan else new.drop_announcement()
             needs_confirmation = self.plan - plan or new.start_at != self.start_at
         is_out_of_order = new.start_at and new.deadline_at and new.start_at < new.deadline_at
-        return None if is_out_of_order or (needs_confirmation and not is_confirmed) else new
+        return (
+            None
+            if is_out_of_order or (needs_confirmation and not is_confirmed)
+            else replace(new, plan_before_start=None)
+        )
 
     def cancel_withdrawal(self):
         if self.start_at:
             return self.drop_announcement()
         if self.deadline_at and (both := self.plan | self.plan_before_deadline):
             return self.put_in_force(both, None) if both in (self.plan, self.plan_before_deadline) else None
+        if self.plan_before_start and self.plan <= self.plan_before_start:
+            return replace(self.put_in_force(self.plan_before_start, None), plan_before_start=None)
         return None
 
 
@@ -89,6 +102,7 @@ def read_model(record):
         announcement and announcement.start_at,
         announcement and announcement.deadline_at,
         frozenset(filter(schedule.is_expired, UNRESTRICTED)),
+        schedule.revocable_plan and list_channels(schedule.revocable_plan),
     )
 
 
@@ -130,3 +144,23 @@ def test_force_does_not_confirm_the_loss_of_an_announcement():
     record.publish_plan(PublishBandPlan(build_plan({1}), start_at=60), 1, 0)
     with pytest.raises(ConflictError, match="drops the announced plan"):
         record.publish_plan(PublishBandPlan(build_plan({2}), is_forced=True), 1, 0)
+
+
+@run_async
+async def test_cancellation_that_is_sent_twice_takes_back_one_withdrawal(tmp_path, monkeypatch):
+    async with Cooperative(tmp_path) as cooperative:
+        client, deadline_at = cooperative.client, clock.time() + 3600
+        await client.publish_band_plan(build_plan(CHANNELS))
+        await client.publish_band_plan(build_plan({1, 2}), deadline_at=deadline_at)
+        await client.publish_band_plan(build_plan({1}), start_at=deadline_at + 1)
+        send_request = client._send_request
+
+        async def send_twice(*arguments):
+            await send_request(*arguments)
+            return await send_request(*arguments)
+
+        monkeypatch.setattr(client, "_send_request", send_twice)
+        with contextlib.suppress(ConflictError):
+            await client.cancel_withdrawal()
+        schedule = (await client.get_status()).band_plan_schedule
+        assert schedule.announcement is None and schedule.deadline is not None

@@ -8,7 +8,7 @@ from chanmesh.coordinator.leadership.rotation import Phase
 from chanmesh.core.leader.status import ChangeStatus, EpochSummary, LeaderStatus
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.observation import CooperativeMode
-from chanmesh.model.plan_schedule import NO_SCHEDULE, PlanSchedule
+from chanmesh.model.plan_schedule import NO_SCHEDULE, PlanSchedule, SchedulePart
 
 BACKUP_TIMEOUT_S = 600.0
 """The time for the rows to reach a following replica. The members' logs alone can hold 256 MiB."""
@@ -103,7 +103,7 @@ class SetMode(Request, frozen=True):
 
 
 class CancelWithdrawal(Request, frozen=True):
-    pass
+    part: SchedulePart | None = None
 
 
 class ConfirmRegistry(Request, frozen=True):

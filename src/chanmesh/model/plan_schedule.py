@@ -17,6 +17,8 @@ from chanmesh.model.band_plan import BandPlan, describe_withdrawal
 MAX_DELAY_S = 100 * 365 * 86_400
 
 WithdrawalPhase = Literal["announced", "moving", "ended"]
+SchedulePart = Literal["announcement", "withdrawal"]
+"""What a cancellation takes back: the announced withdrawal, or the one that has started."""
 Obstacle = Literal["locked", "no_channel", "window"]
 
 
@@ -44,6 +46,8 @@ class PlanSchedule(Struct, frozen=True, omit_defaults=True):
     """The plans in force since the last deadline that has passed. Empty if none has passed."""
     is_observing: bool = False
     """The cooperative is in the observation mode. It is published with the plan, for which votes wait."""
+    revocable_plan: BandPlan | None = None
+    """The plan before a start without a deadline. A cancellation restores it, until the next publication."""
 
     def is_expired(self, channel: int) -> bool:
         """Return whether a deadline has ended all transmission on `channel`."""
@@ -98,7 +102,9 @@ class ScheduledPlan(NamedTuple):
                 announced = schedule.announcement
                 assert announced is not None
                 state = state._set_announcement(None)._set_deadline(announced.deadline_at)
-                state = state._set_plan(announced.plan)
+                state = state._set_plan(announced.plan)._set_revocable(
+                    None if announced.deadline_at else plan
+                )
             yield state
 
     def _set_plan(self, plan: BandPlan | None) -> "ScheduledPlan":
@@ -119,10 +125,18 @@ class ScheduledPlan(NamedTuple):
     def _set_announcement(self, announcement: Announcement | None) -> "ScheduledPlan":
         return ScheduledPlan(self.plan, replace(self.schedule, announcement=announcement))
 
+    def _set_revocable(self, plan: BandPlan | None) -> "ScheduledPlan":
+        return ScheduledPlan(self.plan, replace(self.schedule, revocable_plan=plan))
+
     def publish_plan(
         self, plan: BandPlan | None, start_at: float | None, deadline_at: float | None, time: float
     ) -> "ScheduledPlan":
         """Return the state after a publication at `time`. `describe_losses` says what it has dropped."""
+        return self._apply_publication(plan, start_at, deadline_at, time)._set_revocable(None)
+
+    def _apply_publication(
+        self, plan: BandPlan | None, start_at: float | None, deadline_at: float | None, time: float
+    ) -> "ScheduledPlan":
         pending, is_announced = self.schedule.deadline, start_at is not None and start_at > time
         if plan is None:
             return self._set_announcement(None)._set_deadline(None)._set_plan(None)
@@ -180,23 +194,32 @@ class ScheduledPlan(NamedTuple):
         losses.append(f"this drops {', and '.join(dropped)}" if dropped else None)
         return "; ".join(filter(None, losses)) or None
 
-    def cancel_withdrawal(self) -> "ScheduledPlan":
-        """Take back the announcement or, if there is none, the withdrawal whose deadline is pending."""
-        if self.schedule.announcement is not None:
-            return self._set_announcement(None)
-        if self.schedule.deadline is None:
+    def cancel_withdrawal(self, part: SchedulePart | None = None) -> "ScheduledPlan":
+        """Take back the announcement or, if there is none, the withdrawal in progress.
+
+        A request that may be repeated names the `part`, so that it cannot take back both.
+        """
+        announced, pending = self.schedule.announcement, self.schedule.deadline
+        if part is not None and (announced is not None) != (part == "announcement"):
             raise ConflictError(
-                "no plan is announced and no deadline is pending; to take back a withdrawal that has no "
-                "deadline, publish the earlier plan"
+                "no plan is announced any more: it has started, or an earlier try has taken it back"
+                if announced is None
+                else "a plan has been announced meanwhile; nothing was taken back"
             )
-        previous = self.schedule.deadline.previous_plan
+        if announced is not None:
+            return self._set_announcement(None)
+        if pending is None and self.schedule.revocable_plan is None:
+            raise ConflictError("no withdrawal is announced or in progress; publish a plan instead")
+        previous = self.schedule.revocable_plan if pending is None else pending.previous_plan
         if previous is None or (channel := previous.find_withdrawn_channel(self.plan)) is None:
-            return self._set_deadline(None)._set_plan(previous)
-        if _has_all_channels(self.plan, previous):
+            return self._set_deadline(None)._set_revocable(None)._set_plan(previous)
+        if pending is not None and _has_all_channels(self.plan, previous):
             return self._set_deadline(None)
         raise ConflictError(
             f"the previous plan lacks channels that cells may have taken since the start, such as "
-            f"{previous.format_channel(channel)}; publish a plan that has the channels of both, then cancel"
+            f"{previous.format_channel(channel)}; publish a plan that has the channels of both"
+            + ", then cancel"
+            * (pending is not None)
         )
 
 

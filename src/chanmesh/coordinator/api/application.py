@@ -184,7 +184,11 @@ class CooperativeApi:
         return create_json_response(status.band_plan_schedule)
 
     async def _cancel_withdrawal(self, request: web.Request) -> web.Response:
-        await self._call_leader(admin.CancelWithdrawal(), NoneType)
+        try:
+            cancellation = msgspec.convert(dict(request.query), admin.CancelWithdrawal)
+        except msgspec.ValidationError as error:
+            raise InputError(f"query: {error}") from error
+        await self._call_leader(cancellation, NoneType)
         logger.info("withdrawal cancelled")
         return await self._get_schedule(request)
 

@@ -144,8 +144,12 @@ class CooperativeClient:
         )
 
     async def cancel_withdrawal(self) -> None:
-        """Take back the announced plan or, if there is none, the withdrawal whose deadline is pending."""
-        await self._send_request("DELETE", "band-plan/withdrawal", None)
+        """Take back the announced plan or, if there is none, the withdrawal in progress."""
+        is_announced = (
+            await self.get_status(lists_changes=False)
+        ).band_plan_schedule.announcement is not None
+        part = "announcement" if is_announced else "withdrawal"
+        await self._send_request("DELETE", f"band-plan/withdrawal?part={part}", None)
 
     async def remove_band_plan(self, is_confirmed: bool = False) -> None:
         """`is_confirmed` is needed if this drops an announcement or a pending deadline."""

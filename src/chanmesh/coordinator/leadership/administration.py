@@ -103,7 +103,7 @@ class Administration:
             case admin.SetMode():
                 self._band_plans.set_mode(request.mode, now)
             case admin.CancelWithdrawal():
-                self._band_plans.cancel_withdrawal(now)
+                self._band_plans.cancel_withdrawal(now, request.part)
             case admin.RotateAuthority():
                 self._rotate_authority(request, now)
                 return self.get_authority_status()

@@ -11,7 +11,7 @@ from chanmesh.coordinator.leadership.membership import MICROSECONDS_PER_S
 from chanmesh.coordinator.leadership.tables import Table
 from chanmesh.errors import ConflictError
 from chanmesh.model.observation import CooperativeMode
-from chanmesh.model.plan_schedule import ScheduledPlan
+from chanmesh.model.plan_schedule import ScheduledPlan, SchedulePart
 
 logger = logging.getLogger(__name__)
 
@@ -60,8 +60,8 @@ class BandPlanRecord:
             raise ConflictError(f"{warning}; {advice}to go ahead now, use --yes (confirm=1 in the API)")
         self._store_request(state, wall_time)
 
-    def cancel_withdrawal(self, wall_time: float) -> None:
-        self._store_request(self._state.cancel_withdrawal(), wall_time)
+    def cancel_withdrawal(self, wall_time: float, part: SchedulePart | None = None) -> None:
+        self._store_request(self._state.cancel_withdrawal(part), wall_time)
 
     def set_mode(self, mode: CooperativeMode, wall_time: float) -> None:
         if (

@@ -24,12 +24,12 @@ function cancelWithdrawal(session, isAnnounced) {
   const effect = isAnnounced ? "No cell is retuned." : "The previous plan returns, and moved cells stay where they are.";
   if (!confirm(`Take the withdrawal back? ${effect}`)) return;
   session.runWrite("Taking the withdrawal back", async (client) => {
-    await client.sendRequest("DELETE", "band-plan/withdrawal");
+    await client.sendRequest("DELETE", `band-plan/withdrawal?part=${isAnnounced ? "announcement" : "withdrawal"}`);
     return "done";
   });
 }
 
-export function renderWithdrawal({ band_plan_schedule: { announcement, deadline } }, session) {
+export function renderWithdrawal({ band_plan_schedule: { announcement, deadline, revocable_plan } }, session) {
   const ending = announcement?.deadline_at
     ? `and those left go off at ${formatTime(announcement.deadline_at)}`
     : "without a deadline";
@@ -42,7 +42,7 @@ export function renderWithdrawal({ band_plan_schedule: { announcement, deadline 
           `Cells move from ${formatTime(announcement.start_at)}, ${ending}.`,
         "warning",
       ),
-    (announcement || deadline) && createButton("Take it back", () => cancelWithdrawal(session, Boolean(announcement))),
+    (announcement || deadline || revocable_plan) && createButton("Take it back", () => cancelWithdrawal(session, Boolean(announcement))),
   );
   findElement("#withdrawal form").onsubmit = (event) => {
     event.preventDefault();
