@@ -4,6 +4,7 @@ import pytest
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.agent.held import variants
+from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.testing.simulator.seeds import run_seed
 from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 from tests.support.losses import REGISTRY_FAULTS, damage_registry, damage_store, start_agents
@@ -71,12 +72,14 @@ def test_record_protects_the_cells_of_a_lost_variant(cooperative, is_restored):
 
 @pytest.mark.parametrize("earlier_patches", [[], [{"cells": {"z": {"channels": [9]}}}]])
 @pytest.mark.parametrize("fault", ["restored", "rolled back"])
-def test_store_from_before_its_variant_finds_it_again(cooperative, fault, earlier_patches):
+def test_store_from_before_its_variant_finds_it_again(cooperative, monkeypatch, fault, earlier_patches):
     for patch in earlier_patches:
         save_patch(cooperative, "a", patch)
     messages = cooperative.hold_messages("a", LEADER)
-    save_patch(cooperative, "a", LATER)
-    backup = cooperative.take_backup("a")
+    with monkeypatch.context() as patcher:  # Otherwise the step of the save also stores its variant.
+        patcher.setattr(VariantSelector, "select_variant", lambda *_: None)
+        save_patch(cooperative, "a", LATER)
+        backup = cooperative.take_backup("a")
     messages.release()
     cooperative.run_for(30)
     expected = cooperative.read_latest("a")
