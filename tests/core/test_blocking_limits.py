@@ -13,6 +13,8 @@ from tests.support.cooperative import (
     create_separation,
 )
 from tests.support.held_saves import NEW_CELL, save_patches
+from tests.support.observation import set_mode, start_observation
+from tests.support.radios import create_cell_document
 from tests.support.towns import TownCooperative
 
 
@@ -63,7 +65,27 @@ def test_two_frozen_members_with_contradictory_replacements_get_a_verdict():
     assert cooperative.list_refuted()
 
 
-@expect_failure("the saves that are not held are tried as one change")
+@expect_failure("no copy of the neighbour's channel is left")
+def test_cut_over_that_fits_a_frozen_neighbour_of_unknown_channels_commits():
+    cooperative = start_observation(
+        create_cell_document("a", [1]) | {"constraints": {"b": create_separation("x", "b/x")}},
+        create_cell_document("b", [2], "a"),
+    )
+    cooperative.lose_disk("a")
+    cooperative.lose_disk("b", has_key=False)
+    cooperative.replace_leader(has_continuity=False)
+    for operator in "ab":
+        cooperative.start_agent(operator)
+    cooperative.run_for(15)
+    cooperative.confirm_document("a")
+    cooperative.confirm_registry()
+    if not cooperative.wait_for_commit("a", 60):
+        pytest.fail("the replacement of a is not in force before the cut-over")
+    set_mode(cooperative, "enforce")
+    run_and_check(cooperative, 120)
+    assert cooperative.read_latest("a").status != "pending"
+
+
 def test_save_commits_beside_a_held_save_and_a_blocked_one():
     cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [1, 2], "a"))
     cooperative.stop_agent("b")
@@ -113,7 +135,6 @@ def measure_delay_behind_refuted_saves(save_count):
     return cooperative.cluster.scheduler.now - started_at
 
 
-@expect_failure("each held save takes an attempt of its own, and these run in sequence")
 def test_delay_of_a_save_does_not_grow_with_the_refuted_saves_before_it():
     assert measure_delay_behind_refuted_saves(8) <= 2 * measure_delay_behind_refuted_saves(1)
 

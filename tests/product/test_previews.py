@@ -15,7 +15,7 @@ WIDER_DOCUMENT = parse_document({"operator": "b", "cells": {"y": {"channels": [1
 
 @pytest.mark.parametrize(("shared_with", "status"), [(["a"], "undecided"), ([], "unchecked")])
 def test_missing_link_is_not_taken_for_missing_consent(live, monkeypatch, shared_with, status):
-    monkeypatch.setattr("chanmesh.core.agent.change._REPAIR_DELAY_S", 3600.0)
+    monkeypatch.setattr("chanmesh.core.agent.remainder.scheduler.REPAIR_DELAY_S", 3600.0)
     live.add_operator("b", cells={"y": {"channels": [1], "shared_with": shared_with}})
     a = live.add_operator("a", cells={"x": {"channels": [1]}})
     monkeypatch.setattr("chanmesh.agent.writes.REFRESH_TIMEOUT_S", 15.0)

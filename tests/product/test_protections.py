@@ -176,7 +176,7 @@ def revert_lock_beside_deferred_constraint(live, alder):
     core = alder.host.runners["alder"].core
     poll_until(
         lambda: (
-            core._completions._paused
+            core._auditor.list_dropped_cores()
             or core._auditor.list_cores_against(core._committed.header.in_force.whole)
         )
     )

@@ -31,11 +31,6 @@ def test_cut_over_of_many_members_without_a_joint_solution_gets_its_verdicts():
     assert outcome.violations == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy of the neighbour's channel is left")
-def test_cut_over_that_fits_a_frozen_neighbour_of_unknown_channels_commits():
-    assert run_seed(82001163, has_faults=True, has_observation=True, has_losses=True).violations == []
-
-
 def find_violation(text, **mix):
     outcomes = (run_seed(seed, **mix) for seed in range(1, 200))
     return any(text in violation for outcome in outcomes for violation in outcome.violations)

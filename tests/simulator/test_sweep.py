@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.attempt import vote_builder
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
-from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.recovery import StoreRecovery
+from chanmesh.core.agent.remainder.repair import RepairSelector
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.consent import guards
@@ -203,7 +203,7 @@ SEEDED_BUGS = {
         "P12: .* moves b onto the channels of a",
     ),
     "R5 no repair runs": (
-        replace_attribute(ChangeScheduler, "_select_repair", lambda *_: None),
+        replace_attribute(RepairSelector, "find_repair", lambda *_: None),
         "b.stop a.move registry.lose",
         "P6: .* has not verified its links",
     ),

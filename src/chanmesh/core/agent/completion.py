@@ -1,9 +1,11 @@
 """Selects the deferred members to which the revision in force can be extended (`link.deferral`).
 
 The saved revision may be blocked or refuted for a reason that does not concern a member that has returned.
+An entry that a proof names is held, like one of a first revision, so that the rest of its link can bind.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -11,9 +13,11 @@ from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.variants import build_variant, store_variant
+from chanmesh.core.agent.remainder.groups import Conflicts
+from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.consent.grants import has_withdrawn_grant
 from chanmesh.model.document import Cell, Document, split_reference
-from chanmesh.model.entries import EntryKey, iterate_changed_entries, split_entry_key
+from chanmesh.model.entries import EntryKey, find_entry, iterate_changed_entries, split_entry_key
 from chanmesh.wire.control import NO_REVISION, Presence, Revision
 
 
@@ -35,41 +39,35 @@ def _iterate_removals(old: Document, new: Document, peer: str) -> Iterator[Entry
             yield from [key] * (split_reference(getattr(old, section)[name].cells[1])[0] == peer)
 
 
+def _find_held_key(
+    document: Document, core: UnsatCore, peers: Collection[str]
+) -> tuple[str, EntryKey] | None:
+    """Return one of `peers`, and the entry of `document` by which its constraint in `core` binds."""
+    keys = [
+        (not used.is_own, peer, f"constraints.{used.name}" if used.is_own else f"accepted.{peer}/{used.name}")
+        for peer in peers
+        for used in core.constraints[peer]
+    ]
+    found = max((each for each in keys if find_entry(document, each[2])), default=None)
+    return found and found[1:]
+
+
+@dataclass(slots=True)
+class _Plan:
+    peers: frozenset[str] = frozenset()
+    """The returned members whose links can be tried."""
+    removed_keys: dict[str, list[EntryKey]] = field(default_factory=dict)
+    """By peer: the entries that would share a cell or give consent after the saved revision's withdrawal."""
+    held_keys: dict[str, list[EntryKey]] = field(default_factory=dict)
+    """By peer: the entries that proofs name."""
+
+
 class CompletionSelector:
     def __init__(self, context: AgentContext, auditor: Auditor) -> None:
         self._context = context
         self._auditor = auditor
-        self._failed: tuple[Revision, frozenset[str]] = (NO_REVISION, frozenset())
-        """A revision in force, and the deferred members in the proofs against its completions.
-
-        The leader keeps no proof that the saved revision does not contain.
-        """
-        self._paused: list[tuple[object, UnsatCore]] = []
-        """The paused proofs, each with the state for which it is not searched for again."""
-        self._start_state: object = None
-        """The state at the start of the last repair."""
-
-    def request_retry(self) -> None:
-        self._paused = []
-
-    def _get_state(self) -> object:
-        """Any epoch may change a participant's private entries, which no link shows."""
-        return self._context.committed.header.applied_epoch, self._context.revisions.saved
-
-    def on_repair_started(self) -> None:
-        self._start_state = self._get_state()
-
-    def on_repair_closed(self, number: int) -> bool:
-        """Return whether it ended in a proof that the leader does not keep."""
-        proof = self._auditor.proofs.get(number) if self._context.committed.header.in_force.deferred else None
-        if proof is None or self._auditor.is_owned(proof):
-            return False
-        peers = self._get_failed_peers().union(
-            () if self._uses_later_lock(proof.core) else proof.core.constraints
-        )
-        self._failed = (self._context.committed.header.in_force.completed, peers)
-        self._paused.append((self._start_state, proof.core))
-        return True
+        self._plan = _Plan()
+        self._plan_key: object = None
 
     def _uses_later_lock(self, core: UnsatCore) -> bool:
         """Return whether `core` has a lock that only the saved revision has, and that a revert would drop."""
@@ -80,62 +78,93 @@ class CompletionSelector:
             for name, cell in core.cells.items()
         )
 
-    def _get_failed_peers(self) -> frozenset[str]:
-        revision, peers = self._failed
-        return peers if revision == self._context.committed.header.in_force.completed else frozenset()
-
     def select_unrefuted(self) -> Revision:
         """Return the revision in force with the deferred members that no proof against it names."""
         in_force = self._context.committed.header.in_force
-        cores = self._auditor.list_cores_against(in_force.completed) if in_force.deferred else ()
+        if not in_force.deferred:
+            return in_force
+        cores = (*self._auditor.list_cores_against(in_force.completed), *self._auditor.list_dropped_cores())
         named = (core.constraints for core in cores if not self._uses_later_lock(core))
-        refuted = self._get_failed_peers().union(in_force.suspended, *named)
-        return in_force.include_peers(set(in_force.deferred) - refuted)
+        return in_force.include_peers(set(in_force.deferred).difference(in_force.suspended, *named))
 
-    def list_completions(self) -> list[Revision]:
-        """Return the revision in force with all returned members, and then with each, since one may fail."""
-        in_force, peers = self._context.committed.header.in_force, tuple(self._iterate_returned(False))
-        groups = [peers] * (len(peers) > 1) + [(peer,) for peer in peers]
-        cores = self._auditor.list_cores_against(in_force.include_peers(peers)) if peers else []
-        self._paused = [each for each in self._paused if each[0] == self._get_state()]
-        cores += [core for _, core in self._paused]
-        refuted = [names for core in cores if (names := core.constraints.keys() & in_force.deferred)]
-        return [
-            in_force.include_peers(group)
-            for group in groups
-            if not any(names.issubset(group) for names in refuted)
-        ]
+    def list_parts(self, has_failed: bool) -> frozenset[str]:
+        """Return the deferred members that are online, and have entries that no proof holds on.
 
-    def list_reduced_completions(self) -> list[Revision]:
-        """Return a variant for each returned member, without its entries that the saved revision removes.
-
-        Those entries would share a cell or give consent after its withdrawal, and the others must not wait.
+        With `has_failed`, the saved revision cannot commit, so a member is added without what that removes.
         """
-        context, committed, saved = self._context, self._context.committed, self._context.revisions.saved
-        in_force, completions = committed.header.in_force, []
-        document = context.revisions.find_document(in_force.completed)
-        assert document is not None
-        paused = [core for state, core in self._paused if state == self._get_state()]
-        for peer in self._iterate_returned(True):
-            keys = list(_iterate_removals(document, context.revisions.saved_document, peer))
-            if not keys or any(peer in core.constraints for core in paused):
-                continue
-            outside = committed.restrictions.find_withdrawn(committed.header.values)
-            variant = build_variant(context, in_force.completed, keys, saved, outside)
-            revision = store_variant(context, in_force.include_peers((peer,)), variant)
-            if not (self._has_withdrawn_grant(peer, revision) or self._auditor.list_cores_against(revision)):
-                completions.append(revision)
-        return completions
+        committed, directory = self._context.committed, self._context.peers
+        header = committed.header
+        if not (committed.is_in_force and header.in_force.deferred):
+            self._plan_key = None
+            return frozenset()
+        directory.watch_peers(header.in_force.deferred)
+        online = (
+            peer for peer in header.in_force.deferred if directory.presence.get(peer) is Presence.ONLINE
+        )
+        peers = [peer for peer in online if peer not in directory.unreachable]
+        cores = self._auditor.list_known_cores(header.in_force.completed) if peers else []
+        versions = (header.applied_epoch, self._context.revisions.saved, committed.restrictions.plan_version)
+        if (key := (header.in_force, versions, peers, cores, has_failed)) != self._plan_key:
+            self._plan_key = key
+            self._derive_plan(peers, cores, has_failed)
+        return self._plan.peers
 
-    def _has_withdrawn_grant(self, peer: str, revision: Revision) -> bool:
+    def _derive_plan(self, peers: list[str], cores: list[UnsatCore], has_failed: bool) -> None:
+        committed, revisions = self._context.committed, self._context.revisions
+        in_force, plan = committed.header.in_force, _Plan()
+        self._plan, document = plan, revisions.find_document(in_force.completed)
+        assert document is not None
+        withdrawn = self._list_withdrawn(peers, in_force.completed)
+        for peer in withdrawn if has_failed else ():
+            if keys := list(_iterate_removals(document, revisions.saved_document, peer)):
+                plan.removed_keys[peer] = keys
+        included = set(peers).difference(withdrawn).union(plan.removed_keys)
+        if plan.removed_keys:
+            included.difference_update(self._list_withdrawn(withdrawn, self._store_goal(included).completed))
+        owned = self._auditor.list_cores_against(revisions.saved) if committed.header.refuted.number else []
+        for core in sorted(cores, key=lambda each: len(each.constraints)):
+            named = core.constraints.keys() & in_force.deferred
+            if not (named and named <= included and core.is_contained_in(self._build_index(included))):
+                continue
+            may_hold = core in owned and not self._uses_later_lock(core)
+            if may_hold and (found := _find_held_key(document, core, named.difference(in_force.suspended))):
+                peer, key = found
+                plan.held_keys.setdefault(peer, []).append(key)
+                index = self._build_index(included)
+                if peer in index.declarations and not core.is_contained_in(index):
+                    continue
+                named = {peer}
+            included.remove(max(named))
+        plan.peers = frozenset(included)
+
+    def _list_withdrawn(self, peers: Collection[str], revision: Revision) -> list[str]:
         committed = self._context.committed
         index, saved = map(committed.get_index, (revision, self._context.revisions.saved))
-        return has_withdrawn_grant(peer, committed.links.get(peer), index, committed.index, saved)
+        return [
+            peer
+            for peer in (() if index is saved else peers)
+            if has_withdrawn_grant(peer, committed.links.get(peer), index, committed.index, saved)
+        ]
 
-    def _iterate_returned(self, has_withdrawal: bool) -> Iterator[str]:
-        """Yield the deferred members that are online. `has_withdrawal` selects by the saved revision."""
-        peers, in_force = self._context.peers, self._context.committed.header.in_force
-        for peer in in_force.deferred:
-            is_online = peers.presence.get(peer) is Presence.ONLINE and peer not in peers.unreachable
-            if is_online and self._has_withdrawn_grant(peer, in_force.completed) is has_withdrawal:
-                yield peer
+    def _build_index(self, peers: Collection[str]) -> DeclarationIndex:
+        """Return the index of the goal for `peers`, with the links of all other deferred members."""
+        return self._context.committed.get_index(self._store_goal(peers).completed)
+
+    def _store_goal(self, peers: Collection[str]) -> Revision:
+        context, committed, plan = self._context, self._context.committed, self._plan
+        revision = committed.header.in_force.include_peers(peers)
+        for keys_by_peer, source in (
+            (plan.removed_keys, context.revisions.saved),
+            (plan.held_keys, NO_REVISION),
+        ):
+            if keys := [key for peer, row in keys_by_peer.items() if peer in peers for key in row]:
+                outside = committed.restrictions.find_withdrawn(committed.header.values)
+                variant = build_variant(context, revision.completed, keys, source, outside)
+                revision = store_variant(context, revision, variant)
+        return revision
+
+    def build_goal(self, parts: frozenset[str]) -> Revision:
+        return self._store_goal(parts)
+
+    def find_suspects(self, parts: frozenset[str], conflicts: Conflicts) -> frozenset[str]:
+        return parts.intersection(peer for peer, _ in conflicts)

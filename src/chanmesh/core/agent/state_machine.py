@@ -110,7 +110,7 @@ class Agent:
         self._auditor = Auditor(context, attempts)
         self._completions = CompletionSelector(context, self._auditor)
         self._variants = VariantSelector(context, attempts, self._auditor)
-        self._change = ChangeScheduler(context, attempts, self._completions, self._variants)
+        self._change = ChangeScheduler(context, attempts, self._auditor, self._completions, self._variants)
         self.what_ifs = WhatIfTable(context, attempts)
         self._batch = BatchMembership(context, attempts, self._auditor, self._change)
         self.session = LeaderSession(context, attempts, self._auditor, self._change, recovery, self._batch)
@@ -327,7 +327,7 @@ class Agent:
     @property
     def is_searching_variant(self) -> bool:
         """Whether the saved revision is refuted, and a search is about to put more of it into force."""
-        return self._change.is_searching_variant
+        return self._change.remainder.is_searching_variant
 
     def _get_latest_result(self) -> Result:
         if self.needs_replacement:
@@ -556,7 +556,7 @@ class Agent:
             self._resume_at = now + self._context.options.presence_timeout_s
         if not was_reported:
             self._read_deadline = now + MAX_READ_DELAY_S
-            self._change.delay_repair(now)
+            self._change.remainder.delay_repair(now)
         attempts.announced = update.attempts
         if update.starts_cut_over:
             self.observation.release_cut_over()
@@ -567,7 +567,7 @@ class Agent:
             proof = self._auditor.proofs.get(closure.attempt)
             if closure.contradicting and proof is not None:
                 self._recovery.on_contradiction(proof.core.constraints.keys() & closure.contradicting)
-                self._change.delay_repair(now)
+                self._change.remainder.delay_repair(now)
             if (state := attempts.leave_attempt(closure.attempt)) is not None:
                 self._change.on_attempt_closed(state, closure, now)
                 self._batch.on_attempt_closed(state, closure, now)
@@ -617,6 +617,7 @@ class Agent:
             return
         self._context.peers.watch_peers(peers)
         self._change.on_links_changed()
+        self._change.carry_attempts()
         self._context.searches.on_links_changed(peers)
         self._auditor.sealer.on_links_changed(peers)
         for state in self.attempts.open.values():
@@ -670,7 +671,8 @@ class Agent:
                 context.rows.delete_rows(number)
         if len(self.revisions.rows.documents) > 1:
             numbers = {revision.number for revision in attempts.list_revisions()}
-            numbers.update(self._variants.list_retained_numbers())
+            # The results of an epoch that refutes a revision name its held entries.
+            numbers.update((self._committed.header.refuted.number, *self.session.list_refutable_numbers()))
             if not (attempts.incarnation and self._is_reported):
                 numbers.update(self.revisions.loaded_numbers)  # On an old disk, any of them may be in force.
             self._committed.prune_revisions(numbers)

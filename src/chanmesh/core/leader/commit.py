@@ -100,9 +100,11 @@ class CommitRule:
         record, summary = registry.get_record(operator), vote.summary
         if not registry.has_reported(operator):
             return False
-        is_overtaken = (
-            bool(record.state_epoch) and record.in_force.number < vote.revision.number < record.refuted.number
-        )
+        number, refuted_number = vote.revision.number, record.refuted.number
+        if vote.is_remainder:  # It follows the refutation of its own revision.
+            is_overtaken = 0 < refuted_number < number
+        else:
+            is_overtaken = bool(record.state_epoch) and record.in_force.number < number < refuted_number
         is_outdated = is_overtaken or not vote.revision.is_newer_than(record.in_force)
         if summary is not None:
             is_consistent = (summary.in_force, summary.stamp) == (vote.revision, vote.vote_id)

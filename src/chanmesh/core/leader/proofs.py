@@ -22,6 +22,7 @@ from chanmesh.wire.control import (
     ProofReport,
     Revision,
     Sync,
+    Vote,
 )
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId
 
@@ -63,6 +64,8 @@ class ProofTable:
         """The owners that are refuted only because of those, and only while they are offline."""
         self._paused_exclusions: dict[int, dict[str, bytes]] = {}
         """The content for `ProofRecord.paused`. A new leader lacks it, so neighbours list `owner/*`."""
+        self._remainder_commits: dict[str, tuple[int, int, int]] = {}
+        """For a refuted member's last commit of a remainder: (previous state epoch, vote number, epoch)."""
         self.audit: RepeatedAudit | None = None
         self.is_changed = True
         self._changed_operators: set[str] = set()
@@ -211,6 +214,13 @@ class ProofTable:
             self.is_changed = True
             self._changed_operators.add(operator)
 
+    def on_committed(self, operator: str, vote: Vote) -> None:
+        """Call it before the registry has the state of `vote`."""
+        self._remainder_commits.pop(operator, None)
+        if vote.is_remainder and operator in self._registry.refuted:
+            state_epoch = self._registry.get_record(operator).state_epoch
+            self._remainder_commits[operator] = (state_epoch, vote.number, self._registry.next_epoch)
+
     def remove_proof(self, number: int) -> None:
         self.notices.pop(number, None)
         self._paused_exclusions.pop(number, None)
@@ -333,4 +343,12 @@ class ProofTable:
         for number in () if sync else self._list_failed_alone(owner):
             if (paused := self.proofs[number].paused) is not None and paused[0] == revision:
                 return self._paused_exclusions.get(number) or dict.fromkeys(paused[1], b"")
-        return sync.exclusions if sync and (sync.saved, sync.state_epoch) == (revision, state_epoch) else None
+        if sync is None or sync.saved != revision:
+            return None
+        # A sync that lists a remainder's vote has exclusions that also hold after its commit.
+        previous_epoch, vote_number, epoch = self._remainder_commits.get(owner, (0, 0, -1))
+        is_covered = (previous_epoch, epoch) == (
+            sync.state_epoch,
+            state_epoch,
+        ) and vote_number in sync.live_votes
+        return sync.exclusions if is_covered or sync.state_epoch == state_epoch else None

@@ -38,6 +38,8 @@ class TentativeLink(Struct, eq=False, gc=False):
     """The peer's, or None if it is unknown or there is no link."""
     end: LinkEnd | None = None
     """The peer's, once its values are known too."""
+    first_end: LinkEnd | None = None
+    """The first value of `end`, from before the search could move the peer."""
     is_full: bool = False
     is_oversized: bool = False
     needs_reply: bool = False
@@ -163,6 +165,7 @@ class LinkOverlay:
         if link.end is None and link.declaration is not None and values is not None:
             with suppress(KeyError):  # Only one end has applied an epoch that changed this link.
                 link.end = build_end(link.declaration, values)
+        link.first_end = link.first_end or link.end
         self.changed[peer] = None
         is_unknown = link.end is None and (link.is_full or base is not None)
         if is_unknown or (link.needs_reply and not link.has_received_frame):

@@ -13,6 +13,7 @@ from chanmesh.core.agent.audit.retraction import Retraction
 from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.retry import BLOCKED_BACKOFF, compute_pause_end
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.transaction import Table
 from chanmesh.wire.control import AuditResult, ProofNotice, ProofReport, Revision
@@ -64,6 +65,17 @@ class Proof:
                 del self.snapshots[next(iter(self.snapshots))]
 
 
+@dataclass(slots=True)
+class _DroppedProof:
+    """A proof against a part of the saved revision, which the leader drops because the whole lacks it."""
+
+    core: UnsatCore
+    epoch: int
+    """The applied epoch at the start of its attempt. Any later one may change a participant's entries."""
+    in_force: Revision
+    is_expired: bool = False
+
+
 def _is_in_index(proof: Proof, index: DeclarationIndex | None) -> bool:
     if index is None:
         return False
@@ -80,6 +92,8 @@ class Auditor:
         self._retraction: Retraction | None = None
         self.sealer = ExclusionSealer(context)
         self.proofs: dict[int, Proof] = {}
+        self._dropped: list[_DroppedProof] = []
+        self._drop_count, self._expire_at = 0, inf
         self._reports = DerivedValues[ProofReport]()
         self._proofs_beyond_base = DerivedValues[Proof]()
         """The reported proofs that do not hold on the revision in force."""
@@ -249,8 +263,37 @@ class Auditor:
         proofs = self._proofs_beyond_base.list_values(base, select_proof)
         return [proof for proof in proofs if _is_in_index(proof, index)]
 
-    def is_owned(self, proof: Proof) -> bool:
-        return proof in self._list_owned()
+    def keep_dropped_proof(self, attempt: AttemptState, start_epoch: int, now: float) -> bool:
+        """Return whether the closed `attempt` has a proof beyond the state in force that the leader drops."""
+        committed, proof = self._context.committed, self.proofs.get(attempt.id.number)
+        if proof is None or proof in self._list_owned() or proof.core.is_contained_in(committed.index):
+            return False
+        in_force = committed.header.in_force.completed
+        others = [each for each in self._dropped if each.in_force == in_force or not each.is_expired]
+        self._drop_count = 1 + (self._drop_count if others else 0)
+        self._dropped = [each for each in others if each.core != proof.core]
+        self._dropped.append(_DroppedProof(proof.core, start_epoch, in_force))
+        self._expire_at = max(
+            now + BLOCKED_BACKOFF.get_delay_s(self._drop_count), compute_pause_end(attempt, now)
+        )
+        return True
+
+    def expire_dropped_proofs(self, now: float) -> None:
+        """End the dropped proofs that an epoch may have invalidated, after a backoff. `inf` ends all."""
+        for proof in self._dropped if now >= self._expire_at else ():
+            proof.is_expired |= now == inf or proof.epoch != self._context.committed.header.applied_epoch
+
+    def list_known_cores(self, revision: Revision) -> list[UnsatCore]:
+        """Return `list_cores_against(revision)`, and the cores of the dropped proofs that still count."""
+        return [
+            *self.list_cores_against(revision),
+            *(each.core for each in self._dropped if not each.is_expired),
+        ]
+
+    def list_dropped_cores(self) -> list[UnsatCore]:
+        """Return those that were found beside the revision in force, also if they have expired."""
+        in_force = self._context.committed.header.in_force.completed
+        return [each.core for each in self._dropped if each.in_force == in_force]
 
     def list_cores_against(self, revision: Revision) -> list[UnsatCore]:
         """Return the cores of the accepted proofs that `revision` fails alone."""

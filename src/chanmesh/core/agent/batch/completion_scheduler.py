@@ -90,7 +90,12 @@ class CompletionScheduler:
         """Start a completion for the parts of `goal` whose candidate is the same as at the last call."""
         elapsed_s, self._stepped_at = now - self._stepped_at, now
         if (completion := self._attempts.open.get(self.number)) is not None:
-            if completion.revision.completed == goal.completed:
+            # A later save ends no completion, but a refutation ends that of the whole revision.
+            header, revision = self._context.committed.header, completion.revision
+            is_refuted = header.in_force.number < revision.number <= header.refuted.number
+            if revision.completed == goal.completed or (
+                revision.number < goal.number and revision.is_newer_than(header.in_force) and not is_refuted
+            ):
                 return
             self._attempts.leave_attempt(self.number)
         cells_by_part = self._collect_needed_cells(goal, search)
@@ -104,7 +109,7 @@ class CompletionScheduler:
                 if unsettled.isdisjoint(cells) and all(cell in candidate for cell in cells)
             },
         )
-        if not self._settled.items() <= previous.items():
+        if any(previous.get(part) != each and (each or not previous) for part, each in self._settled.items()):
             self._failure_count, self._retry_at, self._wait_s, self._foreign_count = 0, -inf, None, 0
         has_work = any(not unsettled.isdisjoint(cells) for cells in cells_by_part.values())
         self.stuck_since = inf if has_work else min(self.stuck_since, now)

@@ -168,7 +168,11 @@ class BatchMembership:
         elif (
             self._turns is not None and is_own_change and closure.outcome in (Outcome.SOLVED, Outcome.YIELDED)
         ):
-            self._turns.on_attempt_ended(state.id.yield_count, now)
+            # A save that commits without the deferred links uses up no probe or turn of theirs.
+            policy = self._change.shared_search_policy
+            is_save = policy is not None and not policy.deferred.isdisjoint(state.revision.deferred)
+            if not (is_save and closure.outcome is Outcome.SOLVED):
+                self._turns.on_attempt_ended(state.id.yield_count, now)
             if self._batches.goal and self._batches.goal.completed == state.revision.completed:
                 self._turns.tried = state.revision.completed
 
@@ -210,7 +214,7 @@ class BatchMembership:
     def _select_goal(self, now: float) -> None:
         """Leave the batch if it can do nothing more for this member."""
         if self._turns is not None and self.accepts_batch:
-            goal = self._batches.goal = self._change.select_goal(now)
+            goal = self._batches.goal = self._change.select_goal()
             if goal is None or not self._needs_search(goal, now):
                 self._decline_batches(now)
         if self.notice is not None and not self.accepts_batch:

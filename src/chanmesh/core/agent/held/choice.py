@@ -6,7 +6,8 @@ uses no unit. Once the rest is in force, the held units that no core needs are r
 A core need not be minimal, so releasing several at once could take one attempt for each of their subsets.
 """
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
+from typing import NamedTuple
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.held.protections import Protection
@@ -18,6 +19,29 @@ from chanmesh.model.restrictions import BAND_PLAN_RULE_PREFIX
 
 IndexBuilder = Callable[[Collection[EntryKey], Collection[str]], DeclarationIndex]
 """Returns the index of the variant with these held entries and kept cells."""
+Choice = tuple[list[EntryKey], list[str]]
+"""The held entries, and the cells whose moves are held."""
+ProgressCheck = Callable[[list[EntryKey], list[str]], bool]
+"""Tells whether a `Choice` differs from what is in force."""
+
+
+class HeldUnits(NamedTuple):
+    units: frozenset[Unit]
+    free: frozenset[Unit]
+    """All other units."""
+    releasable: list[Unit]
+    """Those of `units` that are not the only cause of a proof."""
+    moves: frozenset[Unit]
+    """The moves that a proof uses."""
+
+
+def _find_closure(units: Collection[Unit], edges: Mapping[Unit, list[Unit]]) -> dict[Unit, None]:
+    closure, queue = dict.fromkeys(sorted(units)), sorted(units)
+    for unit in queue:
+        added = dict.fromkeys(each for each in edges.get(unit, ()) if each not in closure)
+        closure |= added
+        queue += added
+    return closure
 
 
 class HoldChooser:
@@ -61,7 +85,14 @@ class HoldChooser:
                         self._dependents.setdefault(unit, []).append(cell_unit)
 
     def _iterate_keys(self, core: UnsatCore) -> Iterator[EntryKey]:
-        yield from (f"cells.{name}" for name in core.cells)
+        has_consent = any(not used.is_own for row in core.constraints.values() for used in row)
+        for name, cell in core.cells.items():
+            old, new = self._in_force.cells.get(name), self._saved.cells.get(name)
+            is_limited = old is None or not set(cell.domain).issuperset(old.domain)
+            is_changed = old is None or new is None or old.observed != new.observed
+            is_shared = old and new and has_consent and set(new.shared_with).difference(old.shared_with)
+            if is_limited or is_changed or is_shared:  # Otherwise the proof holds on both versions.
+                yield f"cells.{name}"
         yield from (f"rules.{name}" for name in core.rules)
         for peer, constraints in core.constraints.items():
             for used in constraints:
@@ -80,12 +111,7 @@ class HoldChooser:
         return sorted(units.union(self._moves[cell] for cell in limited if cell in self._moves), reverse=True)
 
     def _add_dependents(self, units: Collection[Unit]) -> dict[Unit, None]:
-        closure, queue = dict.fromkeys(sorted(units)), sorted(units)
-        for unit in queue:
-            added = dict.fromkeys(each for each in self._dependents.get(unit, ()) if each not in closure)
-            closure |= added
-            queue += added
-        return closure
+        return _find_closure(units, self._dependents)
 
     def _split_units(self, units: Collection[Unit]) -> tuple[list[EntryKey], list[str]]:
         closure = self._add_dependents(units)
@@ -116,13 +142,8 @@ class HoldChooser:
         _, index = self._protect_terms(units)
         return [position for position, core in enumerate(cores) if core.is_contained_in(index)]
 
-    def choose_held(
-        self, cores: Sequence[UnsatCore], is_progress: Callable[[list[EntryKey], list[str]], bool]
-    ) -> tuple[list[EntryKey], list[str]] | None:
-        """Return the held entries and the cells whose moves are held, or None if nothing more can be tried.
-
-        `is_progress` tells whether such a choice differs from what is in force.
-        """
+    def find_held(self, cores: Sequence[UnsatCore]) -> HeldUnits | None:
+        """Return units without which none of `cores` holds, or None if there are none."""
         candidates = [self._list_candidates(core) for core in cores]
         # The variant defers the same members as the revision in force, so some cores hold on none.
         causes = [candidates[position] for position in self._list_contained(cores, ())]
@@ -136,16 +157,55 @@ class HoldChooser:
                     return None
                 held.add(max(remaining))
         held = set(self._protect_terms(held)[0])
-        if is_progress(*(choice := self._split_units(held))):
-            return choice
-        only_causes = {units[0] for units in causes if len(units) == 1}
-        moves = {unit for units in causes for unit in units if unit.number == MOVE_NUMBER}
-        for unit in sorted(held - only_causes):
-            cycle = {each for each in self._add_dependents([unit]) if unit in self._add_dependents([each])}
-            # A cell that is still outside the band plan cannot move, so holding its move costs nothing.
-            for kept in (held, held | moves) if moves else (held,):
-                reduced, index = self._protect_terms(kept - cycle)
-                is_refuted = any(core.is_contained_in(index) for core in cores)
-                if not is_refuted and is_progress(*(choice := self._split_units(reduced))):
-                    return choice
+        return HeldUnits(
+            frozenset(held),
+            frozenset((*self._units.values(), *self._moves.values())) - held,
+            sorted(held - {units[0] for units in causes if len(units) == 1}),
+            frozenset(unit for units in causes for unit in units if unit.number == MOVE_NUMBER),
+        )
+
+    def _iterate_held_sets(
+        self, held: HeldUnits, selected: Set[Unit], holds_free: bool
+    ) -> Iterator[Set[Unit]]:
+        if selected.isdisjoint(held.units):
+            prerequisites: dict[Unit, list[Unit]] = {}
+            for unit, dependents in self._dependents.items():
+                for dependent in dependents:
+                    prerequisites.setdefault(dependent, []).append(unit)
+            yield held.units | held.free.difference(_find_closure(selected, prerequisites))
+            return
+        (unit,) = selected
+        cycle = {each for each in self._add_dependents([unit]) if unit in self._add_dependents([each])}
+        units = held.units | held.free if holds_free else held.units
+        yield units - cycle
+        if (
+            held.moves
+        ):  # A cell that is still outside the band plan cannot move, so holding that costs nothing.
+            yield (units | held.moves) - cycle
+
+    def choose_variant(
+        self,
+        cores: Sequence[UnsatCore],
+        held: HeldUnits,
+        selected: Set[Unit],
+        is_progress: ProgressCheck,
+        holds_free: bool = False,
+    ) -> Choice | None:
+        """Return what the variant holds that adds `selected`, or None if it is refuted or no progress.
+
+        `selected` has free units, or one releasable unit. With `holds_free`, that is added alone.
+        """
+        for units in self._iterate_held_sets(held, selected, holds_free):
+            closure, index = self._protect_terms(units)
+            is_refuted = any(core.is_contained_in(index) for core in cores)
+            if not is_refuted and is_progress(*(choice := self._split_units(closure))):
+                return choice
         return None
+
+    def choose_held(self, cores: Sequence[UnsatCore], is_progress: ProgressCheck) -> Choice | None:
+        """Return what the first variant holds, or None if nothing more can be tried."""
+        if (held := self.find_held(cores)) is None:
+            return None
+        selections = (held.free, *({unit} for unit in held.releasable))
+        choices = (self.choose_variant(cores, held, each, is_progress) for each in selections)
+        return next(filter(None, choices), None)

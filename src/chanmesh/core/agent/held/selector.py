@@ -4,36 +4,46 @@ The whole revision is always tried first, and again whenever its refutation ends
 proof, and the next variant holds more. No variant takes back an entry that is in force.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
 from functools import partial
-from math import inf
 
 from msgspec.structs import replace
 
-from chanmesh.backoff import Backoff
-from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.band_plan_moves import needs_shared_move
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.held.choice import HoldChooser
+from chanmesh.core.agent.held.choice import HeldUnits, HoldChooser, ProgressCheck
 from chanmesh.core.agent.held.protections import iterate_protections
+from chanmesh.core.agent.held.units import MOVE_NUMBER, Unit
 from chanmesh.core.agent.held.variants import (
     build_trial_index,
     build_variant,
     remove_unused_variants,
     store_variant,
 )
+from chanmesh.core.agent.remainder.groups import Conflicts
 from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.core.consent.declarations import DeclarationIndex
-from chanmesh.model.document import Document
-from chanmesh.model.entries import EntryKey, iterate_changed_entries, replace_entries
+from chanmesh.model.document import Document, split_reference
+from chanmesh.model.entries import EntryKey, iterate_changed_entries, replace_entries, split_entry_key
 from chanmesh.wire.control import Revision
 
-_RETRY_BACKOFF = Backoff(2.0, 60.0)
-MAX_RETAINED_COUNT = 16
-"""The superseded revisions whose documents are kept, in case the leader still refutes one."""
+
+@dataclass(slots=True)
+class _Plan:
+    """The units of the saved revision, as one set of proofs divides them."""
+
+    revision: Revision
+    cores: list[UnsatCore]
+    chooser: HoldChooser
+    held: HeldUnits
+    parts: frozenset[Unit]
+    """`held.free`. A unit without keys stands for progress that none of those makes."""
+    is_progress: ProgressCheck
+    goals: dict[frozenset[Unit], Revision | None] = field(default_factory=dict)
 
 
 class VariantSelector:
@@ -43,13 +53,8 @@ class VariantSelector:
         self._auditor = auditor
         self._pending_saves = context.pending_saves
         self._saved = context.revisions.saved
-        self._dropped_cores: list[UnsatCore] = []
-        """The proofs against variants that the saved revision does not contain. The leader keeps none."""
-        self._dropped_epoch = 0
-        """The applied epoch at the start of the attempt that found the first of those proofs."""
-        self._retry_count, self._retry_at = 0, inf
-        self._selected: tuple[object, Revision | None] = (None, None)
-        """What the last selection depended on, and its result before any new deferral."""
+        self._plan: _Plan | None = None
+        self._plan_key: object = None
 
     def update_saves(self) -> None:
         """Call it after each save and each applied epoch."""
@@ -59,57 +64,55 @@ class VariantSelector:
             remove_unused_variants(self._context, self._attempts.list_revisions())
         if previous != self._saved:
             self._pending_saves.record_save(previous)
-            self._dropped_cores, self._retry_count = [], 0
 
-    def list_retained_numbers(self) -> list[int]:
-        """Return the revisions that an epoch may refute, whose results then name their held entries."""
-        header, documents = self._context.committed.header, self._context.revisions.rows.documents
-        later = (
-            sorted(each for each in documents if each > header.covered_number) if self._auditor.proofs else []
-        )
-        return [header.refuted.number, *later[-MAX_RETAINED_COUNT:]]
+    def select_variant(self) -> Revision | None:
+        """Return the first variant to try, or None unless it puts more of a refuted revision into force.
 
-    def request_retry(self) -> None:
-        self._dropped_cores = []
-
-    def on_repair_started(self) -> None:
-        if not self._dropped_cores:
-            self._dropped_epoch = self._context.committed.header.applied_epoch
-
-    def on_attempt_closed(self, attempt: AttemptState, now: float) -> None:
-        """Remember the proof against the variant of `attempt`, unless the leader keeps it."""
-        committed, proof = self._context.committed, self._auditor.proofs.get(attempt.id.number)
-        if proof is None or self._auditor.is_owned(proof) or proof.core.is_contained_in(committed.index):
-            return
-        self._dropped_cores = [*self._dropped_cores, proof.core]
-        self._retry_count += 1
-        self._retry_at = now + _RETRY_BACKOFF.get_delay_s(self._retry_count)
-
-    def select_variant(self, now: float) -> Revision | None:
-        """Return the variant to try, or None unless it puts more of a refuted revision into force."""
+        The leader refutes each later save that keeps the entries of a proof, so no variant waits for that.
+        """
         committed, saved = self._context.committed, self._context.revisions.saved
-        if committed.header.refuted != saved or not (committed.is_in_force or committed.is_newcomer):
-            self._dropped_cores = []
+        is_refuted = committed.header.refuted.number and (committed.is_in_force or committed.is_newcomer)
+        if not (is_refuted and self._auditor.list_cores_against(saved)):
+            self._plan = self._plan_key = None
             return None
-        revision = self._select_cached()
-        # Any epoch may have changed the private entries of a participant in a dropped proof.
-        is_outdated = self._dropped_cores and self._dropped_epoch != committed.header.applied_epoch
-        if revision is None and is_outdated and now >= self._retry_at:
-            self._dropped_cores = []
-            revision = self._select_cached()
-        return revision and self._attempts.defer_offline_peers(revision)
+        cores = self._auditor.list_known_cores(saved)
+        key = (saved, committed.header.state_epoch, committed.restrictions.plan_version, cores)
+        if key != self._plan_key:
+            self._plan, self._plan_key = self._derive_plan(cores), key
+        if (plan := self._plan) is None:
+            return None
+        selections = (plan.parts, *(frozenset([unit]) for unit in plan.held.releasable))
+        return next(filter(None, map(self.build_goal, selections)), None)
 
-    def _select_cached(self) -> Revision | None:
-        committed, saved = self._context.committed, self._context.revisions.saved
-        cores = self._auditor.list_cores_against(saved)
-        header = committed.header
-        key = (saved, header.state_epoch, committed.restrictions.plan_version, cores, self._dropped_cores)
-        known_key, revision = self._selected
-        if key != known_key or (revision and self._context.revisions.find_document(revision) is None):
-            self._selected = (key, self._derive_variant([*cores, *self._dropped_cores]) if cores else None)
-        return self._selected[1]
+    def list_parts(self) -> tuple[frozenset[Unit], list[Unit]]:
+        """Return the free units and the releasable ones, as of the last `select_variant`."""
+        return (self._plan.parts, self._plan.held.releasable) if self._plan else (frozenset(), [])
 
-    def _derive_variant(self, cores: list[UnsatCore]) -> Revision | None:
+    def find_successors(self, units: frozenset[Unit]) -> frozenset[Unit]:
+        """Return the parts that now have the entries of `units`."""
+        keys, (free, releasable) = {key for unit in units for key in unit.keys}, self.list_parts()
+        successors = [unit for unit in free if not keys.isdisjoint(unit.keys)]
+        return frozenset(successors or units.intersection(releasable if len(units) == 1 else ()))
+
+    def find_suspects(self, parts: frozenset[Unit], conflicts: Conflicts) -> frozenset[Unit]:
+        saved, cells = self._context.revisions.saved_document, {cell for _, cell in conflicts}
+
+        def iterate_verdicts(unit: Unit) -> Iterator[bool]:
+            if unit.number == MOVE_NUMBER:
+                yield unit.keys[0] in cells
+                return
+            for section, name in map(split_entry_key, unit.keys):
+                if section == "cells":
+                    yield name in cells
+                elif section == "rules" and name in saved.rules:
+                    yield not cells.isdisjoint(saved.rules[name].cells)
+                elif section in ("constraints", "accepted") and name in getattr(saved, section):
+                    own_cell, reference = getattr(saved, section)[name].cells
+                    yield (split_reference(reference)[0], own_cell) in conflicts
+
+        return frozenset(unit for unit in parts if any(iterate_verdicts(unit)))
+
+    def _derive_plan(self, cores: list[UnsatCore]) -> _Plan | None:
         committed, revisions = self._context.committed, self._context.revisions
         in_force, saved = committed.header.in_force, revisions.saved_document
         base = revisions.find_document(in_force.completed)
@@ -133,13 +136,34 @@ class VariantSelector:
             has_undone_entry = last is not None and bool(last.held.keys() - keys)
             return len(keys) < key_count or has_undone_entry or needs_shared_move(committed, kept_cells)
 
-        if (choice := chooser.choose_held(cores, is_progress)) is None:
+        if (held := chooser.find_held(cores)) is None:
+            return None
+        parts = held.free
+        if not parts or (last is not None and set(last.held).difference(*(unit.keys for unit in units))):
+            parts |= {Unit(revisions.saved.number, False, ())}
+        return _Plan(revision, cores, chooser, held, parts, is_progress)
+
+    def build_goal(self, parts: frozenset[Unit]) -> Revision | None:
+        if (plan := self._plan) is None:
+            return None
+        revision = plan.goals.get(parts)
+        if parts not in plan.goals or (revision and self._context.revisions.find_document(revision) is None):
+            revision = plan.goals[parts] = self._store_goal(plan, parts)
+        return revision and self._attempts.defer_offline_peers(revision)
+
+    def _store_goal(self, plan: _Plan, parts: frozenset[Unit]) -> Revision | None:
+        committed = self._context.committed
+        holds_free = not parts.isdisjoint(plan.held.units) and self.build_goal(plan.parts) is not None
+        choice = plan.chooser.choose_variant(plan.cores, plan.held, parts, plan.is_progress, holds_free)
+        if choice is None:
             return None
         variant = self._build_variant(*choice)
-        used = (row for core in cores for row in core.constraints.items() if row[0] not in committed.links)
+        used = (
+            row for core in plan.cores for row in core.constraints.items() if row[0] not in committed.links
+        )
         names = {f"{peer}/{each.name}" for peer, row in used for each in row if not each.is_own}
         unlinked = tuple(sorted(name for name in names if f"accepted.{name}" in variant.held))
-        revision = store_variant(self._context, revision, replace(variant, unlinked=unlinked), True)
+        revision = store_variant(self._context, plan.revision, replace(variant, unlinked=unlinked), True)
         named = committed.get_index(revision.completed).declarations
         return revision.include_peers(peer for peer in revision.deferred if peer not in named)
 

@@ -135,10 +135,13 @@ class PendingSaves:
             in_force = self._committed.header.in_force
             variant = self._revisions.find_variant(in_force)
             held = {key for key, number in variant.held.items() if number} if variant else set()
-            saves = self._saves.items()
-            self._saves.remove(
-                *[each for each, keys in saves if each <= in_force.number and held.isdisjoint(keys)]
-            )
+            held_decisions = set(map(_get_decision_key, held))
+            for number, keys in [row for row in self._saves.items() if row[0] <= in_force.number]:
+                # An entry in force must not tie the later saves that change it to the held ones.
+                if not (kept := tuple(key for key in keys if _get_decision_key(key) in held_decisions)):
+                    self._saves.remove(number)
+                elif kept != keys:
+                    self._saves.put(number, kept)
 
     def list_units(self, in_force: Document) -> list[Unit]:
         """Call it only for a saved revision that was refuted, since it merges the rows of earlier saves."""

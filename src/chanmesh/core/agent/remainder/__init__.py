@@ -1,0 +1,1 @@
+"""The attempts at less than the saved revision: its variants, its deferred links, and repairs."""

@@ -1,0 +1,169 @@
+"""Later saves end no attempt, and an entry that cannot commit holds back only itself."""
+
+import pytest
+
+from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
+from tests.support.held_saves import save_patches
+
+MOVE = {"cells": {"x": {"channels": [1]}}}
+
+
+def create_chain(length, is_solvable=True):
+    """If a/x moves from channel 0 to channel 1, each of `length` members has to move up by one channel."""
+    names = ["a", *(f"n{index}" for index in range(1, length + 1))]
+    documents = [create_document("a", [0], ["n1"])]
+    for index, name in enumerate(names[1:], 1):
+        channels = [index, index + 1] if is_solvable or index < length else [index]
+        documents.append(create_document(name, channels, names[index + 1 : index + 2], [names[index - 1]]))
+        documents[-1]["cells"]["x"]["current"] = index
+    return documents
+
+
+def save_until(cooperative, is_done, interval_s=0.2, timeout_s=20):
+    """Return whether `is_done` holds within `timeout_s` of edits of the private cell a/spare."""
+    for index in range(int(timeout_s / interval_s)):
+        cooperative.patch_document("a", {"cells": {"spare": {"channels": [100 + index]}}})
+        if cooperative.run_until(is_done, interval_s):
+            return True
+    return False
+
+
+def get_channels(cooperative, operator="a"):
+    return cooperative.agents[operator].agent.in_force.assignment
+
+
+def test_variant_that_searches_longer_than_the_save_interval_commits():
+    cooperative = Cooperative(*create_chain(4))
+    save_patches(cooperative, "a", CONTRADICTION)
+    cooperative.network.delays_s = {f"n{index}": 0.3 for index in range(1, 5)}
+    cooperative.patch_document("a", MOVE)
+    assert save_until(cooperative, lambda: get_channels(cooperative)["x"] == 1)
+    cooperative.check_promises()
+
+
+def test_saves_that_overtake_their_refutations_come_into_force_and_stay_refuted():
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [1], "a"))
+    save_patches(cooperative, "a", {"constraints": {"k": create_separation("x", "b/x")}})
+    first_index = len(cooperative.history.epochs)
+    cooperative.network.delays_s = {"a": 0.25}
+    assert save_until(cooperative, lambda: get_channels(cooperative).get("spare", 0) >= 130, 0.1)
+    assert all("a" in epoch.refuted for epoch in cooperative.history.epochs[first_index:])
+    cooperative.check_promises()
+
+
+def test_variant_is_left_if_a_later_save_restores_a_constraint_that_it_removes():
+    """No exclusion of the later save would name that constraint."""
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2], "a"))
+    save_patches(cooperative, "a", CONTRADICTION)
+    messages = cooperative.hold_messages("a", LEADER)
+    for constraint in (None, create_separation("x", "b/x")):
+        cooperative.patch_document("a", {"constraints": {"b": constraint}})
+        cooperative.run_for(0.1)
+    messages.deliveries.reverse()
+    messages.release()
+    cooperative.run_for(10)
+    assert all(each.in_force["a"].document["constraints"] for each in cooperative.history.epochs)
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("interval_s", [0.1, 1.0])
+def test_blocked_contradiction_is_refuted_during_a_stream_of_saves(interval_s):
+    hub, *chain = create_chain(4, is_solvable=False)
+    hub["cells"]["x"]["shared_with"].append("offline")
+    offline = create_document("offline", [1, 50], differs_from="a")
+    offline["cells"]["x"]["current"] = 1
+    cooperative = Cooperative(hub, offline, *chain)
+    cooperative.stop_agent("offline")
+    cooperative.network.delays_s = {f"n{index}": 0.3 for index in range(1, 5)}
+    cooperative.patch_document("a", MOVE)
+    assert save_until(cooperative, cooperative.list_refuted, interval_s)
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("first_channels", [[1, 3], [1]], ids=["blocked", "contradictory"])
+def test_deferred_links_bind_together_beside_one_that_fails(first_channels):
+    peers = [f"n{index:02d}" for index in range(30)]
+    first = create_document(peers[0], first_channels, ["a", "offline"])
+    cooperative = Cooperative(
+        first,
+        create_document("offline", [3], differs_from=peers[:1]),
+        *(create_document(peer, [2], "a") for peer in peers[1:]),
+    )
+    for peer in (*peers, "offline"):
+        cooperative.stop_agent(peer)
+    cooperative.add_member(create_document("a", [1], differs_from=peers))
+    assert cooperative.wait_for_commit("a", 30)
+    for peer in peers:
+        cooperative.agents[peer].start()
+    agent = cooperative.agents["a"].agent
+    assert cooperative.run_until(lambda: agent.get_status().unverified == ("n00",), 10)
+    assert sum("a" in each.committed for each in cooperative.history.epochs) <= 3
+    cooperative.check_promises()
+
+
+def test_refuted_constraint_on_a_deferred_link_holds_only_itself():
+    cooperative = Cooperative(create_document("b", [1], "a"))
+    cooperative.stop_agent("b")
+    document = create_document("a", [1], differs_from="b")
+    document["cells"]["y"] = {"channels": [1, 2], "current": 1}
+    cooperative.add_member(document)
+    assert cooperative.wait_for_commit("a", 30)
+    cooperative.start_agent("b")
+    cooperative.run_for(10)
+    result = save_patches(cooperative, "a", {"constraints": {"later": create_separation("y", "b/x")}})
+    assert (result.channels, result.held, result.unverified) == ({"x": 1, "y": 2}, {"constraints.b": 0}, ())
+    assert cooperative.read_latest("b").excluded == ("a/b",)
+    cooperative.check_promises()
+
+
+def test_withdrawal_and_a_save_that_moves_its_cell_both_commit_beside_a_held_save():
+    document = create_document("a", [1, 2], "b")
+    document["cells"]["x"]["current"] = 1
+    cooperative = Cooperative(document, create_document("b", [7], differs_from="a"))
+    wide = {"cells": {"w": {"channels": [1]}}, "rules": {"wide": create_separation("w", "x", 5)}}
+    save_patches(cooperative, "a", wide)
+    messages = cooperative.hold_messages("a", LEADER)
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": []}}})
+    cooperative.patch_document(
+        "a", {"cells": {"s": {"channels": [1]}}, "rules": {"r": create_separation("s", "x")}}
+    )
+    cooperative.run_for(0.1)
+    messages.release()
+    cooperative.run_for(20)
+    result = cooperative.read_latest("a")
+    assert (result.channels, sorted(result.held)) == ({"x": 2, "s": 1}, ["cells.w", "rules.wide"])
+    cooperative.check_promises()
+
+
+def test_entries_in_force_tie_no_later_saves_to_a_held_acceptance():
+    document = create_document("a", [1])
+    document["cells"] |= {"east": {"channels": [3]}, "south": {"channels": [5]}}
+    document["rules"] = {"apart": create_separation("east", "x")}
+    cooperative = Cooperative(document, create_document("b", [1], differs_from="a"))
+    first = {"cells": {"east": {"channels": [4]}, "south": {"channels": [6]}}}
+    result = save_patches(
+        cooperative,
+        "a",
+        first | {"accepted": {"b/a": create_separation("x", "b/x")}},
+        {"cells": {"east": {"channels": [1]}}},
+        {"cells": {"south": {"channels": [7]}}},
+    )
+    assert (result.channels["south"], sorted(result.held)) == (7, ["accepted.b/a", "cells.east"])
+    cooperative.check_promises()
+
+
+def test_every_refutation_of_a_burst_of_saves_names_the_held_entries():
+    cooperative = Cooperative(create_document("a", [1]))
+    first_epoch = save_patches(cooperative, "a", CONTRADICTION).epoch
+    cooperative.network.delays_s = {"a": 2.0}
+    for index in range(40):
+        cooperative.patch_document("a", {"cells": {"x": {"retune_cost": index + 2}}})
+        cooperative.run_for(0.02)
+    cooperative.run_for(10)
+    agent = cooperative.agents["a"].agent
+    results = [
+        agent.get_result(each.number) for each in cooperative.history.epochs if each.number > first_epoch
+    ]
+    assert len(results) > 30
+    assert all("rules.typo" in each.held for each in results)
+    cooperative.check_promises()
