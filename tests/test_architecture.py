@@ -47,6 +47,7 @@ ALLOWED_IMPORTS = {
         "search.derivation",
     },
     "net": FOUNDATION | {"wire"},
+    "hooks": FOUNDATION,
     "radio_client": FOUNDATION,
     "client": FOUNDATION | {"net.http_client", "radio_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
@@ -79,6 +80,7 @@ ALLOWED_IMPORTS = {
         "testing.air",
         "testing.first_night",
         "clearance",
+        "hooks",
         "core",
         "search",
         "checkers",
@@ -137,7 +139,7 @@ UNRESTRICTED = {
     "testing.stored_results",
     "testing.stuck_disk",
 }
-SANS_IO_PACKAGES = ("search", "wire", "core", "clearance")
+SANS_IO_PACKAGES = ("search", "wire", "core", "clearance", "hooks")
 IO_MODULES = {
     "aiohttp",
     "asyncio",

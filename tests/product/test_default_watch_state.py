@@ -18,7 +18,7 @@ def test_watch_waits_for_the_command_of_a_killed_one(live, is_remote, monkeypatc
     if is_remote:
         options += f" --url={endpoint.url} --operator=alder --token={endpoint.token}"
     with run_watch(alder, f"{COMMAND}; while [ -e slow ]; do sleep 0.02; done", options, state=None) as first:
-        wait_for_event(changes={"x": [None, 1]})
+        wait_for_event(changes={"x": [1, 1]})
         alder.run_command("add cell x --channels 3 --replace --wait")
         wait_for_state(alder, "x", "on_air", on_air=3)
         Path("slow").touch()
@@ -30,5 +30,5 @@ def test_watch_waits_for_the_command_of_a_killed_one(live, is_remote, monkeypatc
             Path("slow").unlink()
             wait_for_state(alder, "x", "on_air", on_air=4)
     with run_watch(alder, options=options, state=None):
-        wait_for_event(changes={"x": [None, 4]})
+        wait_for_event(changes={"x": [4, 4]})
     assert Path("state").exists() == is_remote

@@ -148,6 +148,6 @@ def test_command_is_told_whether_the_constraints_of_its_channels_are_enforced(li
     assert [
         (event["status"], event["is_enforced"], event["unenforced"], event["changes"]) for event in events
     ] == [
-        ("incomplete", False, ["k"], {"y": [None, 2]}),
+        ("incomplete", False, ["k"], {"y": [2, 2]}),
         ("solved", True, [], {}),
     ]

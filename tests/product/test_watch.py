@@ -12,11 +12,11 @@ from pathlib import Path
 import pytest
 
 from chanmesh.agent.store import StorageError, Store
-from chanmesh.cli.operator.watch_state import list_unenforced
 from chanmesh.control_client.enrolment import join_cooperative
 from chanmesh.control_protocol import band_plan_file
 from chanmesh.core.agent.storage.bounds_tracker import BoundsTracker
 from chanmesh.errors import ConflictError, UndecidedError
+from chanmesh.hooks.events import list_unenforced
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.result import Result
 from tests.support.control_plane import create_token
@@ -143,7 +143,7 @@ def test_command_of_a_stopped_watch_ends_before_the_next_run(alder, signal_numbe
     command = """
         event=$(cat)
         if rm slow 2>/dev/null; then until test -e resume; do sleep 0.05; done; fi
-        sleep 600 > /dev/null &
+        setsid sleep 30 > /dev/null 2>&1 &
         echo "$event" >> events.jsonl
     """
     Path("slow").touch()
@@ -169,7 +169,8 @@ def test_leave_withdraws_the_channels(alder):
         wait_for_event(is_enforced=True)
         alder.run_command("leave --yes")
         event = wait_for_event(status="revoked", assignment={}, changes={"x": [1, None]}, is_enforced=False)
-    assert "has left" in event["reason"] and event["reason"] in Path("stderr.txt").read_text()
+        poll_until(lambda: event["reason"] in Path("stderr.txt").read_text(), TIMEOUT_S)
+    assert "has left" in event["reason"]
     assert "has left" in alder.run_command("watch --count 1", exit_code=4)
     with pytest.raises(UndecidedError, match="has left"):
         alder.call_client(read_feed)
@@ -190,7 +191,7 @@ def test_replaced_key_and_lost_store_switch_no_radio_off(live, alder):
         Path("replacement/identity.pem").replace(alder.directory / "identity.pem")
         alder.start_agent(is_connected=False)
         poll_until(lambda: "the agent is frozen" in Path("stderr.txt").read_text(), TIMEOUT_S)
-    assert all(event["assignment"] == {"x": 1} for event in read_events())
+    assert list_moves() == [[1, 1]] and all(event["transmit"] in ({}, {"x": 1}) for event in read_events())
 
 
 def test_readmission_replays_nothing_from_before_the_revocation(live, alder):
@@ -206,8 +207,9 @@ def test_readmission_replays_nothing_from_before_the_revocation(live, alder):
     with run_watch(alder):
         wait_for_event(status="solved", assignment={"x": 5})
     assert [event["changes"] for event in read_events() if event["changes"]] == [
-        {"x": [None, 1]},
+        {"x": [1, 1]},
         {"x": [1, None]},
+        {"x": [None, None]},
         {"x": [None, 5]},
     ]
 
@@ -325,7 +327,7 @@ def test_failed_revoked_run_is_repeated_after_a_readmission(live, alder, is_stor
         if not is_store_lost:
             wait_for_event(status="solved", assignment={"x": 1}, is_latest=True)
     _, failed, repeated, *later = read_events()
-    assert failed["status"] == "revoked" and repeated == failed
+    assert failed["status"] == "revoked" and failed["transmit"] == repeated["transmit"] == {"x": None}
     assert bool(later) != is_store_lost
 
 
@@ -355,10 +357,10 @@ def test_readmission_with_channels_replays_nothing_from_before_an_unseen_removal
     alder.start_agent()
     set_channel(alder, "x", 6)
     with run_watch(alder):
-        assert "chanmesh confirm" in wait_for_event(status="unconfirmed", assignment={"x": 1})["reason"]
+        assert "chanmesh confirm" in wait_for_event(status="unconfirmed", transmit={})["reason"]
         alder.run_command("confirm x --channel 1")
         wait_for_event(assignment={"x": 6})
-    assert list_moves() == [[None, 1], [1, 6]]
+    assert list_moves() == [[1, 1], [1, 6]]
 
 
 def test_member_that_was_revoked_while_offline_is_told_after_a_rotation(live, alder):
@@ -378,7 +380,7 @@ def test_restart_goes_straight_to_the_latest_channels(alder):
     alder.stop_agent()
     alder.start_agent()
     run_once(alder)
-    assert list_moves() == [[None, 1], [1, 6]]
+    assert list_moves() == [[1, 1], [1, 6]]
     assert read_cell(alder, "x").state == "on_air" and all(event["is_latest"] for event in read_events())
 
 
@@ -390,7 +392,7 @@ def test_cell_of_a_failed_run_is_listed_until_it_is_confirmed(alder, next_channe
     assert (read_cell(alder, "x").state, read_cell(alder, "x").claims) == ("failed", (1, 4))
     set_channel(alder, "x", next_channel)
     run_once(alder)
-    assert list_moves() == [[None, 1], [1, 4], [1, next_channel]]
+    assert list_moves() == [[1, 1], [1, 4], [1, next_channel]]
     assert read_cell(alder, "x").claims == (next_channel,)
 
 
@@ -399,22 +401,28 @@ def test_failed_first_delivery_is_repeated_and_undone(alder):
     run_once(alder, is_failing=True)
     alder.run_command("remove cell n --wait")
     run_once(alder)
+    run_once(alder)
     assert [event["changes"] for event in read_events()] == [
-        {"n": [None, 5], "x": [None, 1]},
-        {"n": [None, 5]},
-        {"n": [None, None], "x": [None, 1]},
+        {"n": [None, 5], "x": [1, 1]},
+        {"n": [None, None]},
+        {"x": [1, 1]},
     ]
     assert read_cell(alder, "n") is None
 
 
-def test_failed_report_is_repeated_and_delays_no_retuning(alder):
+def test_failed_report_is_repeated_and_delays_no_retuning(live, alder):
+    run_once(alder)
+    publish_plan(live, 1000, is_forced=True)
     with run_watch(
         alder, """event=$(cat); echo "$event" >> events.jsonl; echo "$event" | grep -q sequence"""
     ):
-        poll_until(lambda: read_events()[1:], TIMEOUT_S)
+        poll_until(lambda: read_events()[2:], TIMEOUT_S)
         set_channel(alder, "x", 4)
         wait_for_state(alder, "x", "on_air", on_air=4)
-    assert read_events()[0] == read_events()[1] and "exited with 1" in Path("stderr.txt").read_text()
+    assert (
+        read_events()[1]["transmit"] == read_events()[2]["transmit"]
+        and "exited with 1" in Path("stderr.txt").read_text()
+    )
 
 
 def test_channel_that_a_person_has_left_is_not_repeated_to_the_command(live, alder):
@@ -424,7 +432,7 @@ def test_channel_that_a_person_has_left_is_not_repeated_to_the_command(live, ald
     publish_plan(live, 1000, is_forced=True)
     poll_until(lambda: alder.host.runners["alder"].band_plan.plan)
     run_once(alder)
-    assert (read_events()[-1]["frequencies_hz"], list_moves()) == ({"x": 1400}, [[None, 1], [1, 4]])
+    assert (read_events()[-1]["frequencies_hz"], list_moves()) == ({"x": 1400}, [[1, 1]])
 
 
 @pytest.mark.parametrize(
@@ -446,7 +454,7 @@ def test_channel_that_a_person_has_left_is_not_repeated_to_the_command(live, ald
                 "band_plan": None,
                 "is_plan_unknown": False,
             },
-            [4, 1],
+            [1, 1],
         ),
         ({"epoch": 10**6, "assignment": {"x": 7}}, [7, 1]),
     ],
@@ -465,7 +473,7 @@ def test_state_file_ahead_of_the_store_makes_the_cells_unknown(alder):
     state = json.loads(Path("watch.json").read_text())
     Path("watch.json").write_text(json.dumps(state | {"sequence": 5, "assignment": {"x": 2}}))
     with run_watch(alder):
-        event = wait_for_event(status="unconfirmed", assignment={"x": 2}, changes={})
+        event = wait_for_event(status="unconfirmed", transmit={}, changes={})
         assert "chanmesh confirm" in event["reason"] and read_cell(alder, "x").state == "unknown"
         alder.run_command("confirm x --channel 2")
         assert wait_for_event(status="solved", changes={"x": [2, 1]})["sequence"] > 5
@@ -536,7 +544,8 @@ def test_command_is_told_when_its_channels_are_stale_and_when_they_are_confirmed
     with run_watch(alder, options="--confirm --stale-after 3"):
         wait_for_event(is_enforced=True)
         stop()
-        event = wait_for_event(is_stale=True, status="unconfirmed", assignment={"x": 1}, changes={})
+        transmit = {} if stopped == "agent" else {"x": 1}
+        event = wait_for_event(is_stale=True, status="unconfirmed", transmit=transmit, changes={})
         assert "for 3 s" in event["reason"] and not event["is_enforced"]
         start()
         wait_for_event(is_stale=None, assignment={"x": 1}, changes={})
@@ -564,7 +573,7 @@ def test_stale_event_repeats_no_channel_that_was_released_while_watch_was_stoppe
     live.stop_coordinator()
     event_count = len(read_events())
     with run_watch(alder, options="--confirm --stale-after 1"):
-        wait_for_event(is_stale=True, changes={"w": [7, None], "x": [1, 4]})
+        wait_for_event(is_stale=True, changes={})
     assert [event["assignment"] for event in read_events()[event_count:]] == [{"x": 4}]
 
 
@@ -639,7 +648,7 @@ def test_frozen_agent_switches_no_radio_off_even_if_its_replacement_is_refuted(a
         poll_until(lambda: "chanmesh confirm" in read_events()[-1]["reason"], TIMEOUT_S)
         alder.run_command("confirm x --channel 1")
         wait_for_event(is_enforced=True)
-    assert all(event["assignment"] == {"x": 1} for event in read_events())
+    assert list_moves() == [[1, 1]] and all(event["transmit"] in ({}, {"x": 1}) for event in read_events())
 
 
 def test_radio_that_fails_from_the_first_start_keeps_no_other_cell_unconfirmed(alder):
@@ -647,7 +656,10 @@ def test_radio_that_fails_from_the_first_start_keeps_no_other_cell_unconfirmed(a
     simulated = Radios(Path.cwd())
     simulated.set_fault("alder/broken", "broken")
     with simulated.run_watch(alder):
-        simulated.wait_for_event(alder, changes={"broken": [None, 7], "x": [None, 1]})
+        assert poll_until(lambda: simulated.read_events(alder))[0]["changes"] == {
+            "broken": [7, 7],
+            "x": [1, 1],
+        }
         set_channel(alder, "x", 4)
         wait_for_state(alder, "x", "on_air", on_air=4)
 
@@ -658,7 +670,7 @@ def test_cell_that_takes_the_channel_of_a_failed_own_cell_is_not_retried_alone(l
     alder = live.add_operator("alder", cells=cells | {"r": {"channels": [7, 8], "current": 7}}, rules=rules)
     run_once(alder)
     alder.save_patch({"cells": {"p": {"locked": 2}, "r": {"locked": 8}}})
-    run_once(alder, is_failing=True)
+    alder.run_command(f"watch --state watch.json --exec '{COMMAND}; false' --confirm --count 3", exit_code=1)
     assert [sorted(event["changes"]) for event in read_events()[1:]] == [["p", "q", "r"], ["p", "q"], ["r"]]
 
 

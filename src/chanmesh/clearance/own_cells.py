@@ -333,6 +333,11 @@ class OwnCells:
             )
         return sequence
 
+    def add_instruction(self, cell: str, instruction: Instruction) -> None:
+        """Record one that a hook has followed or is following, and that the store lacks."""
+        row = self.get_row(cell)
+        self._update_row(cell, replace(row, instructions=(*row.instructions, instruction)))
+
     def list_run_cells(self, sequence: int) -> list[str]:
         return [
             cell

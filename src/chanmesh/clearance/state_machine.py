@@ -12,16 +12,19 @@ import os
 from collections.abc import Callable, Collection, Mapping
 from math import inf
 
+from msgspec.structs import replace
+
 from chanmesh import limits
 from chanmesh.clearance.blockers import BlockerTable
 from chanmesh.clearance.cycles import CycleBreaker
 from chanmesh.clearance.exchange import ClaimExchange
 from chanmesh.clearance.gate import Gate
+from chanmesh.clearance.kept_channels import KeptChannels
 from chanmesh.clearance.neighbour_claims import NeighbourClaims
 from chanmesh.clearance.overdue import Overdue, find_overdue
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.rows import PREFIX, Stage
-from chanmesh.clearance.runs import RunScheduler
+from chanmesh.clearance.runs import Dispatch, RunScheduler
 from chanmesh.clearance.withdrawals import WithdrawalTracker
 from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.core.io import AgentOutput, StoreReader
@@ -34,6 +37,7 @@ from chanmesh.model.clearance import (
     Run,
     RunOutcome,
 )
+from chanmesh.model.instructions import HookQueue, HookStatus
 from chanmesh.wire.clearance import (
     ClaimAck,
     ClaimReport,
@@ -78,7 +82,8 @@ class Clearance:
         self._blockers = BlockerTable(view, cells, neighbours)
         self._withdrawals = WithdrawalTracker(view, cells, wall_clock)
         self._gate = Gate(view, cells, self._blockers, self._withdrawals, wall_clock)
-        self._runs = RunScheduler(cells, self._gate)
+        self._kept_channels = KeptChannels(view, cells, neighbours)
+        self._runs = RunScheduler(view, cells, self._gate, self._kept_channels)
         self._exchange = ClaimExchange(transaction, view, cells, neighbours, self._queue_message)
         self._cycles = CycleBreaker(view, cells, neighbours, self._gate, random_bytes, self._queue_message)
         self._inbox: list[tuple[str, ClearanceMessage]] = []
@@ -158,10 +163,22 @@ class Clearance:
         With `is_confirming`, the cells of runs that were only delivered are cleared again.
         With `is_paused`, the run only has the cells that a deadline switches off.
         """
+        return self.dispatch_run(running, last_sequence, is_confirming, is_paused, None).run
+
+    def dispatch_run(
+        self,
+        running: Collection[int],
+        last_sequence: int,
+        is_confirming: bool,
+        is_paused: bool,
+        hooks: HookStatus | None,
+    ) -> Dispatch:
+        """Like `issue_run`, but the run fits the free slots of `hooks`."""
+        dispatch = Dispatch(None, HookQueue(hooks.untold_cells if hooks else ()))
         if is_paused:
             self._evaluate_for_client()
             if not self._withdrawals.stops:
-                return None
+                return dispatch
         now, cells = self._clock(), self._cells
         self._client_deadline = self._client_deadline if is_paused else now + CLIENT_TIMEOUT_S
         cells.set_mode("per_cell")
@@ -169,13 +186,45 @@ class Clearance:
         if may_instruct := self._is_current or (bool(self._withdrawals.stops) and not cells.header.is_lost):
             cells.witness_sequence(last_sequence)
             self._runs.abandon_runs(running, is_confirming)
+        recorded = self._runs.record_hooks(hooks) if hooks and self._is_current else ()
         self._evaluate_for_client()
-        epoch = self._view.applied_epoch
-        stops = list(self._withdrawals.stops) if is_paused else self._list_stops()
-        run = self._runs.issue_run(stops, epoch, now, not is_paused) if may_instruct else None
+        if may_instruct:
+            stops = list(self._withdrawals.stops) if is_paused else self._list_stops()
+            run, queue = self._runs.issue_run(stops, now, self._is_current and not is_paused, hooks)
+            dispatch = Dispatch(run, replace(queue, recorded_cells=recorded))
         if self._transaction.needs_sync:
             self._schedule_step()
-        return run
+        return dispatch
+
+    @property
+    def is_manual(self) -> bool:
+        return self._cells.header.mode == "manual"
+
+    def list_running_sequences(self) -> set[int]:
+        last = (row.last_instruction for row in self._cells.rows.values())
+        return {each.sequence for each in last if each and each.stage is Stage.RUNNING}
+
+    def witness_sequence(self, last_sequence: int) -> None:
+        """Make every cell unknown if the store lacks the run `last_sequence`, which a client has seen."""
+        if self._is_current and last_sequence > self._cells.header.sequence:
+            self._cells.witness_sequence(last_sequence)
+            self._schedule_step()
+
+    def select_kept_channels(self, status: ClearanceStatus) -> dict[str, int]:
+        """`status` is the result of `get_status`. See `Instructions.kept_channels`."""
+        return self._kept_channels.select_channels(status.cells)
+
+    def split_cells(self, cells: Collection[str]) -> tuple[tuple[str, ...], ...]:
+        """Partition `cells` into the sets that can retune independently. Call `get_status` first."""
+        return self._gate.groups.split_run(cells)
+
+    def list_unstored_stops(self, hooks: HookStatus, is_writable: bool) -> list[str]:
+        """Return the cells that must go off although the store cannot record that."""
+        self._evaluate_for_client()
+        if self._cells.header.is_lost:  # Nobody can have confirmed a cell since its stop failed.
+            return [*self._withdrawals.stops, *hooks.unstored_stops]
+        forgotten = self._runs.list_forgotten_cells(hooks) if self._is_current else []
+        return forgotten if is_writable else [*self._withdrawals.stops, *forgotten]
 
     def finish_run(self, sequence: int, outcome: RunOutcome, cells: Collection[str] | None = None) -> None:
         """Record the outcome for `cells`, by default all of the run. A repeated call changes nothing."""

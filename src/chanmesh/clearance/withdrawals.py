@@ -1,7 +1,7 @@
 """Finds the cells that a withdrawal of channels affects, and those that its deadline switches off.
 
 The leader publishes that a deadline has passed, so a wrong clock of a connected agent stops no radio.
-An agent that is cut off from the leader follows the schedule by its own clock.
+An agent that no leader answers follows the schedule by its own clock.
 """
 
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -16,6 +16,7 @@ from chanmesh.model.window import parse_window
 
 ISOLATION_TIMEOUT_S = 30.0
 """Longer than a failover or a restart. After this long without a leader, the own clock decides."""
+PROBE_INTERVAL_S = 5.0
 
 
 def _find_obstacle(
@@ -38,6 +39,8 @@ class WithdrawalTracker:
         self._wall_clock = wall_clock
         self._isolated_at = inf
         """The time from which the agent counts as cut off. It is infinite while a leader answers."""
+        self._probe: tuple[int, float] | None = None
+        """(answered sequence, time) of the last request for a sync, while the own clock is ahead."""
         self._local = self._binding = NO_SCHEDULE
         """The schedule as the own clock advances it, and the one that switches cells off."""
         self.stops: dict[str, None] = {}
@@ -53,11 +56,26 @@ class WithdrawalTracker:
         """Return the delay after which `stops` may change without an event."""
         published, wall_time = self._view.scheduled_plan, self._wall_clock()
         self._local = [published, *published.iterate_steps(wall_time)][-1].schedule
-        self._binding = self._local if now >= self._isolated_at else published.schedule
+        hung_at = self._probe_leader(self._local is not published.schedule, now)
+        isolated_at = min(self._isolated_at, hung_at)
+        self._binding = self._local if now >= isolated_at else published.schedule
         self.stops = self._find_stops(self._binding) if self._binding.transmit_plans else {}
-        if self._local is not self._binding and self._isolated_at < inf:
-            return self._isolated_at - now
-        return inf if (step_at := self._local.get_next_time()) is None else step_at - wall_time
+        if self._local is not self._binding and isolated_at < inf:
+            delay_s = isolated_at - now
+        else:
+            delay_s = inf if (step_at := self._local.get_next_time()) is None else step_at - wall_time
+        return delay_s if self._probe is None else min(delay_s, PROBE_INTERVAL_S)
+
+    def _probe_leader(self, is_step_due: bool, now: float) -> float:
+        """Return the time from which a connected leader that publishes no step counts as hung."""
+        if not (is_step_due and self._view.has_leader):
+            self._probe = None
+            return inf
+        answered, probe = self._view.answered_sequence, self._probe
+        if probe is None or (probe[0] != answered and now >= probe[1] + PROBE_INTERVAL_S):
+            probe = self._probe = (answered, now)
+            self._view.request_catch_up()
+        return probe[1] + ISOLATION_TIMEOUT_S
 
     def is_expired(self, channel: int) -> bool:
         """Return whether the leader's clock or the own one forbids a start on `channel`."""

@@ -27,8 +27,11 @@ BlockerCause = Literal[
     "band_plan",
     "observation",
 ]
-RunOutcome = Literal["done", "failed", "delivered"]
-"""`delivered` means that a person was told, and confirms later. The agent repeats only a `failed` run."""
+RunOutcome = Literal["done", "failed", "split", "delivered"]
+"""failed: the agent clears the cells again after a delay.
+split: several groups have failed together, so the agent clears each again at once, in a run of its own.
+delivered: a person was told, and confirms later.
+"""
 
 
 class Blocker(Struct, frozen=True, order=True):
@@ -99,8 +102,10 @@ class Run(Struct, frozen=True):
 
     sequence: int
     changes: dict[str, tuple[int | None, int | None]]
-    """Cell to (last confirmed channel, channel to use). None is off. Both are equal after a failed run."""
+    """Cell to (last confirmed channel, channel to use). None is off. The two can be equal."""
     groups: tuple[tuple[str, ...], ...]
     """The cells of `changes`, in sets that the own rules allow to retune independently of each other."""
     epoch: int
     """The epoch that has all channels of `changes`."""
+    is_stored: bool = True
+    """False for stops that the store cannot record. Its `sequence` is no `last_sequence` then."""

@@ -51,6 +51,8 @@ async def request_instructions(request: web.Request, operator: str, service: Bac
     body = await _read_body(request, InstructionRequest, ("timeout",))
     if body.watcher is None and body != InstructionRequest():
         raise InputError("the body has no watcher, so it must be empty")
+    if body.is_notifier if body.is_confirming else body.hooks is not None:
+        raise InputError("the field 'hooks' needs 'is_confirming', and 'is_notifier' excludes it")
     timeout_s = parse_timeout(request) or (PERSON_TIMEOUT_S if body.watcher is None else WATCHER_TIMEOUT_S)
     return create_json_response(await service.radios.request_instructions(body, timeout_s))
 

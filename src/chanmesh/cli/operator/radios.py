@@ -174,7 +174,7 @@ async def clear_command(client: AgentClient, cell: str, is_forced: bool, is_json
 async def mode_command(client: AgentClient, mode: str | None, is_json: bool) -> ExitCode:
     """Show how your radios get their channels, or return to the manual mode.
 
-    `watch --exec` and `get instructions` select the mode per_cell.
+    `watch --confirm` and `get instructions` select the mode per_cell.
     """
     radios = await (client.radios.set_manual_mode() if mode else client.radios.get_status())
     if is_json:

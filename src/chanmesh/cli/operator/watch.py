@@ -16,19 +16,15 @@ from chanmesh.cli.operator.connection import Endpoint, pass_endpoint, run_with_c
 from chanmesh.cli.operator.watch_connection import AgentConnection, create_watcher_id
 from chanmesh.cli.operator.watch_feed import Feed, Loss, Observation
 from chanmesh.cli.operator.watch_hook import STALE_CHECK_COUNT, HookDriver, HookOptions
-from chanmesh.cli.operator.watch_process import lock_state_file
-from chanmesh.cli.operator.watch_state import (
-    StateFile,
-    WatchState,
-    compute_frequencies,
-    list_unenforced,
-    load_state,
-)
+from chanmesh.cli.operator.watch_process import HookCommand, lock_state_file
+from chanmesh.cli.operator.watch_state import StateFile, load_state
 from chanmesh.cli.parameters import FILE, NumberRange, add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ChanmeshError, ExitCode
+from chanmesh.hooks.events import compute_frequencies, list_unenforced
+from chanmesh.hooks.scheduler import HookSettings
+from chanmesh.hooks.state import WatchState
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.instructions import InstructionRequest
 from chanmesh.model.result import Result, compare_assignments
 
 MIN_STALE_AFTER_S = 1.0
@@ -92,13 +88,15 @@ class ResultPrinter:
                 output.print_channel_changes(compare_assignments(state.assignment, assignment), plan)
         if is_due:
             self._state_file.save_state(new)
+        elif result.epoch > state.epoch:
+            self._state_file.save_state(replace(state, epoch=result.epoch))
         self._previous = content
         self.printed_count += 1
 
 
 def _select_loss(observation: Observation, feed: Feed, state: WatchState) -> Observation:
     """A newcomer's results have no channels either, which is a loss only if `state` has some."""
-    loss, has_channels = observation.loss, bool(state.assignment or state.attempted)
+    loss, has_channels = observation.loss, bool(state.assignment)
     if loss is not None and observation.result is not None and not has_channels:
         loss = None
     elif loss is not None and has_channels and feed.is_out_of_force and not loss.is_removed:
@@ -118,12 +116,11 @@ async def _print_results(
     return ExitCode.DONE
 
 
-async def _observe_for_hook(
-    feed: Feed, printer: ResultPrinter, state_file: StateFile, driver: HookDriver
-) -> ExitCode:
+async def _observe_for_hook(feed: Feed, printer: ResultPrinter, driver: HookDriver) -> ExitCode:
     async for each in feed.iterate_observations():
-        observation = _select_loss(each, feed, state_file.state)
-        printer.print_observation(observation)
+        observation = _select_loss(each, feed, driver.state)
+        with contextlib.suppress(OSError):  # The output may be on a full disk.
+            printer.print_observation(observation)
         if observation.result is None or observation.result.latest_epoch is None:
             driver.on_observation(observation.result, observation.loss, observation.confirmed_at)
     return ExitCode.DONE
@@ -248,8 +245,9 @@ async def _watch_operator(
         initial = WatchState(client.operator, after or 0, {})
         stored = load_state(state_path, client.operator) if state_path else None
         if stored is not None and not is_resumed:
+            stops = dict.fromkeys(stored.unstored_stops, False)
             stored = replace(
-                initial, is_latest=False, sequence=stored.sequence, stopped_cells=stored.stopped_cells
+                stored, epoch=initial.epoch, is_latest=False, is_removed=False, unstored_stops=stops
             )
         state_file = StateFile(stored or replace(initial, is_latest=command is None), state_path)
         if stored is None:
@@ -263,18 +261,14 @@ async def _watch_operator(
                 )
             return await _print_results(feed, printer, state_file, result_count)
         options = HookOptions(
-            command,
-            bool(is_confirming),
-            is_per_cell,
+            HookCommand(command, bool(is_confirming), lock_descriptor),
+            HookSettings(create_watcher_id(state_path), bool(is_confirming), is_per_cell, command_timeout_s),
             stale_after_s,
             result_count,
-            lock_descriptor,
-            command_timeout_s,
         )
-        request = InstructionRequest(create_watcher_id(state_path), options.is_confirming)
-        driver = HookDriver(AgentConnection(client, request), state_file, options)
+        driver = HookDriver(AgentConnection(client), state_file, options)
         feed = Feed(client, initial.epoch, stale_after_s and stale_after_s / STALE_CHECK_COUNT)
         printer = ResultPrinter(StateFile(initial, None), is_unfiltered, is_json)
         return await _run_until_first_ends(
-            driver.drive_command, lambda: _observe_for_hook(feed, printer, state_file, driver)
+            driver.drive_command, lambda: _observe_for_hook(feed, printer, driver)
         )

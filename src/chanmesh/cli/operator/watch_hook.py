@@ -1,38 +1,35 @@
-"""Drives the command of `watch --exec`: gives it cleared channels, and tells the agent each outcome.
+"""Drives the command of `watch --exec`: connects `HookScheduler` to the agent, the processes and the clock.
 
-One loop owns all state. It polls the agent for runs, also while the command executes, which keeps the lease.
+One loop owns all state. It polls the agent also while the command executes, which keeps the lease.
 `on_observation` adds what only a coordinator can confirm: the result, or why there is none.
 """
 
 import asyncio
 import contextlib
 import time
-from collections import Counter, deque
 from dataclasses import dataclass
-from functools import partial
 from math import inf
 
 from msgspec.structs import replace
 
-from chanmesh.backoff import Backoff
-from chanmesh.cli.operator import output, watch_events
+from chanmesh.cli.operator import output
 from chanmesh.cli.operator.watch_connection import AgentConnection
-from chanmesh.cli.operator.watch_events import Delivery, Verdict
 from chanmesh.cli.operator.watch_feed import Loss
-from chanmesh.cli.operator.watch_process import defer_signals, run_command
-from chanmesh.cli.operator.watch_state import StateFile, WatchState
+from chanmesh.cli.operator.watch_process import HookCommand, defer_signals, run_command
+from chanmesh.cli.operator.watch_state import StateFile, StateWriter, print_warning
 from chanmesh.errors import ExitCode
-from chanmesh.model.clearance import Run, RunOutcome
-from chanmesh.model.instructions import Confirmation, Instructions
+from chanmesh.hooks.events import Verdict
+from chanmesh.hooks.scheduler import HookScheduler, HookSettings
+from chanmesh.hooks.state import WatchState
+from chanmesh.hooks.timeouts import Hook
+from chanmesh.model.instructions import Instructions
 from chanmesh.model.result import Result
 
-MAX_COMMAND_COUNT = 16
-"""The number of commands that execute at once with --per-cell."""
 FIRST_OBSERVATION_TIMEOUT_S = 3.0
 """How long the first run waits for a coordinator, so that its event has a confirmed status."""
-FIRST_REPLY_TIMEOUT_S = 5.0
-"""The state file may have channels that were released since, which only the agent knows."""
-REPORT_BACKOFF = Backoff(1.0, 60.0)
+REPLY_TIMEOUT_S = 5.0
+"""How long an `unconfirmed` report waits for the agent's channels, before it goes without any."""
+HOOK_CHECK_INTERVAL_S = 0.2
 MAX_TIMER_INTERVAL_S = 1.0
 STALE_CHECK_COUNT = 4
 """How often the channels are confirmed within --stale-after."""
@@ -40,56 +37,48 @@ STALE_CHECK_COUNT = 4
 
 @dataclass(frozen=True, slots=True)
 class HookOptions:
-    command: str
-    is_confirming: bool
-    is_per_cell: bool
+    command: HookCommand
+    settings: HookSettings
     stale_after_s: float | None
     run_count: int | None
-    lock_descriptor: int | None
-    command_timeout_s: float
 
 
 class HookDriver:
     def __init__(self, connection: AgentConnection, state_file: StateFile, options: HookOptions) -> None:
+        state = state_file.state
         self._connection = connection
         self._state_file = state_file
         self._options = options
+        self._scheduler = HookScheduler(options.settings, state)
         self._wake = asyncio.Event()
         self._result: Result | None = None
         self._loss: Loss | None = None
-        self._confirmed_at = state_file.state.confirmed_at or time.time()
+        self._confirmed_at = state.confirmed_at or time.time()
         self._is_confirmed = False
         """A coordinator has answered since this process started."""
-        self._instructions: Instructions | None = None
-        """The agent's last reply. None if it predates the end of a command."""
-        self._first_reply_deadline = inf
-        """Until this monotonic time, an `unconfirmed` report waits for the agent's first reply."""
-        self._is_stop_confirmed = False
-        """The agent's next reply follows the confirmation of `WatchState.stopped_cells`."""
-        self._has_reported = False
-        """The agent's next reply follows the confirmation for `WatchState.is_unreported`."""
-        self._queue: deque[Delivery] = deque()
-        self._commands: dict[asyncio.Task[int], Delivery] = {}
-        self._timeout_counts: Counter[str] = Counter()
-        """How often each cell's command has reached its timeout. The key "" is for events without a cell."""
-        self._report_failure_count = 0
-        self._failed_report: tuple[Delivery, float] | None = None
-        """The report that failed last, and the monotonic time of its retry."""
+        self._reply: Instructions | None = None
+        """The agent's last one. It shows whether a report is due, but only a newer one gives its channels."""
+        self._reply_deadline = inf
+        """Until this monotonic time, a report that is due waits for the agent's next reply."""
+        self._commands: dict[Hook, tuple[asyncio.Task[int], asyncio.Event]] = {}
+        """Each with the event that kills it."""
         self._started_count = 0
         self._has_failure = False
+        if state.is_unreported and options.settings.is_confirming:
+            connection.unreported_channels = state.assignment
 
     @property
-    def _state(self) -> WatchState:
-        return self._state_file.state
+    def state(self) -> WatchState:
+        return self._scheduler.state
 
     def on_observation(self, result: Result | None, loss: Loss | None, confirmed_at: float | None) -> None:
         """`result` is the latest, and a coordinator confirmed it at or after `confirmed_at`."""
         self._result, self._loss = result, loss
         if confirmed_at is not None and loss is None:
             self._confirmed_at, self._is_confirmed = confirmed_at, True
-            timeout_s, saved_at = self._options.stale_after_s, self._state.confirmed_at or 0.0
+            timeout_s, saved_at = self._options.stale_after_s, self.state.confirmed_at or 0.0
             if timeout_s and abs(confirmed_at - saved_at) >= timeout_s / STALE_CHECK_COUNT:
-                self._state_file.save_state(replace(self._state, confirmed_at=confirmed_at))
+                self._scheduler.state = replace(self.state, confirmed_at=confirmed_at)
         self._wake.set()
 
     async def drive_command(self) -> ExitCode:
@@ -97,301 +86,150 @@ class HookDriver:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FIRST_OBSERVATION_TIMEOUT_S):
                 await self._wake.wait()
-        self._first_reply_deadline = time.monotonic() + FIRST_REPLY_TIMEOUT_S
-        loop = asyncio.get_running_loop()
+        loop, scheduler, writer = asyncio.get_running_loop(), self._scheduler, StateWriter(self._state_file)
         with defer_signals(lambda: loop.call_soon_threadsafe(self._wake.set)) as signals:
             try:
-                while (self._queue or not self._is_count_reached) and not signals:
-                    self._queue_report()
-                    if self._queue:
-                        await self._execute_queue(signals)
-                    else:
-                        await self._wait_for_event(may_get_run=True)
+                while True:
+                    scheduler.is_open = not (signals or self._is_count_reached)
+                    if not (scheduler.is_open or scheduler.hooks):
+                        break
+                    await self._handle_next_event(writer)
             finally:
-                await self._connection.close()
+                await self._connection.close(self._options.settings.watcher, scheduler.reports)
+                writer.submit_state(self.state)
+                self._has_failure |= not await writer.wait_until_saved()
+                writer.close()
         if self._has_failure:
             return ExitCode.FAILURE
-        return ExitCode.UNDECIDED if self._state.is_removed else ExitCode.DONE
+        return ExitCode.UNDECIDED if self.state.is_removed else ExitCode.DONE
 
     @property
     def _is_count_reached(self) -> bool:
         """No further delivery follows a removal, unless the operator is admitted again."""
-        is_removed = self._state.is_removed and self._loss is not None and self._loss.is_removed
-        return (count := self._options.run_count) is not None and (is_removed or self._started_count >= count)
+        if (count := self._options.run_count) is None:
+            return False
+        is_removed = self._reply is not None and self._reply.removal_reason is not None
+        is_stopped = is_removed and self.state.is_removed and not self._scheduler.has_open_stops
+        return is_stopped or self._started_count >= count
 
-    async def _execute_queue(self, signals: list[int]) -> None:
-        """Return once no command is left, and the agent has had time to take the outcomes."""
-        max_count = MAX_COMMAND_COUNT if self._options.is_per_cell else 1
-        while self._commands or (self._queue and not signals):
-            while self._queue and len(self._commands) < max_count and not signals:
-                self._start_command(self._queue.popleft())
-            is_open = self._options.is_per_cell and not (signals or self._is_count_reached)
-            has_report = any(each.run is None for each in self._list_deliveries())
-            await self._wait_for_event(may_get_run=is_open and not has_report)
-            if self._find_removal_reason() is not None:
-                self._queue.clear()
-            if is_open and not has_report:
-                self._queue_report()
-        await self._connection.flush_confirmations()
-
-    def _list_deliveries(self) -> list[Delivery]:
-        return [*self._commands.values(), *self._queue]
-
-    # Events
-
-    async def _wait_for_event(self, may_get_run: bool) -> None:
+    async def _handle_next_event(self, writer: StateWriter) -> None:
         """Wait for a reply of the agent, an observation, the end of a command, or a timer."""
-        self._confirm_stopped_cells()
-        is_paused = not may_get_run or self._find_pause_reason() is not None or self._state.is_unreported
-        running = {each.run.sequence for each in self._list_deliveries() if each.run is not None}
-        takes_stops = is_paused and may_get_run and self._find_removal_reason() is None
-        poll = self._connection.start_poll(is_paused, takes_stops, running, self._state.sequence)
+        scheduler = self._scheduler
+        poll = self._connection.start_poll(scheduler.build_request(self._find_pause_reason() is not None))
         wake = asyncio.create_task(self._wake.wait())
         try:
+            commands = (task for task, _ in self._commands.values())
             await asyncio.wait(
-                (poll, wake, *self._commands), timeout=self._get_timeout_s(), return_when="FIRST_COMPLETED"
+                (poll, wake, *commands), timeout=self._get_timeout_s(), return_when="FIRST_COMPLETED"
             )
         finally:
             wake.cancel()
             self._wake.clear()
-        if poll.done():
-            self._receive_instructions(poll.result())
-        for task in [task for task in self._commands if task.done()]:
-            self._finish_command(self._commands.pop(task), task.result())
+        now, reply, hooks = time.monotonic(), poll.result() if poll.done() else None, []
+        if reply is not None:
+            self._reply, scheduler.state = reply, replace(self.state, is_unreported=False)
+            hooks = scheduler.receive_reply(reply, self._find_verdict(), now)
+        if not hooks and (report := self._take_report(reply, now)) is not None:
+            hooks = [report]
+        self._started_count += bool(hooks)
+        writer.submit_state(self.state)
+        for hook in hooks:
+            is_killed = asyncio.Event()
+            self._commands[hook] = asyncio.create_task(self._run_hook(hook, writer, is_killed)), is_killed
+        self._finish_commands(now)
+        writer.submit_state(self.state)
 
     def _get_timeout_s(self) -> float | None:
         """The wall clock can jump, so a deadline is checked at least every `MAX_TIMER_INTERVAL_S`."""
-        delays = [self._failed_report[1] - time.monotonic()] if self._failed_report else []
-        if self._first_reply_deadline > time.monotonic():
-            delays.append(self._first_reply_deadline - time.monotonic())
+        now = time.monotonic()
+        delays = [self._scheduler.report_retry_at - now, self._reply_deadline - now]
         if self._options.stale_after_s:
-            delays.append(self._confirmed_at + self._options.stale_after_s - time.time())
-        return min((MAX_TIMER_INTERVAL_S, *(delay for delay in delays if delay > 0))) if delays else None
+            delays += [self._confirmed_at + self._options.stale_after_s - time.time(), MAX_TIMER_INTERVAL_S]
+        if self._commands:
+            delays.append(HOOK_CHECK_INTERVAL_S)
+        return min((delay for delay in delays if 0 < delay < inf), default=None)
 
-    def _receive_instructions(self, instructions: Instructions) -> None:
-        self._instructions, run = instructions, instructions.run
-        self._first_reply_deadline = -inf
-        if self._is_stop_confirmed:
-            self._is_stop_confirmed = False
-            self._state_file.save_state(replace(self._state, stopped_cells=()))
-        if self._state.is_unreported:
-            self._report_delivered_channels(instructions)
-        if run is not None:
-            self._queue_run(run, instructions)
-
-    def _report_delivered_channels(self, instructions: Instructions) -> None:
-        """Tell an agent that has issued no run where the radios are, so that those that lag get cleared."""
-        state, status = self._state, instructions.status
-        channels: dict[str, int | None] = {
-            name: channel
-            for name, channel in state.assignment.items()
-            if (cell := status.cells.get(name)) and cell.state != "unknown" and cell.claims != (channel,)
-            if state.attempted.get(name, channel) in (channel, cell.target)
-        }
-        if channels and self._options.is_confirming and not (status.sequence or self._has_reported):
-            self._connection.add_confirmation(Confirmation(channels=channels))
-            self._instructions, self._has_reported = None, True
-        else:
-            self._state_file.save_state(replace(state, is_unreported=False))
-
-    def _confirm_stopped_cells(self) -> None:
-        """After a readmission, tell the agent that the cells are off, so that each one is cleared again."""
-        instructions, stopped_cells = self._instructions, self._state.stopped_cells
-        if stopped_cells and instructions and self._loss is None and self._has_confirmed_cells(instructions):
-            names = [name for name in stopped_cells if name in instructions.status.cells]
-            self._connection.add_confirmation(Confirmation(channels=dict.fromkeys(names)))
-            self._instructions, self._is_stop_confirmed = None, True
-
-    # Deliveries
+    # Verdicts
 
     def _is_stale(self) -> bool:
         timeout_s = self._options.stale_after_s
         if timeout_s is None:
             return False
         return time.time() >= self._confirmed_at + timeout_s or (
-            self._state.is_stale and not self._is_confirmed
+            self.state.is_stale and not self._is_confirmed
         )
-
-    def _find_removal_reason(self) -> str | None:
-        if self._state.undelivered_removal is not None:
-            return self._state.undelivered_removal
-        return self._loss.reason if self._loss is not None and self._loss.is_removed else None
 
     def _find_pause_reason(self) -> str | None:
         """Return why no cell may be retuned now, or None."""
-        if (reason := self._find_removal_reason()) is not None:
-            return reason
         if self._loss is not None and not self._loss.is_outage:
             return self._loss.reason
         if self._is_stale():
             return f"no coordinator has confirmed the channels for {self._options.stale_after_s:g} s"
-        return "the agent does not know yet that the cells are off" if self._state.stopped_cells else None
+        return None
 
     def _find_verdict(self) -> Verdict:
-        """Return the status of the newest result that is known, or `unconfirmed` with the reason."""
-        unenforced, instructions = self._state.unenforced, self._instructions
+        """Return the status of the newest result that is known, or why there is none."""
+        unenforced, reply = self.state.unenforced, self._reply
+        if reply is not None and reply.removal_reason is not None:
+            return Verdict("revoked", (), reply.removal_reason)
         if (reason := self._find_pause_reason() or (self._loss and self._loss.reason)) is not None:
             return Verdict("unconfirmed", unenforced, reason, self._is_stale())
-        if self._result is None or instructions is None or instructions.result is None:
+        if self._result is None or reply is None or reply.result is None:
             return Verdict("unconfirmed", unenforced, "no epoch could be confirmed")
-        if unknown := sorted(
-            name for name, cell in instructions.status.cells.items() if cell.state == "unknown"
-        ):
+        if unknown := sorted(name for name, cell in reply.status.cells.items() if cell.state == "unknown"):
             names = output.format_names(unknown)
             reason = f"the agent does not know what these cells transmit, so run `chanmesh confirm`: {names}"
             return Verdict("unconfirmed", unenforced, reason)
         # The feed reports a pending revision only after a delay, so an ordinary save causes no event.
-        return Verdict.from_result(max(self._result, instructions.result, key=lambda result: result.epoch))
+        return Verdict.from_result(max(self._result, reply.result, key=lambda result: result.epoch))
 
-    def _queue_run(self, run: Run, instructions: Instructions) -> None:
-        self._state_file.save_state(replace(self._state, sequence=max(self._state.sequence, run.sequence)))
-        verdict = self._find_verdict()
-        if self._options.is_per_cell:
-            self._queue.extend(
-                watch_events.build_group_retuning(self._state, verdict, run, cells, instructions.band_plan)
-                for cells in run.groups
-            )
-        else:
-            self._queue.append(
-                watch_events.build_retuning(
-                    self._state, verdict, run, instructions, self._options.is_confirming
-                )
-            )
-        self._started_count += 1
-
-    def _queue_report(self) -> None:
-        """Queue the report that is due, if any. After a failure, the same verdict waits for its retry."""
-        if (report := self._find_due_report()) is None:
-            return
-        if self._failed_report is not None:
-            failed, retry_at = self._failed_report
-            if (
-                report.verdict._replace(epoch=0) == failed.verdict._replace(epoch=0)
-                and time.monotonic() < retry_at
-            ):
-                return
-        self._queue.append(report)
-        self._started_count += 1
-
-    def _find_due_report(self) -> Delivery | None:
-        state, instructions, deliveries = self._state, self._instructions, self._list_deliveries()
-        busy_cells = {name for each in deliveries for name in each.changes}
-        if (reason := self._find_removal_reason()) is not None:
-            is_delivered = state.is_removed and state.undelivered_removal is None
-            return (
-                None
-                if is_delivered or deliveries
-                else watch_events.build_removal(state, reason, instructions)
-            )
-        if deliveries and not self._options.is_per_cell:
-            return None
-        verdict = self._find_verdict()
-        if self._loss is not None or self._is_stale():
-            if not state.assignment or time.monotonic() < self._first_reply_deadline:
-                return None
-            report = watch_events.build_unconfirmed_report(state, verdict, instructions, busy_cells)
-        elif instructions is None or state.stopped_cells or not self._has_confirmed_cells(instructions):
-            return None
-        else:
-            report = watch_events.build_report(
-                state, verdict, instructions, self._options.is_confirming, busy_cells
-            )
-        if deliveries and not (report.assignment or report.changes):
-            return None
-        is_due = report.changes or state.is_outdated_by(report.apply_to_state(state))
-        return report if is_due else None
-
-    def _has_confirmed_cells(self, instructions: Instructions) -> bool:
-        """Return whether `instructions` is up to date, and lacks no delivered cell but removed ones."""
-        confirmed, local = self._result, instructions.result
+    def _is_verdict_reportable(self) -> bool:
+        """A newcomer has lost nothing, and a mere delay between the feed and the poll is no news."""
+        reply, loss, confirmed = self._reply, self._loss, self._result
+        if reply is not None and (reply.removal_reason is not None or self._scheduler.has_notices(reply)):
+            return True
+        if loss is not None or self._is_stale():
+            return bool(self.state.assignment) and not (loss is not None and loss.is_removed)
+        local = reply.result if reply else None
         if confirmed is None or confirmed.channels is None or local is None or local.channels is None:
             return False
-        if instructions.status.sequence < self._state.sequence:
-            return False
-        if local.epoch < confirmed.epoch and local.channels != confirmed.channels:
-            return False
-        missing = self._state.assignment.keys() - instructions.status.cells.keys()
-        return missing.isdisjoint(confirmed.channels) and missing.isdisjoint(local.channels)
+        return local.epoch >= confirmed.epoch or local.channels == confirmed.channels
+
+    def _take_report(self, reply: Instructions | None, now: float) -> Hook | None:
+        """`reply` has just arrived. Without one, a report that is due first asks the agent again."""
+        scheduler, verdict = self._scheduler, self._find_verdict()
+        if not (self._is_verdict_reportable() and scheduler.is_report_due(verdict, self._reply, now)):
+            self._reply_deadline = inf
+            return None
+        if reply is None and self._reply_deadline == inf:
+            self._connection.cancel_poll()
+            self._reply_deadline = now + REPLY_TIMEOUT_S
+        has_loss = self._loss is not None or self._is_stale()
+        if reply is None and not (has_loss and now >= self._reply_deadline):
+            return None
+        self._reply_deadline = inf
+        return scheduler.start_report(verdict, reply, now)
 
     # Commands
 
-    def _start_command(self, delivery: Delivery) -> None:
-        state = self._state
-        moves = {name: channel for name, (_, channel) in delivery.changes.items() if channel is not None}
-        attempted = {name: channel for name, channel in moves.items() if name not in delivery.cells}
-        started = replace(
-            state,
-            attempted=state.attempted | attempted,
-            is_latest=state.is_latest and delivery.run is not None,
-            is_removed=False,
-            undelivered_removal=delivery.verdict.reason if delivery.verdict.status == "revoked" else None,
-        )
-        if started != state:
-            self._state_file.save_state(started)
-        options = self._options
-        event = delivery.build_event(state, options.is_per_cell)
-        task = asyncio.create_task(
-            run_command(options.command, event, options.lock_descriptor, partial(self._is_overdue, delivery))
-        )
-        self._commands[task] = delivery
+    async def _run_hook(self, hook: Hook, writer: StateWriter, is_killed: asyncio.Event) -> int:
+        if all(new is not None for _, new in hook.event.changes.values()):
+            await writer.wait_until_saved()  # The file then shows a rollback of the store past this run.
+        body = hook.event.build_body(self.state.operator, self._options.settings.is_per_cell)
+        timeout_s = self._scheduler.timeouts.get_timeout_s(hook)
+        return await run_command(self._options.command, body, timeout_s, is_killed)
 
-    def _is_overdue(self, delivery: Delivery, duration_s: float) -> bool:
-        """Each timeout doubles the next one of its cells. A longer one holds only while it delays no cell."""
-        names, timeout_s = list(delivery.changes) or [""], self._options.command_timeout_s
-        if duration_s >= timeout_s * 2 ** max(self._timeout_counts[name] for name in names):
-            self._timeout_counts.update(names)
-            return True
-        if duration_s < timeout_s or self._options.is_per_cell or self._instructions is None:
-            return False
-        busy_cells = {name for each in self._list_deliveries() for name in each.changes}
-        return any(
-            cell.state == "retune_due"
-            and not (cell.may_transmit or name in busy_cells or self._timeout_counts[name])
-            for name, cell in self._instructions.status.cells.items()
-        )
-
-    def _finish_command(self, delivery: Delivery, exit_code: int) -> None:
-        if exit_code:
-            cells = output.format_names(list(delivery.changes))
-            subject = f"epoch {delivery.epoch}{cells and f' and the cells {cells}'}"
-            output.print_line(f"The command exited with {exit_code} for {subject}.", is_error=True)
-        if delivery.run is None:
-            self._finish_report(delivery, is_done=not exit_code)
-        else:
-            self._finish_retuning(delivery, delivery.run, is_done=not exit_code)
-
-    def _finish_report(self, report: Delivery, is_done: bool) -> None:
-        if not is_done:
-            self._has_failure = True
-            self._report_failure_count += 1
-            delay_s = REPORT_BACKOFF.get_delay_s(self._report_failure_count)
-            self._failed_report = report, time.monotonic() + delay_s
-            return
-        self._report_failure_count, self._failed_report = 0, None
-        state = report.apply_to_state(self._state)
-        if state.is_removed and self._options.is_confirming:
-            state = replace(state, stopped_cells=tuple(sorted({*state.stopped_cells, *report.changes})))
-        self._state_file.save_state(state)
-
-    def _finish_retuning(self, delivery: Delivery, run: Run, is_done: bool) -> None:
-        is_divisible = len(run.groups) > 1 or len(delivery.changes) > len(run.changes)
-        if not (is_done or delivery.is_group) and is_divisible and self._options.is_confirming:
-            # Each group is repeated alone, so that one broken radio keeps no other cell unconfirmed.
-            self._queue.extend(
-                delivery._replace(
-                    changes={name: run.changes[name] for name in cells}, cells=cells, is_group=True
-                )
-                for cells in run.groups
-            )
-            return
-        success: RunOutcome = "done" if self._options.is_confirming else "delivered"
-        outcome: RunOutcome = success if is_done else "failed"
-        self._connection.add_confirmation(
-            Confirmation(sequence=run.sequence, outcome=outcome, cells=delivery.cells)
-        )
-        self._instructions = None
-        self._has_failure |= not is_done
-        if is_done and (self._options.is_per_cell or not delivery.is_group):
-            self._state_file.save_state(delivery.apply_to_state(self._state))
-        elif is_done:
-            self._state_file.save_state(delivery.apply_to_cells(self._state, delivery.cells))
+    def _finish_commands(self, now: float) -> None:
+        for hook in [hook for hook, (task, _) in self._commands.items() if task.done()]:
+            if exit_code := self._commands.pop(hook)[0].result():
+                cells = output.format_names(list(hook.event.changes))
+                subject = f"epoch {hook.event.epoch}{cells and f' and the cells {cells}'}"
+                print_warning(f"The command exited with {exit_code} for {subject}.")
+                self._has_failure = True
+            self._scheduler.finish_hook(hook, not exit_code, now)
+            self._wake.set()  # A report may be due.
+        for hook in self._scheduler.take_overdue_hooks(now):
+            is_timeout = now - hook.started_at >= self._options.settings.timeout_s
+            cause = "--exec-timeout" if is_timeout else "it delays the stop of a cell"
+            print_warning(f"The command is killed after {now - hook.started_at:.0f} s ({cause}).")
+            self._commands[hook][1].set()

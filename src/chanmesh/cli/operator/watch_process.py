@@ -6,24 +6,20 @@ import fcntl
 import itertools
 import os
 import signal
+import sys
 import threading
-import time
 from collections.abc import AsyncIterator, Callable, Iterator
-from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
-import psutil
 
-from chanmesh.cli.operator import output
+from chanmesh.cli.operator import hook_supervisor, output
+from chanmesh.cli.operator.hook_supervisor import COMMAND_LOCK_OFFSET
 from chanmesh.errors import ChanmeshError
 
 _LOCK_RETRY_INTERVAL_S = 0.1
-_TIMEOUT_CHECK_INTERVAL_S = 0.2
 _WATCH_LOCK_OFFSET = 0
-_COMMAND_LOCK_OFFSET = 1
-_WRAPPER_SCRIPT = 'trap : HUP INT TERM; /bin/sh -c "$1"; exit $?'
-"""The wrapper holds a shared record lock until the command ends. No background process inherits it."""
 
 
 def _lock_byte(descriptor: int, offset: int, operation: int) -> None:
@@ -48,9 +44,9 @@ async def lock_state_file(state_path: Path) -> AsyncIterator[int]:
         try:
             descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
             resources.callback(os.close, descriptor)
-            for offset in (_WATCH_LOCK_OFFSET, _COMMAND_LOCK_OFFSET):
+            for offset in (_WATCH_LOCK_OFFSET, COMMAND_LOCK_OFFSET):
                 await _wait_for_lock(descriptor, offset, state_path)
-            _lock_byte(descriptor, _COMMAND_LOCK_OFFSET, fcntl.LOCK_UN)
+            _lock_byte(descriptor, COMMAND_LOCK_OFFSET, fcntl.LOCK_UN)
         except OSError as error:
             raise ChanmeshError(f"{path}: cannot write the file: {error.strerror}") from None
         yield descriptor
@@ -87,49 +83,46 @@ def defer_signals(on_signal: Callable[[], object]) -> Iterator[list[int]]:
             signal.raise_signal(received[0])
 
 
-def _kill_process_tree(pid: int) -> None:
-    """Each process is stopped before its children are listed, so that it starts no other."""
-    pids, processes = [pid], []
-    for each in pids:
-        with contextlib.suppress(psutil.Error):
-            processes.append(process := psutil.Process(each))
-            process.suspend()
-            pids += [child.pid for child in process.children()]
-    for process in processes:
-        with contextlib.suppress(psutil.Error):
-            process.kill()
+class HookCommand(NamedTuple):
+    line: str
+    is_confirming: bool
+    """Its processes may retune radios, so it runs until the last of them has ended."""
+    lock_descriptor: int | None
 
 
 async def run_command(
-    command: str, event: dict[str, object], lock_descriptor: int | None, is_overdue: Callable[[float], bool]
+    command: HookCommand, event: dict[str, object], timeout_s: float, is_killed: asyncio.Event
 ) -> int:
     """Return the exit code. Names reach `command` only as JSON on standard input, never through a shell.
 
-    The command is killed once `is_overdue` is true of its duration in seconds.
+    The command is killed once `is_killed` is set, or after `timeout_s` if this process has ended.
     """
-    epoch = event["epoch"]
     environment = {
         name: value
         for name, value in os.environ.items()
         if not (name.startswith("CHANMESH_") and name.endswith("_TOKEN"))
     }
-    process = await asyncio.create_subprocess_exec(
-        *("/bin/sh", "-c", _WRAPPER_SCRIPT, "sh", command),
-        stdin=asyncio.subprocess.PIPE,
-        env={**environment, "CHANMESH_EPOCH": str(epoch)},
-        pass_fds=() if lock_descriptor is None else (lock_descriptor,),
-        preexec_fn=None
-        if lock_descriptor is None
-        else partial(_lock_byte, lock_descriptor, _COMMAND_LOCK_OFFSET, fcntl.LOCK_SH),
-    )
-    started_at = time.monotonic()
-    ended = asyncio.ensure_future(process.communicate(msgspec.json.encode(event) + b"\n"))
-    while not (await asyncio.wait([ended], timeout=_TIMEOUT_CHECK_INTERVAL_S))[0]:
-        if is_overdue(duration_s := time.monotonic() - started_at):
-            output.print_line(
-                f"The command is killed after {duration_s:.0f} s (--exec-timeout).", is_error=True
-            )
-            _kill_process_tree(process.pid)
-            ended.cancel()
-            break
-    return await process.wait()
+    descriptors = () if command.lock_descriptor is None else (command.lock_descriptor,)
+    arguments = (os.getpid(), *(descriptors or (-1,)), timeout_s, int(command.is_confirming), command.line)
+    with open(os.memfd_create("event"), "w+b") as stdin:  # Unlike a pipe, it never blocks the writer.
+        stdin.write(msgspec.json.encode(event) + b"\n")
+        stdin.seek(0)
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-IS", hook_supervisor.__file__, *map(str, arguments)),
+            stdin=stdin,
+            env={**environment, "CHANMESH_EPOCH": str(event["epoch"])},
+            pass_fds=descriptors,
+            start_new_session=True,
+        )
+    ended, killed = asyncio.create_task(process.wait()), asyncio.create_task(is_killed.wait())
+    try:
+        await asyncio.wait((ended, killed), return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        killed.cancel()
+    if not ended.done():
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process.pid, hook_supervisor.KILL_SIGNAL)
+    exit_code, descendants = await ended, set[int]()
+    while exit_code < 0 and hook_supervisor.kill_session(process.pid, descendants):  # It was killed itself.
+        await asyncio.sleep(_LOCK_RETRY_INTERVAL_S)
+    return exit_code

@@ -1,75 +1,22 @@
-"""What `watch` has delivered, and the file that records it."""
+"""The file that records what `watch` has delivered."""
 
+import asyncio
+import contextlib
+import threading
+import time
 from pathlib import Path
 
 import msgspec
 
+from chanmesh.cli.operator import output
 from chanmesh.errors import ChanmeshError, InputError
 from chanmesh.files import write_private_file
+from chanmesh.hooks.state import WatchState
 from chanmesh.migration.watch_state import convert_watch_state
-from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.result import Result
 
-
-class WatchState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The channels, frequencies and enforcement that were last delivered."""
-
-    operator: str
-    epoch: int
-    assignment: dict[str, int]
-    is_enforced: bool = True
-    """Every saved constraint on the operator's cells binds."""
-    unenforced: tuple[str, ...] = ()
-    """The constraints that are known not to bind. "operator/*" stands for any with that neighbour."""
-    is_latest: bool = True
-    """False after a replay, and until the command has succeeded once. A delivery is then due."""
-    frequencies_hz: dict[str, int] | None = None
-    is_removed: bool = False
-    """The operator was out of force, so the changes before that are not replayed."""
-    sequence: int = 0
-    """The agent's last run that the command was given. A store with a lower one has been rolled back."""
-    attempted: dict[str, int] = {}
-    """The channels of a delivery that the agent does not track, from its start until its success."""
-    undelivered_removal: str | None = None
-    """The reason of a `revoked` delivery, from its start until its success."""
-    stopped_cells: tuple[str, ...] = ()
-    """The cells that a `revoked` delivery has switched off, until the agent has been told."""
-    reason: str | None = None
-    """Why the last delivery was `unconfirmed` or `revoked`."""
-    is_stale: bool = False
-    """The last delivery said that no coordinator had confirmed the channels within --stale-after."""
-    confirmed_at: float | None = None
-    """With --stale-after: when a coordinator last confirmed the channels, in seconds since 1970."""
-    lagging: tuple[str, ...] = ()
-    """The cells whose channels in `assignment` are not those of `epoch`."""
-    is_unreported: bool = False
-    """No run has preceded this file's deliveries, and the agent has yet to be told `assignment`."""
-
-    def is_outdated_by(self, new: "WatchState") -> bool:
-        """Return whether a delivery of `new` is due. Removing the band plan changes no frequency."""
-        return (
-            self.assignment != new.assignment
-            or (self.is_enforced, self.unenforced) != (new.is_enforced, new.unenforced)
-            or (self.is_stale, self.reason) != (new.is_stale, new.reason)
-            or new.frequencies_hz not in (None, self.frequencies_hz)
-            or (new.is_latest and not self.is_latest)
-        )
-
-
-def compute_frequencies(assignment: dict[str, int], plan: BandPlan | None) -> dict[str, int] | None:
-    if plan is None:
-        return None
-    return {cell: plan.get_frequency(channel) for cell, channel in assignment.items()}
-
-
-def list_unenforced(result: Result) -> tuple[str, ...]:
-    names = (
-        *result.unbound,
-        *result.excluded,
-        *result.conflicts,
-        *(f"{peer}/*" for peer in result.unverified),
-    )
-    return tuple(dict.fromkeys(names))
+WRITE_TIMEOUT_S = 2.0
+_WRITE_RETRY_INTERVAL_S = 1.0
+_CHECK_INTERVAL_S = 0.002
 
 
 def load_state(path: Path, operator: str) -> WatchState | None:
@@ -84,6 +31,12 @@ def load_state(path: Path, operator: str) -> WatchState | None:
     return state
 
 
+def print_warning(text: str) -> None:
+    """A log on a full disk must not end `watch --exec`."""
+    with contextlib.suppress(OSError):
+        output.print_line(text, is_error=True)
+
+
 class StateFile:
     """Holds the state, and writes each new one to `path` unless that is None."""
 
@@ -92,10 +45,52 @@ class StateFile:
         self._path = path
 
     def save_state(self, state: WatchState) -> None:
+        if self._path is not None:
+            try:
+                write_private_file(self._path, msgspec.json.encode(state) + b"\n")
+            except OSError as error:
+                raise ChanmeshError(f"{self._path}: cannot write the file: {error.strerror}") from None
         self.state = state
-        if self._path is None:
-            return
-        try:
-            write_private_file(self._path, msgspec.json.encode(state) + b"\n")
-        except OSError as error:
-            raise ChanmeshError(f"{self._path}: cannot write the file: {error.strerror}") from None
+
+
+class StateWriter:
+    """Saves the newest state in a thread, because a full or hung disk must delay no stop."""
+
+    def __init__(self, state_file: StateFile) -> None:
+        self.state = state_file.state
+        self._state_file = state_file
+        self._has_failed = self._is_closed = False
+        self._wake = threading.Event()
+        threading.Thread(target=self._write_states, daemon=True).start()
+
+    def submit_state(self, state: WatchState) -> None:
+        if state != self.state:
+            self.state = state
+            self._wake.set()
+
+    async def wait_until_saved(self) -> bool:
+        """Return False after a failed write, or after `WRITE_TIMEOUT_S`."""
+        deadline = time.monotonic() + WRITE_TIMEOUT_S
+        while self._state_file.state is not self.state:
+            if self._has_failed or time.monotonic() >= deadline:
+                return False
+            await asyncio.sleep(_CHECK_INTERVAL_S)
+        return True
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._wake.set()
+
+    def _write_states(self) -> None:
+        while True:
+            self._wake.wait(_WRITE_RETRY_INTERVAL_S if self._has_failed else None)
+            self._wake.clear()
+            if self._is_closed:
+                return
+            try:
+                self._state_file.save_state(self.state)
+                self._has_failed = False
+            except ChanmeshError as error:
+                if not self._has_failed:
+                    print_warning(f"{error}. The write is repeated.")
+                self._has_failed = True

@@ -144,6 +144,16 @@ class CommittedView:
         return self._session.is_answered
 
     @property
+    def is_removed(self) -> bool:
+        """Whether the store's last state has been taken out of force."""
+        return self._committed.header.is_removed
+
+    @property
+    def answered_sequence(self) -> int:
+        """That of the last sync that a leader has answered."""
+        return self._session.answered_sequence
+
+    @property
     def last_known_channels(self) -> Mapping[str, int]:
         return self._committed.last_known_values
 

@@ -261,6 +261,12 @@ class Agent:
         return self.session.is_answered and self._is_reported
 
     @property
+    def is_out_of_force(self) -> bool:
+        """Whether a leader has found that no revision is in force, and that the store lacks none."""
+        is_current = self._committed.recovery_state is RecoveryState.CURRENT
+        return self.is_ready and is_current and not self.state_epoch
+
+    @property
     def is_in_attempt(self) -> bool:
         return bool(self.attempts.open)
 
@@ -404,9 +410,7 @@ class Agent:
             status,
             has_unknown_channels=self.is_marked or bool(is_lost),
             is_restored=self._tracker.is_marked,
-            is_out_of_force=self.is_ready
-            and recovery_state is RecoveryState.CURRENT
-            and not self.state_epoch,
+            is_out_of_force=self.is_out_of_force,
         )
 
     def _get_state(self) -> AgentState:

@@ -1,0 +1,71 @@
+"""Decides whether a hook may be told a cell's confirmed channel again. It may tune every cell it is told."""
+
+from collections.abc import Mapping
+
+from chanmesh.clearance.blockers import has_conflict
+from chanmesh.clearance.groups import list_couplings
+from chanmesh.clearance.neighbour_claims import NeighbourClaims
+from chanmesh.clearance.own_cells import OwnCells
+from chanmesh.clearance.rows import Tombstone
+from chanmesh.core.agent.committed_view import BoundConstraint, CommittedView
+from chanmesh.model.clearance import CellStatus
+
+
+class KeptChannels:
+    def __init__(self, view: CommittedView, cells: OwnCells, neighbours: NeighbourClaims) -> None:
+        self._view = view
+        self._cells = cells
+        self._neighbours = neighbours
+
+    def select_channels(self, statuses: Mapping[str, CellStatus]) -> dict[str, int]:
+        """A radio that may have left its confirmed channel returns to it only if that starts no conflict."""
+        channels = {
+            cell: each.on_air
+            for cell, each in sorted(statuses.items())
+            if each.on_air is not None and not each.must_stop
+        }
+        uncertain = {
+            cell: channels[cell]
+            for cell, row in self._cells.rows.items()
+            if cell in channels and (row.instructions or row.collect_claims() != {row.confirmed})
+        }
+        for cell in self.find_conflicting_cells(uncertain, needs_reports=True):
+            del channels[cell]
+        return channels
+
+    def find_conflicting_cells(self, channels: Mapping[str, int], needs_reports: bool) -> set[str]:
+        """Return the cells whose channel is outside the plan, or conflicts with another cell's claims.
+
+        With `needs_reports`, a neighbour that has not reported its claims may be on any channel.
+        """
+        if not channels:
+            return set()
+        found = {cell for cell, channel in channels.items() if self._view.is_outside_band_plan(channel)}
+        peers = {peer for cell in channels for peer in self._cells.state.peers_by_cell.get(cell, ())}
+        for peer in peers:
+            if (link := self._view.get_link(peer)) is None:
+                continue
+            constraints: list[BoundConstraint | Tombstone] = [*link.constraints]
+            for bound in constraints + list(self._neighbours.get_tombstones(peer)):
+                if (channel := channels.get(bound.own_cell)) is None:
+                    continue
+                claims = self._neighbours.get_claims(peer, bound.peer_cell)
+                if needs_reports if claims is None else has_conflict(bound, (channel,), claims):
+                    found.add(bound.own_cell)
+        return found | self._find_own_conflicts(channels)
+
+    def _find_own_conflicts(self, channels: Mapping[str, int]) -> set[str]:
+        cells, found = self._cells, set()
+        removed = (each for row in cells.rows.values() for each in row.couplings)
+        for coupling in (*list_couplings(cells.state.rules), *removed) if cells.rows else ():
+            if cells.rows.keys().isdisjoint(coupling.cells) or channels.keys().isdisjoint(coupling.cells):
+                continue
+            for cell in channels.keys() & coupling.cells:
+                rows = [cells.get_row(other) for other in coupling.cells if other != cell]
+                claims = [channel for row in rows for channel in row.collect_claims()]
+                is_near = coupling.distance is None or any(
+                    abs(channels[cell] - each) < coupling.distance for each in claims
+                )
+                if is_near or any(row.is_unknown for row in rows):
+                    found.add(cell)
+        return found

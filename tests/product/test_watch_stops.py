@@ -1,0 +1,83 @@
+"""The stop at a deadline reaches the hook beside a failing disk or a radio that hangs."""
+
+import threading
+from pathlib import Path
+
+import pytest
+
+from chanmesh.agent.store import StorageError, Store
+from tests.support.hook_radios import TIMEOUT_S, Radios, read_cell, run_watch, wait_for_state
+from tests.support.live import poll_until
+
+CHANNELS = {"alder/broken": 1, "alder/x": 9}
+
+
+@pytest.fixture
+def alder(live):
+    live.publish_plan([{"first": 1, "last": 9}])
+    cells = {"broken": {"channels": [1, 2], "current": 1}, "x": {"channels": [9], "current": 9}}
+    return live.add_operator("alder", cells=cells)
+
+
+@pytest.fixture
+def radios(live):
+    return Radios(Path.cwd())
+
+
+def withdraw_nine(live):
+    result = live.publish_plan([{"first": 1, "last": 8}], ("--yes", "--deadline", "+2s"))
+    assert result.exit_code == 0, result.output
+
+
+@pytest.mark.parametrize("fault", ["full", "hung"])
+def test_stop_needs_no_disk_and_is_recorded_later(live, alder, radios, monkeypatch, fault):
+    commit, is_repaired = Store.commit, threading.Event()
+
+    def commit_to_broken_disk(store):
+        if store.path.parent == alder.directory and not is_repaired.is_set():
+            if fault == "full":
+                raise StorageError("database or disk is full")
+            is_repaired.wait(60)
+        commit(store)
+
+    with radios.run_watch(alder):
+        radios.wait_for_channels(CHANNELS)
+        wait_for_state(alder, "x", "on_air")
+        monkeypatch.setattr(Store, "commit", commit_to_broken_disk)
+        try:
+            withdraw_nine(live)
+            radios.wait_for_channels({"alder/x": None})
+        finally:
+            is_repaired.set()
+        poll_until(lambda: alder.read_json("status", None)["state"] != "unavailable", TIMEOUT_S)
+        wait_for_state(alder, "x", "off")
+    assert radios.read_channels() == {"alder/broken": 1, "alder/x": None}
+    assert read_cell(alder, "broken").state == "on_air"
+
+
+def test_stop_needs_no_state_file(live, alder):
+    Path("disk").mkdir()
+    with run_watch(alder, "cat >> events.jsonl", state="disk/watch.json"):
+        poll_until(Path("events.jsonl").exists, TIMEOUT_S)
+        Path("disk").rename("detached")
+        withdraw_nine(live)
+        wait_for_state(alder, "x", "off")
+
+
+@pytest.mark.parametrize("options", ["--confirm", "--confirm --per-cell"])
+@pytest.mark.parametrize("is_first_start", [False, True])
+def test_radio_that_hangs_delays_no_stop_until_its_timeout(live, alder, radios, options, is_first_start):
+    if is_first_start:
+        radios.set_fault("alder/broken", "slow")
+    with radios.run_watch(alder, f"{options} --exec-timeout 600"):
+        try:
+            if not is_first_start:
+                radios.wait_for_channels(CHANNELS)
+                radios.set_fault("alder/broken", "slow")
+                alder.save_patch({"cells": {"broken": {"locked": 2}}})
+                radios.wait_for_event(alder, changes={"broken": [1, 2]})
+            poll_until(lambda: radios.read_events(alder), TIMEOUT_S)
+            withdraw_nine(live)
+            radios.wait_for_channels({"alder/x": None})
+        finally:
+            radios.set_fault("alder/broken", "slow", False)
