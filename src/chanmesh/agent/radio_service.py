@@ -102,7 +102,7 @@ class RadioService:
     async def force_clearance(self, cell: str) -> RadioStatus:
         self._runner.get_clearance().force_cell(cell)
         status = await self._commit_change()
-        fields = {"operator": self._runner.operator, "cell": cell, "epoch": status.epoch}
+        fields = {"operator": self._runner.operator, "epoch": status.epoch}
         logger.warning("clearance forced by the operator", extra=fields)
         return status
 

@@ -85,7 +85,7 @@ class ClaimExchange:
         owed = self._cells.report_peers
         for peer in [peer for peer, needs_ack in owed.items() if needs_ack]:
             del owed[peer]
-            self._unacknowledged.put(peer, self._cells.header.version)
+            self._unacknowledged.put(peer, self._cells.get_report_version(peer))
             self._repetitions.start_timer(peer, now)
 
     def send_messages(self, now: float) -> None:
@@ -103,14 +103,13 @@ class ClaimExchange:
         for cell, row in cells.rows.items() if peers else ():
             for peer in filter(peers.__contains__, row.peers):
                 removed.setdefault(peer, []).append(cell)
-        is_complete = not (peers and any(row.is_unknown for row in cells.rows.values()))
         for peer in peers:
             if (link := self._view.get_link(peer)) is None:
                 self._end_repetition(peer)
             elif link.is_verified:
-                self._send_report(peer, (*link.own_cells, *removed.get(peer, ())), is_complete)
+                self._send_report(peer, (*link.own_cells, *removed.get(peer, ())))
 
-    def _send_report(self, peer: str, names: tuple[str, ...], is_complete: bool) -> None:
+    def _send_report(self, peer: str, names: tuple[str, ...]) -> None:
         cells = self._cells
         claims: dict[str, tuple[int, ...] | None] = {}
         for cell in names:
@@ -119,7 +118,6 @@ class ClaimExchange:
             for channel in claims[cell] or ():
                 if channel != cells.get_target(cell):  # The link has the target.
                     self.disclosure_writes |= self._view.record_disclosure(peer, cell, channel)
-        needs_ack = peer in self._unacknowledged
-        self._send(
-            peer, ClaimReport(self._view.applied_epoch, cells.header.version, claims, is_complete, needs_ack)
-        )
+        epoch, version = self._view.applied_epoch, cells.get_report_version(peer)
+        is_complete, needs_ack = None not in claims.values(), peer in self._unacknowledged
+        self._send(peer, ClaimReport(epoch, version, claims, is_complete, needs_ack))

@@ -15,6 +15,7 @@ from chanmesh.clearance.rows import (
     CELL_PREFIX,
     HEADER_KEY,
     REMOVED_PREFIX,
+    VERSION_PREFIX,
     CellRow,
     Header,
     Instruction,
@@ -73,6 +74,8 @@ class OwnCells:
         self.rows = Table(transaction, CELL_PREFIX, str, CellRow)
         self._removed = Table(transaction, REMOVED_PREFIX, str, bool)
         """The removed cells. An old document adds one again with a `current` that is no longer true."""
+        self._versions = Table(transaction, VERSION_PREFIX, str, int)
+        """By peer, because one version for all would date each change of a cell that the peer cannot see."""
         self.state = state or NO_STATE
         self.state_epoch = epoch
         """No later epoch has changed a target or a rule."""
@@ -101,6 +104,9 @@ class OwnCells:
             return None
         return (row.collect_claims() if row else set()) | (set() if target is None else {target})
 
+    def get_report_version(self, peer: str) -> int:
+        return self._versions.get(peer, self.header.version)
+
     def save_header(self) -> None:
         self.header.has_had_state |= self.state is not NO_STATE
         if self.header != (self._stored_header or Header()):
@@ -126,13 +132,13 @@ class OwnCells:
             self.retargeted_cells[cell] = None
         self.change_count += 1
         self._transaction.require_sync()
-        # The clock keeps the versions of a replaced store above those of the lost one.
-        self.header.version = max(self.header.version + 1, self._read_clock_ms())
-        if (channels := self.get_reported_channels(cell)) is None:
+        if (channels := self.get_reported_channels(cell)) == previous:
             return
-        needs_ack = previous is None or not channels <= previous
-        if needs_ack or channels != previous:
-            for peer in row.peers or self.state.peers_by_cell.get(cell, ()):
+        for peer in row.peers or self.state.peers_by_cell.get(cell, ()):
+            # The clock keeps the versions of a replaced store above those of the lost one.
+            self._versions.put(peer, max(self.get_report_version(peer) + 1, self._read_clock_ms()))
+            if channels is not None:
+                needs_ack = previous is None or not channels <= previous
                 self.report_peers[peer] = needs_ack or self.report_peers.get(peer, False)
 
     def _update_row(self, cell: str, row: CellRow) -> None:
@@ -140,7 +146,10 @@ class OwnCells:
 
     # Epochs
 
-    def apply_state(self, state: StateView | None, epoch: int, saved: Document) -> None:
+    def apply_state(
+        self, state: StateView | None, epoch: int, saved: Document, had_link: Callable[[str], bool]
+    ) -> None:
+        """`had_link` tells whether a peer had a link before `epoch`, and so was shown its shared cells."""
         old = self.state
         if self.header.is_lost or state is None:
             if old is not NO_STATE:  # The radios of a removed member are not followed.
@@ -161,6 +170,8 @@ class OwnCells:
         renamed = _find_renamed_cells(changed, old, state)
         for cell, previous in changed.items():
             row, target = self._retarget_cell(cell, old, cell in renamed), state.targets.get(cell)
+            if row.peers:
+                row = replace(row, peers=tuple(filter(had_link, row.peers)))
             if previous is not None:  # The neighbours learn the new target from the log.
                 previous |= set() if cell in old.targets else row.collect_claims()  # It is shared anew.
                 previous |= set() if target is None else {target}

@@ -13,6 +13,7 @@ CELL_PREFIX = f"{PREFIX}cell/"
 REMOVED_PREFIX = f"{PREFIX}removed/"
 PEER_PREFIX = f"{PREFIX}peer/"
 UNACKNOWLEDGED_PREFIX = f"{PREFIX}unacknowledged/"
+VERSION_PREFIX = f"{PREFIX}version/"
 
 
 class Header(Struct, gc=False, omit_defaults=True):
@@ -22,7 +23,7 @@ class Header(Struct, gc=False, omit_defaults=True):
     sequence: int = 0
     """The number of the last run."""
     version: int = 0
-    """As in `ClaimReport`."""
+    """The `ClaimReport.version` of the peers that have no row of their own. Only 0.7.0 has raised it."""
     has_had_state: bool = False
     is_lost: bool = False
     """The cells of the next state in force are unknown."""

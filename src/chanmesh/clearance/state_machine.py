@@ -10,6 +10,7 @@ client only once the writes of the next step are durable.
 
 import os
 from collections.abc import Callable, Collection, Mapping
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
@@ -26,7 +27,7 @@ from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.rows import PREFIX, Stage
 from chanmesh.clearance.runs import Dispatch, RunScheduler
 from chanmesh.clearance.withdrawals import WithdrawalTracker
-from chanmesh.core.agent.committed_view import CommittedView
+from chanmesh.core.agent.committed_view import CommittedView, LinkView
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError, InputError
@@ -344,13 +345,19 @@ class Clearance:
             output.wake_at = self._wake_at
         return messages
 
+    def _had_link(self, replaced: Mapping[str, LinkView | None], peer: str) -> bool:
+        """Return whether `peer` was shown a cell before the commit that has `replaced` these links."""
+        link = replaced[peer] if peer in replaced else self._view.get_link(peer)
+        return link is not None and (bool(link.own_cells) or not link.is_verified)
+
     def _apply_commits(self) -> None:
         view, cells = self._view, self._cells
         if not (view.is_store_intact or cells.header.is_lost):
             self._has_event = True
             cells.record_loss()
         for epoch, state, links in view.take_commits():
-            cells.apply_state(state, epoch, view.saved_document)
+            had_link = partial(self._had_link, {peer: old for peer, old, _ in links})
+            cells.apply_state(state, epoch, view.saved_document, had_link)
             for peer, old, new in links:
                 self._neighbours.apply_link(peer, old, new, epoch)
                 if cells.header.has_client:

@@ -60,13 +60,16 @@ def add_entry(
 
 
 def remove_entries(document: Document, section: str, names: Sequence[str], is_cascading: bool) -> Document:
-    """A removed cell takes its consents with it and, with `is_cascading`, its rules and constraints."""
+    """A removed cell takes its acceptances with it and, with `is_cascading`, its rules and constraints.
+
+    Its refusals stay, because their end would tell the neighbour that the name was a cell.
+    """
     for name in names:
         require_entry(document, section, name)
     patch = {section: dict.fromkeys(names)}
     if section == "cells":
         removed = set(names)
-        for other in ("rules", "constraints", *CONSENT_SECTIONS) if is_cascading else CONSENT_SECTIONS:
+        for other in ("rules", "constraints", "accepted") if is_cascading else ("accepted",):
             relations: Mapping[str, Rule] = getattr(document, other)
             patch[other] = {
                 name: None for name, rule in relations.items() if removed.intersection(rule.cells)

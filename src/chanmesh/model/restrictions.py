@@ -85,7 +85,7 @@ def _forbid_channels(
     return replace(document, rules=derive_dict(document.rules, rules)) if rules else document
 
 
-def _find_shared_cells(document: Document) -> set[str]:
+def find_shared_cells(document: Document) -> set[str]:
     shared = {entry.cells[0] for each in (document.constraints, document.accepted) for entry in each.values()}
     return shared.union(name for name, cell in document.cells.items() if cell.shared_with)
 
@@ -153,7 +153,7 @@ def find_immovable_cells(document: Document, plan: BandPlan, values: Mapping[str
         prevented = {name: channel for name, channel in remaining.items() if name not in staying}
         return find_immovable_cells(unannounced, plan, values) | prevented
     outside = _find_outside_cells(document, plan, values)
-    if not (outside and (private := sorted(outside.keys() - _find_shared_cells(document)))):
+    if not (outside and (private := sorted(outside.keys() - find_shared_cells(document)))):
         return {}
     domains = _restrict_domains(document, plan)
     widened = {**domains, **{name: (*domains[name], outside[name]) for name in private}}
@@ -164,7 +164,7 @@ def find_immovable_cells(document: Document, plan: BandPlan, values: Mapping[str
 
 def move_private_cells(document: Document, plan: BandPlan, values: Mapping[str, int]) -> Mapping[str, int]:
     """Return the solution `values` with the moves into `plan` that change only private cells."""
-    outside, shared = _find_outside_cells(document, plan, values), _find_shared_cells(document)
+    outside, shared = _find_outside_cells(document, plan, values), find_shared_cells(document)
     if not (private := sorted(outside.keys() - shared)):
         return values
     domains = _restrict_domains(document, plan) | {name: (values[name],) for name in shared if name in values}

@@ -25,7 +25,7 @@ class ClaimReport(Struct, frozen=True, array_like=True, tag=33, gc=False):
     claims: Annotated[dict[CellName, Claims | None], Meta(max_length=2 * limits.MAX_CELL_COUNT)]
     """For each shared cell, and each removed one that may be on the air. None if its channel is unknown."""
     is_complete: bool = True
-    """False while a channel is unknown, because the sender may then have forgotten removed cells too."""
+    """False while one of `claims` is unknown, because the sender may have forgotten removed cells too."""
     needs_ack: bool = False
     """Whether the report has a channel that earlier ones may exclude.
 

@@ -118,6 +118,11 @@ class Feed:
         self._before_renumbering: Result | None = None
         self._timeout_s = SHORT_POLL_TIMEOUT_S
         self._status_due_at = 0.0
+        self._scheduled_summary: tuple[object, ...] = ()
+        """That of the last `_refresh_status`, which alone decides when a poll starts.
+
+        The coordinator sees each poll, so the status that follows a changed result must not affect them.
+        """
 
     async def iterate_observations(self) -> AsyncIterator[Observation]:
         """The latest result is repeated from time to time, whatever its epoch."""
@@ -129,6 +134,7 @@ class Feed:
                 await asyncio.sleep(RETRY_INTERVAL_S)
         while True:
             if (loss := _find_loss(self._status)) is not None:
+                self._scheduled_summary = _summarize_status(self._status)
                 yield self._observe_loss(loss)
                 await self._wait_for_status_change()
                 continue
@@ -192,17 +198,19 @@ class Feed:
 
     async def _read_result(self) -> Result | None:
         """Return the next result, or None if the status changes first. A new result has a newer status."""
-        summary = _summarize_status(self._status)
+        summary = self._scheduled_summary
         try:
             result = await self._poll_result()
         except UndecidedError:
             await self._refresh_status()
             raise
         if result is not None:
-            if _strip_epochs(result) != self._previous or time.monotonic() >= self._status_due_at:
+            if time.monotonic() >= self._status_due_at:
                 await self._refresh_status()
+            elif _strip_epochs(result) != self._previous:
+                self._status = await self._client.get_status()
             self._previous = _strip_epochs(result)
-            is_current = result.latest_epoch is None and summary == _summarize_status(self._status)
+            is_current = result.latest_epoch is None and summary == self._scheduled_summary
             self._timeout_s = POLL_TIMEOUT_S if is_current else SHORT_POLL_TIMEOUT_S
         return result
 
@@ -221,8 +229,8 @@ class Feed:
             await asyncio.gather(poll, monitor, return_exceptions=True)
 
     async def _wait_for_status_change(self) -> None:
-        summary = _summarize_status(self._status)
-        while summary == _summarize_status(self._status):
+        summary = self._scheduled_summary
+        while summary == self._scheduled_summary:
             await asyncio.sleep(max(self._status_due_at - time.monotonic(), RETRY_INTERVAL_S))
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 await self._refresh_status()
@@ -231,5 +239,6 @@ class Feed:
     async def _refresh_status(self) -> None:
         started_at = time.monotonic()
         self._status = await self._client.get_status()
+        self._scheduled_summary = _summarize_status(self._status)
         interval_s = max(STATUS_INTERVAL_S, STATUS_INTERVAL_FACTOR * (time.monotonic() - started_at))
         self._status_due_at = started_at + min(interval_s, POLL_TIMEOUT_S)

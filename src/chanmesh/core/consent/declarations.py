@@ -124,6 +124,11 @@ class DeclarationIndex:
         self._refusals = derive_dict(self._refusals, refusals)
         self.declarations = derive_dict(self.declarations, linked)
 
+    @property
+    def has_current_channels(self) -> bool:
+        """Whether every shared cell has a `current`. The leader is told this, so no private cell counts."""
+        return all(self.document.cells[name].current is not None for name in self.peers_by_cell)
+
     def derive_index(self, document: Document) -> "DeclarationIndex":
         """Return the index that `document` would have as the next revision."""
         superseded = derive_dict(self.superseded, update_entries(self.superseded, self.document, document))

@@ -203,6 +203,8 @@ class VoteBuilder:
         is_locking = not is_in_force or revision != header.in_force or values != header.values
         is_own_attempt = context.operator in self._attempt.initiators or not is_in_force
         is_locking |= is_own_attempt and is_plan_check_due(context.committed)
+        # Otherwise the vote would show that the what-if adds or moves a private cell.
+        is_locking |= is_own_attempt and self._attempt.kind is AttemptKind.WHAT_IF
         links, digest_sum = {}, 0
         for peer, change in self._changes.items():
             link_vote = self._link_votes.get(peer)

@@ -77,12 +77,10 @@ class BatchMembership:
 
     @property
     def has_current(self) -> bool:
-        """Whether this agent is a joiner all of whose cells have a `current` channel."""
-        context = self._context
-        cells = (
-            () if context.committed.header.state_epoch else context.revisions.saved_document.cells.values()
-        )
-        return bool(cells) and all(cell.current is not None for cell in cells)
+        """Whether this agent is a joiner all of whose shared cells have a `current` channel."""
+        committed, saved = self._context.committed, self._context.revisions.saved
+        is_joiner = saved.number > 0 and not committed.header.state_epoch
+        return is_joiner and committed.get_index(saved).has_current_channels
 
     @property
     def reported_state(self) -> object:

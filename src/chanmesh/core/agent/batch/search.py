@@ -85,9 +85,8 @@ class BatchSearch(BatchState):
         )
 
     def _build_progress(self, is_auditing: bool, waiting_for: tuple[str, ...]) -> Progress:
-        has_current = all(cell.current is not None for cell in self.index.document.cells.values())
         progress = super()._build_progress(is_auditing, waiting_for)
-        return replace(progress, is_in_region=self._is_in_region, has_current=has_current)
+        return replace(progress, is_in_region=self._is_in_region, has_current=self.index.has_current_channels)
 
     def _request_detachment(self, now: float) -> None:
         """While it has votes, the leader declines most requests. Each check of the timers repeats them."""
