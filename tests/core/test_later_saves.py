@@ -24,7 +24,7 @@ def test_what_if_ends_when_a_save_withdraws_its_consent():
     cooperative.hold_messages("c", "a")
     agent = cooperative.agents["a"].agent
     cells = document["cells"] | {"y": {"channels": [5]}}
-    what_if = agent.start_what_if(parse_document(document | {"cells": cells}))
+    what_if = agent.start_what_if(agent.preview_save(parse_document(document | {"cells": cells})))
     cooperative.clients.read_latest("a", lambda _: None)
     cooperative.run_for(0.3)
     assert agent.is_in_attempt

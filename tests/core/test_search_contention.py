@@ -74,7 +74,8 @@ def test_long_what_ifs_end_beside_six_undecidable_changes(monkeypatch):
     what_ifs = []
     for name in "pqrs":
         document = create_document(name, [2]) | {"constraints": {"h": create_separation("x", f"h/{name}")}}
-        what_ifs.append(cooperative.agents[name].agent.start_what_if(parse_document(document)))
+        agent = cooperative.agents[name].agent
+        what_ifs.append(agent.start_what_if(agent.preview_save(parse_document(document))))
         cooperative.read_latest(name)
     assert cooperative.run_until(lambda: all(each.result for each in what_ifs), 150)
     assert {each.result.status for each in what_ifs} == {"retunes_neighbours"}

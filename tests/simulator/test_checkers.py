@@ -90,7 +90,9 @@ def explain_without_rules(monkeypatch):
 
 
 def ask_about_the_saved_document(monkeypatch):
-    wrap_method(Agent, "start_what_if", lambda start, self, _: start(self, self.document))(monkeypatch)
+    wrap_method(Agent, "start_what_if", lambda start, self, _: start(self, self.preview_save(self.document)))(
+        monkeypatch
+    )
 
 
 @pytest.mark.parametrize(

@@ -28,7 +28,9 @@ from chanmesh.agent.writes import (
 )
 from chanmesh.control_protocol.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.editing import Edit, Idempotency, create_replacement
+from chanmesh.core.agent.held.preview import Preview
 from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.consent.draft_document import build_draft_document
 from chanmesh.errors import ChanmeshError, ConflictError, UndecidedError
@@ -42,7 +44,7 @@ from chanmesh.model.glossary import FROZEN_REASON
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.replies import WriteReply
 from chanmesh.model.result import AgentStatus, Result, Retuning
-from chanmesh.model.what_if import WhatIfResult
+from chanmesh.model.what_if import OUTDATED_REASON, WhatIfResult
 from chanmesh.net.removal_marker import delete_removal_markers, has_removal_marker
 
 REVOKED_READ_TIMEOUT_S = 0.1
@@ -314,17 +316,26 @@ class AgentService:
         """
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_s
-        while (result := await self._answer_what_if(edit, is_local, deadline, is_disclosing)) is None:
+        cores: list[UnsatCore] = []
+        while (result := await self._answer_what_if(edit, is_local, deadline, is_disclosing, cores)) is None:
             if loop.time() >= deadline:
-                return WhatIfResult("undecided", reason="another change was saved during the search")
+                return WhatIfResult("undecided", reason=OUTDATED_REASON)
         return result
 
     async def _answer_what_if(
-        self, edit: Edit, is_local: bool, deadline: float, is_disclosing: bool
+        self, edit: Edit, is_local: bool, deadline: float, is_disclosing: bool, cores: list[UnsatCore]
     ) -> WhatIfResult | None:
-        """Return None if a save or a new link has outdated the answer."""
+        """Return None if a save or a new link has outdated the answer, or a save would hold other entries.
+
+        `cores` collects the contradictions that the searches find.
+        """
         # On demand, to save memory.
-        from chanmesh.agent.what_if import answer_locally, find_unlinked_peers, list_disclosures
+        from chanmesh.agent.what_if import (
+            answer_locally,
+            complete_solution,
+            find_unlinked_peers,
+            list_disclosures,
+        )
 
         timeout_s = deadline - asyncio.get_running_loop().time()
         is_refreshed = await refresh_links(self._runner, timeout_s / 2)
@@ -335,23 +346,16 @@ class AgentService:
                 if self._local_what_if is not None:
                     await asyncio.wait([self._local_what_if])  # Its thread outlasts a timeout.
                 core = self._runner.get_core()
-                document, _, changes = core.editor.check_edit(limited := limit_memory(edit), is_refreshed)
+                whole, _, changes = core.editor.check_edit(limited := limit_memory(edit), is_refreshed)
                 check_corrections(core, limited)
-                whole, (document, held) = document, core.remove_held_entries(document)
-                document = core.what_ifs.restrict_document(document, self.get_band_plan())
-                revision = core.saved_revision
+                preview = core.preview_save(whole, cores)
+                document, revision = preview.declarations.document, core.saved_revision
+                base = core.what_ifs.get_base(preview)
                 links, values = dict(core.links), get_committed_values(core)
                 state = links, values, core.applied_epoch, revision
                 is_first, doubt = core.in_force is None, _describe_stale_links(core, is_refreshed)
                 self._local_what_if = asyncio.create_task(
-                    asyncio.to_thread(
-                        answer_locally,
-                        document,
-                        *state,
-                        doubt,
-                        is_first,
-                        core.what_ifs.derive_index(document),
-                    )
+                    asyncio.to_thread(answer_locally, document, *state, doubt, is_first, preview)
                 )
                 result = await asyncio.shield(self._local_what_if)
         except TimeoutError:
@@ -366,16 +370,25 @@ class AgentService:
                 return None
         if result.status == "fits" and result.assignment and not result.declarers:
             core.what_ifs.record_answer(document, links, values, result.assignment)
+        is_outdated = self._runner.core is not core or core.what_ifs.get_base(preview) != base
+        if is_outdated and result.assignment is None:
+            return None
         if result.status == "undecided" and not (is_disclosing or is_first):
-            disclosures = list_disclosures(self._runner.get_core().declarations, whole)
-            result = replace(result, disclosures=disclosures)
+            indexes = (core.declarations, core.declarations_in_force, preview.declarations)
+            result = replace(result, disclosures=list_disclosures(*indexes))
+        found = None if (local := result.explanation) is None else UnsatCore(local.cells, local.rules)
         if result.status == "undecided" and is_refreshed and not (is_first or is_local or result.disclosures):
-            if self._runner.get_core().saved_revision != revision:
-                return None
-            answer = await self._ask_neighbours(document, deadline)
-            if answer.status == "undecided" and core.saved_revision != revision:
+            answer, found = await self._ask_neighbours(preview, deadline)
+            if answer.status == "undecided" and core.what_ifs.get_base(preview) != base:
                 return None
             result = replace(answer, unbound=result.unbound, requests=result.requests)
+        if result.status == "unsatisfiable" and found is not None:
+            if core.what_ifs.get_base(preview) != base:
+                return None
+            cores.append(found)
+            if not core.preview_save(whole, cores).holds_nothing_beyond(preview):
+                return None
+        result = complete_solution(result, preview, links)
         if doubt and result.reason == doubt:  # Missing links would pass for missing consent.
             result = replace(result, unbound=())
         if result.assignment is not None:
@@ -388,7 +401,7 @@ class AgentService:
                 remaining_s = deadline - asyncio.get_running_loop().time()
                 async with asyncio.timeout(min(REFRESH_TIMEOUT_S, remaining_s)):
                     await self._runner.wait_until_stored()
-        return replace(result, consent_changes=changes, held=tuple(held))
+        return replace(result, consent_changes=changes, held=preview.held)
 
     async def _wait_for_links(self, core: Agent, peers: set[str], deadline: float) -> str:
         """Wait for a link to each of `peers` that shares a cell. Return "", or why one may be missing."""
@@ -404,25 +417,29 @@ class AgentService:
                 return ""
         return reason
 
-    async def _ask_neighbours(self, document: Document, deadline: float) -> WhatIfResult:
+    async def _ask_neighbours(
+        self, preview: Preview, deadline: float
+    ) -> tuple[WhatIfResult, UnsatCore | None]:
+        """Return the answer, and the own part of its proof."""
         from chanmesh.agent.what_if import add_retunings
 
         runner = self._runner
         core = runner.get_core()
         try:
-            what_if = core.start_what_if(document)
+            what_if = core.start_what_if(preview)
         except ConflictError as error:
-            return WhatIfResult("undecided", reason=str(error))
+            return WhatIfResult("undecided", reason=str(error)), None
         try:
             runner.request_step()
             async with asyncio.timeout_at(deadline):
                 while runner.core is core:
                     if (result := what_if.result) is not None:
-                        return add_retunings(result, document, get_committed_values(core))
+                        values = get_committed_values(core)
+                        return add_retunings(result, preview.declarations.document, values), what_if.core
                     await runner.wait_for_progress()
-            return WhatIfResult("undecided", reason="the agent restarted during the search")
+            return WhatIfResult("undecided", reason="the agent restarted during the search"), None
         except TimeoutError:
-            return WhatIfResult("undecided", reason="the search did not end within the timeout")
+            return WhatIfResult("undecided", reason="the search did not end within the timeout"), None
         finally:
             core.what_ifs.remove_what_if(what_if)
             runner.request_step()

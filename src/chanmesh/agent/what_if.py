@@ -1,21 +1,32 @@
 """The local answer to a what-if. It reads only the committed state, so it sends nothing."""
 
+import time
 from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent, Link
+from chanmesh.core.agent.held.preview import Preview
 from chanmesh.core.agent.link.guard import iterate_conflicts
 from chanmesh.core.agent.link.state import build_end
 from chanmesh.core.consent.binding import bind_constraints, is_enforced
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
 from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT
+from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.feasibility import Contradiction, find_start_values, solve_document
+from chanmesh.model.observation import find_own_conflicts
 from chanmesh.model.what_if import NeighbourRequest, WhatIfResult
 from chanmesh.wire.declaration import Declaration
+
+_DISCLOSURE_CLAUSES = {
+    "constraints": ("your constraint", "that you would remove your constraint"),
+    "accepted": ("that you would accept its constraint", "that you would no longer accept its constraint"),
+    "declined": ("that you would decline its constraint", "that you would no longer decline its constraint"),
+}
+"""By section of a declaration: the clauses for an added entry, and for a removed one."""
 
 
 def _apply_links(
@@ -51,16 +62,20 @@ def _apply_links(
     return domains, unbound, declarers
 
 
-def _list_conflicts(
-    index: DeclarationIndex, links: Mapping[str, Link], values: Mapping[str, int]
-) -> tuple[str, ...]:
+def complete_solution(result: WhatIfResult, preview: Preview, links: Mapping[str, Link]) -> WhatIfResult:
+    """Return `result` with the conflicts of its assignment, or undecided if that moves a pinned cell."""
+    if (values := result.assignment) is None:
+        return result
+    if moved := [cell for cell, channel in preview.pins if values[cell] != channel]:
+        reason = f"it moves {moved[0]!r}, which stays until your held withdrawal of consent is in force"
+        return replace(result, status="undecided", assignment=None, retuned={}, declarers={}, reason=reason)
     names = (
         each.name if each.is_own else f"{peer}/{each.name}"
-        for peer, own in index.declarations.items()
+        for peer, own in preview.declarations.declarations.items()
         if own.observed and peer in links
         for each in iterate_conflicts(build_end(own, values), links[peer].peer)
     )
-    return tuple(sorted(names))
+    return replace(result, conflicts=tuple(sorted((*find_own_conflicts(preview.document), *names))))
 
 
 def _list_requests(index: DeclarationIndex, links: Mapping[str, Link]) -> dict[str, NeighbourRequest]:
@@ -76,27 +91,37 @@ def _list_requests(index: DeclarationIndex, links: Mapping[str, Link]) -> dict[s
     return requests
 
 
-def _describe_disclosures(saved: DeclarationIndex, document: Document) -> Iterator[str]:
-    index = saved.derive_index(document)
+def _describe_disclosures(
+    saved: DeclarationIndex, in_force: DeclarationIndex, index: DeclarationIndex
+) -> Iterator[str]:
     for peer in sorted(index.find_changed_peers(saved)):
-        old, new = saved.get_declaration(peer), index.get_declaration(peer)
+        old, committed, new = (each.get_declaration(peer) for each in (saved, in_force, index))
         for cell in new.cells:
             if cell not in old.cells:
                 yield f"{peer} channels of {cell!r}, which is not shared with it"
             elif cell in old.restricted and cell not in new.restricted:
                 yield f"{peer} more channels of {cell!r}, under standing consent"
-        for noun, before, after in (
-            ("your constraint", old.constraints, new.constraints),
-            ("that you would accept its constraint", old.accepted, new.accepted),
-            ("that you would decline its constraint", old.declined, new.declined),
-        ):
-            known = dict(before)
-            yield from (f"{peer} {noun} {name!r}" for name, entry in after if known.get(name) != entry)
+        for cell in sorted(_get_standing(old) & _get_standing(committed) - _get_standing(new)):
+            yield f"{peer} that you would end its standing consent on {cell!r}"
+        for section, (added, removed) in _DISCLOSURE_CLAUSES.items():
+            before, known, after = (dict(getattr(each, section)) for each in (old, committed, new))
+            for name, entry in after.items():
+                if entry not in (before.get(name), known.get(name)):
+                    yield f"{peer} {added} {name!r}"
+            yield from (
+                f"{peer} {removed} {name!r}" for name in before if name in known and name not in after
+            )
 
 
-def list_disclosures(saved: DeclarationIndex, document: Document) -> tuple[str, ...]:
-    """Return what a search with `document` would show the neighbours, and `saved` does not."""
-    clauses = list(_describe_disclosures(saved, document))
+def _get_standing(declaration: Declaration) -> set[str]:
+    return set(declaration.cells).difference(declaration.restricted)
+
+
+def list_disclosures(
+    saved: DeclarationIndex, in_force: DeclarationIndex, index: DeclarationIndex
+) -> tuple[str, ...]:
+    """Return what a search with `index` would show the neighbours beyond `saved`, and the terms in force."""
+    clauses = list(_describe_disclosures(saved, in_force, index))
     if (hidden_count := len(clauses) - MAX_DESCRIBED_CHANGE_COUNT) > 0:
         clauses[MAX_DESCRIBED_CHANGE_COUNT:] = [f"{hidden_count} more such entries"]
     return tuple(clauses)
@@ -124,6 +149,15 @@ def add_retunings(result: WhatIfResult, document: Document, values: Mapping[str,
     )
 
 
+def _apply_windows(document: Document, wall_time: float) -> Document:
+    cells = {
+        name: replace(cell, retune_cost=cell.compute_retune_cost(wall_time))
+        for name, cell in document.cells.items()
+        if cell.window is not None
+    }
+    return replace(document, cells=derive_dict(document.cells, cells)) if cells else document
+
+
 def answer_locally(
     document: Document,
     links: Mapping[str, Link],
@@ -132,16 +166,16 @@ def answer_locally(
     revision: int,
     doubt: str = "",
     is_first: bool = False,
-    saved: DeclarationIndex | None = None,
+    preview: Preview | None = None,
 ) -> WhatIfResult:
     """Return whether `document` fits the neighbours' values in `links`, or contradicts itself.
 
     `values` are the own committed channels. `epoch` and `revision` only label an explanation.
-    A `doubt` is the reason why `links` or `values` may be out of date. No document fits then.
+    A `doubt` is the reason why `links` or `values` may be out of date. They then decide nothing.
     With `is_first`, no revision is in force, so the answer is about the document alone.
-    `saved` is the index of the saved revision, whose terms may keep binding after an edit.
+    `preview` is that of `document`, whose earlier terms may keep binding after an edit.
     """
-    index = DeclarationIndex(document, b"") if saved is None else saved.derive_index(document)
+    index = DeclarationIndex(document, b"") if preview is None else preview.declarations
     start = find_start_values(document, values)
     domains, unbound, declarers = _apply_links(index, links, start)
     result = WhatIfResult(
@@ -151,22 +185,26 @@ def answer_locally(
         declarers={cell: tuple(sorted(peers)) for cell, peers in sorted(declarers.items())},
         requests=_list_requests(index, links),
     )
-    outcome = solve_document(document, start, domains)
+    for cell, channel in preview.pins if preview else ():
+        domains[cell] = [channel] if channel in domains.get(cell, (channel,)) else []
+    if doubt:
+        domains, result = {}, replace(result, declarers={})
+    outcome = solve_document(_apply_windows(document, time.time()), start, domains)
     if outcome is None:
         return replace(result, reason="the rules are too hard for the local check")
     if not isinstance(outcome, Contradiction):
         if doubt:
-            return replace(result, declarers={}, reason=doubt)
+            return replace(result, reason=doubt)
         if is_first and index.declarations:
             result = replace(result, status="fits_alone")
         else:
             result = replace(result, status="fits")
-        result = replace(result, assignment=outcome, conflicts=_list_conflicts(index, links, outcome))
-        return add_retunings(result, document, values)
+        return add_retunings(replace(result, assignment=outcome), document, values)
     if domains:
         outcome = solve_document(document, start)
     if not isinstance(outcome, Contradiction):
-        return replace(result, reason="the change does not fit the neighbours' present channels")
+        cause = " and the cells that your held withdrawal keeps in place" if preview and preview.pins else ""
+        return replace(result, reason=f"the change does not fit the neighbours' present channels{cause}")
     cells = {name: document.cells[name] for name in outcome.cells}
     rules = {name: document.rules[name] for name in outcome.rules}
     explanation = Explanation(document.operator, epoch, revision, True, cells, rules)

@@ -3,6 +3,9 @@
 from msgspec import Struct
 
 from chanmesh.model.rules import Constraint, Rule
+from chanmesh.model.window import parse_window
+
+CLOSED_WINDOW_COST_FACTOR = 100
 
 
 class Cell(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -25,6 +28,11 @@ class Cell(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     @property
     def domain(self) -> tuple[int, ...]:
         return self.channels if self.locked is None else (self.locked,)
+
+    def compute_retune_cost(self, wall_time: float) -> int:
+        """A cell whose window is closed at `wall_time` moves last."""
+        is_open = self.window is None or parse_window(self.window).is_open(wall_time)
+        return self.retune_cost * (1 if is_open else CLOSED_WINDOW_COST_FACTOR)
 
 
 class Document(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -17,6 +17,8 @@ WhatIfStatus = Literal["fits", "fits_alone", "retunes_neighbours", "unchecked", 
 `unchecked`: the solution that was found leaves out the constraints in `WhatIfResult.unbound`.
 """
 
+OUTDATED_REASON = "another change was saved during the search, or came into force"
+
 BUDGET_WINDOW_S = 7 * 86_400.0
 BUDGET_FRACTION = 0.25
 MIN_ANSWER_COUNT = 8
@@ -67,7 +69,7 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     held: tuple[str, ...] = ()
     """The entries of earlier saves that would stay held. The answer has them as they are in force."""
     conflicts: tuple[str, ...] = ()
-    """In a local answer in the observation mode: the constraints that would be in `Result.conflicts`."""
+    """In the observation mode: the entries and constraints that would be in `Result.conflicts`."""
 
 
 def mark_unchecked(result: WhatIfResult) -> WhatIfResult:

@@ -17,13 +17,10 @@ from chanmesh.model.channel_sets import ChannelSet, has_channel
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
-from chanmesh.model.window import parse_window
 from chanmesh.search.arc_consistency import compute_mask, prune_domains
 from chanmesh.search.interface import BoundConstraint
 from chanmesh.search.options import MAX_CACHE_SIZE, MAX_SPLIT_RULE_COUNT, REPAIR_WORK
 from chanmesh.search.priority import compute_tie_break
-
-CLOSED_WINDOW_COST_FACTOR = 100
 
 Clause = tuple[int, ...]
 """Wide masks. It is violated when the values intersect every one of them."""
@@ -327,8 +324,7 @@ class LocalProblem:
         """Make the cells whose window is closed at `wall_time` move last."""
         for name, cell in self.cells.items():
             if (entry := self.document.cells[name]).window is not None:
-                is_open = parse_window(entry.window).is_open(wall_time)
-                cell.retune_cost = entry.retune_cost * (1 if is_open else CLOSED_WINDOW_COST_FACTOR)
+                cell.retune_cost = entry.compute_retune_cost(wall_time)
 
     def set_initial_channels(self, committed: Mapping[str, int]) -> None:
         channels = self.initial_channels = {}

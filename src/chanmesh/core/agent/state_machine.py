@@ -7,7 +7,7 @@ the leader refuses its vote, and its refutation fails the audit.
 """
 
 import os
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from itertools import chain
 from math import inf
 from typing import ClassVar, cast
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
-from chanmesh.core.agent.audit.unsat_core import explain_contradictions
+from chanmesh.core.agent.audit.unsat_core import UnsatCore, explain_contradictions
 from chanmesh.core.agent.band_plan_moves import is_plan_check_due
 from chanmesh.core.agent.batch.membership import BatchMembership
 from chanmesh.core.agent.change import ChangeScheduler
@@ -24,6 +24,7 @@ from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.editing import DocumentEditor, Edit
+from chanmesh.core.agent.held.preview import Preview, PreviewBuilder
 from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import LinkCopier
@@ -188,6 +189,10 @@ class Agent:
     def declarations(self) -> DeclarationIndex:
         """The declarations of the saved document."""
         return self._committed.get_index(self.revisions.saved)
+
+    @property
+    def declarations_in_force(self) -> DeclarationIndex:
+        return self._committed.index
 
     @property
     def document_in_force(self) -> Document:
@@ -389,16 +394,16 @@ class Agent:
     def list_released_neighbours(self, document: Document) -> tuple[str, ...]:
         return self._auditor.list_released_neighbours(self.declarations.derive_index(document))
 
-    def remove_held_entries(self, document: Document) -> tuple[Document, list[str]]:
-        """Return what a save of `document` would put into force, and the entries that would stay held."""
-        restricted = self.what_ifs.restrict_document(document, self._committed.restrictions.plan)
-        return self._variants.remove_held_entries(self.what_ifs.derive_index(restricted), document)
+    def preview_save(self, document: Document, cores: Sequence[UnsatCore] = ()) -> Preview:
+        """Return what a save of `document` would search. `cores` are contradictions besides the proofs."""
+        known = self._auditor.list_known_cores(self.revisions.saved)
+        return PreviewBuilder(self._context, document).build_preview([*known, *cores])
 
-    def start_what_if(self, document: Document) -> WhatIf:
+    def start_what_if(self, preview: Preview) -> WhatIf:
         """A later step sets its `result`. `what_ifs.remove_what_if` must release it."""
         if not (self.is_ready and self._is_available and self._committed.is_in_force):
             raise ConflictError("asking the neighbours needs a coordinator and a revision in force")
-        return self.what_ifs.add_what_if(document)
+        return self.what_ifs.add_what_if(preview)
 
     def get_status(self) -> AgentStatus:
         status = build_status(self._context, self.attempts, self._get_state(), self._change.waiting_for)

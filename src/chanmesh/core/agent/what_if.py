@@ -10,17 +10,13 @@ from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation, list_usable_constraints
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.held.preview import Preview
 from chanmesh.core.agent.link.state import Link
-from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError
-from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
-from chanmesh.model.observation import apply_observation
-from chanmesh.model.restrictions import apply_band_plan, find_immovable_cells
-from chanmesh.model.what_if import WhatIfResult, describe_swap
+from chanmesh.model.what_if import OUTDATED_REASON, WhatIfResult, describe_swap
 from chanmesh.wire.control import Closure, Outcome, count_yields
 from chanmesh.wire.peer import AttemptKind
 
@@ -42,13 +38,15 @@ def _hash_state(links: Mapping[str, Link], values: Mapping[str, int]) -> bytes:
 
 @dataclass(eq=False, slots=True)
 class WhatIf:
-    document: Document
-    saved_document: Document
-    """The one that `document` is an edit of. A later save may withdraw what `document` still shares."""
+    preview: Preview
+    base: object
+    """What `preview` was derived from. After a change of it, `preview` may share what is withdrawn."""
     attempt: AttemptState | None = None
     retry_count: int = 0
     yield_count: int = 0
     result: WhatIfResult | None = None
+    core: UnsatCore | None = None
+    """The own part of the proof, if `result` is `unsatisfiable`."""
 
 
 class WhatIfTable:
@@ -68,10 +66,10 @@ class WhatIfTable:
         """The wall time of its last attempt or of this start, because no retry reaches a stopped agent."""
         self._expiry_check_at = 0.0
 
-    def add_what_if(self, document: Document) -> WhatIf:
+    def add_what_if(self, preview: Preview) -> WhatIf:
         if len(self._what_ifs) >= MAX_OPEN_COUNT:
             raise ConflictError(f"{MAX_OPEN_COUNT} what-ifs are asking the neighbours already")
-        self._what_ifs.append(WhatIf(document, self._context.revisions.saved_document))
+        self._what_ifs.append(WhatIf(preview, self.get_base(preview)))
         self._context.has_event = True
         return self._what_ifs[-1]
 
@@ -81,42 +79,26 @@ class WhatIfTable:
         if what_if.attempt is not None:
             self._attempts.leave_attempt(what_if.attempt.id.number)
 
-    def restrict_document(self, document: Document, plan: BandPlan | None) -> Document:
-        """Return `document` as `plan` would restrict it after a save."""
+    def get_base(self, preview: Preview) -> object:
+        """Return what must stay equal for `preview` to be valid. Held entries have the versions in force."""
         committed = self._context.committed
-        values = committed.header.values if committed.is_in_force else {}
-        document = committed.restrictions.apply_announcement(
-            None, apply_observation(document), committed.last_known_values
-        )
-        return apply_band_plan(document, plan, find_immovable_cells(document, plan, values) if plan else {})
-
-    def derive_index(self, document: Document) -> DeclarationIndex:
-        """Return the index that a save of `document` would have, also if it undoes a removal."""
-        committed = self._context.committed
-        saved = committed.get_index(self._context.revisions.saved)
-        entries = derive_dict(
-            saved.superseded, committed.superseded.derive_changes(document, committed.header)
-        )
-        return DeclarationIndex(document, committed.header.secret, saved, superseded=entries)
+        in_force = committed.header.in_force if preview.held else None
+        return self._context.revisions.saved, in_force, committed.restrictions.plan_version
 
     def start_attempts(self, now: float) -> None:
         self._remove_expired_changes()
         committed = self._context.committed
         for what_if in self._what_ifs:
-            if (
-                what_if.result is None
-                and what_if.saved_document is not self._context.revisions.saved_document
-            ):
+            if what_if.result is None and what_if.base != self.get_base(what_if.preview):
                 self._end_outdated(what_if)
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
             if what_if.result is None and not is_open and committed.is_in_force:
-                index = self.derive_index(what_if.document)
+                index = what_if.preview.declarations
                 arguments = (committed.header.in_force, what_if.retry_count, now, index, what_if.yield_count)
                 what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
 
     def _end_outdated(self, what_if: WhatIf) -> None:
-        reason = f"revision {self._context.revisions.saved.number} was saved during the search"
-        what_if.result = WhatIfResult("undecided", reason=reason)
+        what_if.result = WhatIfResult("undecided", reason=OUTDATED_REASON)
         self.finished_count += 1
         if what_if.attempt is not None:
             self._attempts.leave_attempt(what_if.attempt.id.number)
@@ -154,7 +136,10 @@ class WhatIfTable:
                 self._fitted, self._fitted_state, attempt.start_values = {}, b"", None
                 self._context.transaction.delete(_FITTED_KEY)
             else:
-                attempt.start_values = self._fitted.get(_hash_document(committed.get_index(saved).document))
+                document = committed.get_index(attempt.revision).document
+                if (digest := _hash_document(document)) not in self._fitted and attempt.revision.deferred:
+                    digest = _hash_document(committed.get_index(attempt.revision.completed).document)
+                attempt.start_values = self._fitted.get(digest)
 
     def list_unblocked_neighbours(self, document: Document, others: Iterable[str] = ()) -> set[str]:
         """Return `others` and the neighbours in blocked changes, if `document` relaxes any entry in force.
@@ -199,7 +184,7 @@ class WhatIfTable:
             self._track_blocked_change(attempt, closure)
         for what_if in self._what_ifs:
             if what_if.attempt is attempt:
-                what_if.result = self._build_result(attempt, closure, core)
+                what_if.result, what_if.core = self._build_result(attempt, closure, core), core
                 what_if.retry_count = min(what_if.retry_count + 1, MAX_RETRY_COUNT)
                 what_if.yield_count = count_yields(attempt.id, closure)
                 self.finished_count += what_if.result is not None

@@ -140,9 +140,8 @@ class Clients:
             return results
         agent = driver.agent
         try:
-            what_if = agent.start_what_if(
-                agent.what_ifs.restrict_document(parse_document(data), driver.band_plan[0])
-            )
+            document = agent.observation.mark_cells(parse_document(data))
+            what_if = agent.start_what_if(agent.preview_save(document))
         except ConflictError:
             return results
         is_open = True

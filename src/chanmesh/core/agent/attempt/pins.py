@@ -38,11 +38,23 @@ def find_pins(context: AgentContext, attempt: AttemptId, index: DeclarationIndex
     is_unsaved = is_initiator and attempt.kind is AttemptKind.WHAT_IF
     if is_unsaved or not committed.is_in_force or saved == committed.header.in_force:
         return {}
-    values, cells, saved_index = committed.header.values, index.document.cells, committed.get_index(saved)
+    saved_index = committed.get_index(saved)
     if index is saved_index:
         return {}
+    return find_withdrawn_channels(committed, index, saved_index, is_initiator, attempt.initiators)
+
+
+def find_withdrawn_channels(
+    committed: CommittedState,
+    index: DeclarationIndex,
+    saved_index: DeclarationIndex,
+    is_initiator: bool,
+    initiators: Iterable[str] = (),
+) -> dict[str, int]:
+    """Return the result of `find_pins` if the saved revision has `saved_index`. A preview uses it too."""
+    values, cells = committed.header.values, index.document.cells
     withdrawn = committed.withdrawals.collect_cells(index, saved_index)
-    for peer in filter(index.declarations.__contains__, attempt.initiators):
+    for peer in filter(index.declarations.__contains__, initiators):
         withdrawn.update(_iterate_dropped_requests(committed, peer, index, saved_index))
     pins = {cell: values[cell] for cell in sorted(withdrawn) if values.get(cell) in cells[cell].domain}
     outside = committed.restrictions.find_withdrawn(pins) if is_initiator else {}

@@ -27,8 +27,8 @@ from chanmesh.core.agent.held.variants import (
 from chanmesh.core.agent.remainder.groups import Conflicts
 from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.core.consent.declarations import DeclarationIndex
-from chanmesh.model.document import Document, split_reference
-from chanmesh.model.entries import EntryKey, iterate_changed_entries, replace_entries, split_entry_key
+from chanmesh.model.document import split_reference
+from chanmesh.model.entries import EntryKey, split_entry_key
 from chanmesh.wire.control import Revision
 
 
@@ -166,28 +166,6 @@ class VariantSelector:
         revision = store_variant(self._context, plan.revision, replace(variant, unlinked=unlinked), True)
         named = committed.get_index(revision.completed).declarations
         return revision.include_peers(peer for peer in revision.deferred if peer not in named)
-
-    def remove_held_entries(
-        self, index: DeclarationIndex, document: Document
-    ) -> tuple[Document, list[EntryKey]]:
-        """Return what a save of `document`, which has `index`, would put into force, and the held entries.
-
-        It is `document` itself unless a proof still holds on it, and the edit needs none of those entries.
-        """
-        committed, revisions = self._context.committed, self._context.revisions
-        is_refuted = committed.is_in_force and committed.header.refuted == revisions.saved
-        cores = self._auditor.list_cores_against(revisions.saved) if is_refuted else []
-        if not any(core.is_contained_in(index) for core in cores):
-            return document, []
-        base = revisions.find_document(committed.header.in_force.completed)
-        assert base is not None
-        edited = set(iterate_changed_entries(revisions.saved_document, document))
-        units = self._pending_saves.list_units(base)
-        keys = sorted(key for unit in units if edited.isdisjoint(unit.keys) for key in unit.keys)
-        rest = replace_entries(document, keys, base)
-        named = {cell for rule in rest.rules.values() for cell in rule.cells}
-        named.update(each.cells[0] for each in (*rest.constraints.values(), *rest.accepted.values()))
-        return (rest, keys) if edited and named.issubset(rest.cells) else (document, [])
 
     def _build_variant(self, keys: Collection[EntryKey], kept_cells: Collection[str]) -> Variant:
         context = self._context

@@ -121,8 +121,11 @@ class PendingSaves:
         if keys := tuple(iterate_changed_entries(document, revisions.saved_document)):
             self._saves.put(revisions.saved.number, keys)
 
+    def _list_unrecorded(self, keys: Iterable[EntryKey]) -> list[EntryKey]:
+        return sorted(set(keys).difference(self._collect_first_keys(), *self._saves.values()))
+
     def _add_unrecorded(self, number: int, keys: Iterable[EntryKey]) -> None:
-        if unrecorded := sorted(set(keys).difference(self._collect_first_keys(), *self._saves.values())):
+        if unrecorded := self._list_unrecorded(keys):
             self._saves.put(number, (*self._saves.get(number, ()), *unrecorded))
 
     def _collect_first_keys(self) -> set[EntryKey]:
@@ -152,11 +155,26 @@ class PendingSaves:
         self._add_unrecorded(revisions.saved.number, iterate_changed_entries(in_force, saved))
         merged = _merge_saves(sorted(saves.items()))
         saves.remove(*saves.keys() - merged.keys())
-        first_keys = sorted(self._collect_first_keys().difference(*merged.values()))
-        units = list(_split_first_entries(key for key in first_keys if find_entry(saved, key)))
         for number, keys in merged.items():
             if len(keys) != len(saves[number]):
                 saves.put(number, tuple(sorted(keys)))
+        return self._split_saves(merged, in_force, saved)
+
+    def preview_units(self, in_force: Document, document: Document) -> list[Unit]:
+        """Return what `list_units` would return after a save of `document`. No row changes."""
+        saved, number = self._revisions.saved_document, self._revisions.saved.number
+        saves: dict[int, Collection[EntryKey]] = dict(self._saves.items())
+        unrecorded = self._list_unrecorded(iterate_changed_entries(in_force, saved))
+        saves[number] = (*saves.get(number, ()), *unrecorded)
+        saves[number + 1] = tuple(iterate_changed_entries(saved, document))
+        return self._split_saves(_merge_saves(sorted(saves.items())), in_force, document)
+
+    def _split_saves(
+        self, merged: dict[int, set[EntryKey]], in_force: Document, saved: Document
+    ) -> list[Unit]:
+        first_keys = sorted(self._collect_first_keys().difference(*merged.values()))
+        units = list(_split_first_entries(key for key in first_keys if find_entry(saved, key)))
+        for number, keys in merged.items():
             pending = {key for key in keys if find_entry(in_force, key) != find_entry(saved, key)}
             units += _split_acceptances(number, pending, in_force, saved)
         return units

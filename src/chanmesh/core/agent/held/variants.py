@@ -27,7 +27,7 @@ MAX_UNUSED_COUNT = 8
 MAX_TRIED_SUBSET_COUNT = 1 << 14
 """For each stored revision. A wrong one of them matches the checksum with a probability of 2 ** -26."""
 _CHECKSUM_BIT_COUNT = 40
-_TRIAL = Revision(variant=1)
+TRIAL_REVISION = Revision(variant=1)
 """The key under which `Restrictions` caches a variant that is not stored."""
 
 
@@ -45,17 +45,8 @@ def build_variant(
     assert document is not None and source_document is not None
     numbers = source_variant.held if source_variant else {}
     held = (base.held if base else {}) | {key: numbers.get(key, source.number) for key in keys}
-    names = {name for section, name in map(split_entry_key, keys) if section == "constraints"}
-    peers = {
-        get_peer(each, name)
-        for each in (document, source_document)
-        for name in names & each.constraints.keys()
-    }
     own_terms, source_terms = map(context.committed.superseded.get_revision_entries, (revision, source))
-    superseded = {
-        peer: _combine_terms(own_terms.get(peer, ()), source_terms.get(peer, ()), names)
-        for peer in sorted(peers)
-    }
+    superseded = combine_superseded(keys, (document, source_document), own_terms, source_terms)
     return Variant(
         revision.number,
         dict(sorted(held.items())),
@@ -63,6 +54,21 @@ def build_variant(
         (base.superseded if base else {}) | superseded,
         tuple(sorted(kept_cells)),
     )
+
+
+def combine_superseded(
+    keys: Collection[EntryKey],
+    documents: Iterable[Document],
+    own_terms: Mapping[str, Entries],
+    source_terms: Mapping[str, Entries],
+) -> dict[str, Entries]:
+    """Return `Variant.superseded` for the held `keys`. `documents` are the whole one and the source."""
+    names = {name for section, name in map(split_entry_key, keys) if section == "constraints"}
+    peers = {get_peer(each, name) for each in documents for name in names & each.constraints.keys()}
+    return {
+        peer: _combine_terms(own_terms.get(peer, ()), source_terms.get(peer, ()), names)
+        for peer in sorted(peers)
+    }
 
 
 def _combine_terms(own: Entries, source: Entries, names: Collection[str]) -> Entries:
@@ -78,7 +84,7 @@ def build_trial_index(context: AgentContext, revision: Revision, variant: Varian
     assert whole is not None
     document = variant.build_document(whole)
     document = remove_peers(document, revision.deferred) if revision.deferred else document
-    document = committed.restrict_document(_TRIAL, document, variant)
+    document = committed.restrict_document(TRIAL_REVISION, document, variant)
     superseded = apply_variant(committed.superseded.get_entries(revision.number), variant)
     base = committed.get_index(revision.whole)
     return DeclarationIndex(document, committed.header.secret, base, revision.suspended, superseded)

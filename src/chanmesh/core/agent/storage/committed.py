@@ -228,10 +228,15 @@ class CommittedState:
             self._indexes[revision] = index
         return index
 
-    def restrict_document(self, revision: Revision, document: Document, variant: Variant | None) -> Document:
-        """Return `document`, which is that of `revision`, as the band plan and the saved locks limit it."""
-        header = self.header
-        is_saved = document is self._revisions.saved_document
+    def restrict_document(
+        self, revision: Revision, document: Document, variant: Variant | None, saved: Document | None = None
+    ) -> Document:
+        """Return `document`, which is that of `revision`, as the band plan and the saved locks limit it.
+
+        `saved` takes the place of the saved document, for a preview.
+        """
+        header, saved = self.header, saved or self._revisions.saved_document
+        is_saved = document is saved
         document = self.restrictions.apply_observation(revision, document)
         if self.restrictions.schedule.announcement is not None:
             known = self.collect_regained_cells() if self.tracker.lacks_state else None
@@ -254,7 +259,7 @@ class CommittedState:
                 kept_values = kept_values | {
                     cell: in_force[cell] for cell in variant.kept_cells if cell in in_force
                 }
-        saved = document if is_saved else self._revisions.saved_document
+        saved = document if is_saved else saved
         return self.restrictions.restrict_document(revision, document, saved, values, kept_values)
 
     def _find_values_in_force(self) -> dict[str, int]:

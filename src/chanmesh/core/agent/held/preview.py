@@ -1,0 +1,115 @@
+"""Finds what a save of an unsaved document would put into force, with the code that does it for a save."""
+
+from collections.abc import Collection, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from chanmesh.core.agent.attempt.pins import find_withdrawn_channels
+from chanmesh.core.agent.audit.unsat_core import UnsatCore
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.held.choice import HoldChooser
+from chanmesh.core.agent.held.protections import iterate_protections
+from chanmesh.core.agent.held.variants import TRIAL_REVISION, combine_superseded
+from chanmesh.core.agent.link.deferral import remove_peers
+from chanmesh.core.agent.storage.superseded_log import apply_variant
+from chanmesh.core.agent.storage.variants import Variant
+from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.model.derived_dict import derive_dict
+from chanmesh.model.document import Document
+from chanmesh.model.entries import EntryKey, iterate_changed_entries, replace_entries
+
+
+class Preview(NamedTuple):
+    declarations: DeclarationIndex
+    """What the attempt would search, with every restriction."""
+    document: Document
+    """The same without restrictions."""
+    held: tuple[EntryKey, ...] = ()
+    kept_cells: tuple[str, ...] = ()
+    """The cells whose moves into the band plan are held."""
+    pins: tuple[tuple[str, int], ...] = ()
+    """(cell, channel) for each cell that a held withdrawal keeps from moving."""
+
+    def holds_nothing_beyond(self, other: "Preview") -> bool:
+        return set(other.held).issuperset(self.held) and set(other.kept_cells).issuperset(self.kept_cells)
+
+
+class PreviewBuilder:
+    def __init__(self, context: AgentContext, document: Document) -> None:
+        """`document` is an edit of the saved one, as `DocumentEditor.check_edit` returns it."""
+        self._context, self._document = context, document
+        committed = context.committed
+        self._saved = committed.get_index(context.revisions.saved)
+        changes = committed.superseded.derive_changes(document, committed.header)
+        self._superseded = derive_dict(self._saved.superseded, changes)
+        self._whole = Preview(self._build_index(document, None), document)
+
+    def build_preview(self, cores: Sequence[UnsatCore]) -> Preview:
+        """Return the variant on which none of `cores` holds, except for those that would hold the edit.
+
+        The edit is never left out, because the answer has to be about it.
+        """
+        committed, revisions = self._context.committed, self._context.revisions
+        cores = [core for core in cores if core.is_contained_in(self._whole.declarations)]
+        if not (cores and committed.is_in_force):
+            return self._whole
+        edited = set(iterate_changed_entries(revisions.saved_document, self._document))
+        if not edited:
+            return self._whole
+        preview = self._choose_variant(cores)
+        if preview is None or not edited.isdisjoint(preview.held):
+            choices = ((core, self._choose_variant([core])) for core in cores)
+            others = [core for core, each in choices if each and edited.isdisjoint(each.held)]
+            preview = self._choose_variant(others) if others else None
+        return preview if preview and edited.isdisjoint(preview.held) else self._whole
+
+    def _choose_variant(self, cores: Sequence[UnsatCore]) -> Preview | None:
+        committed, whole = self._context.committed, self._whole.declarations
+        base = self._context.revisions.find_document(committed.header.in_force.completed)
+        assert base is not None
+        chooser = HoldChooser(
+            base,
+            self._document,
+            self._context.pending_saves.preview_units(base, self._document),
+            committed.restrictions.find_withdrawn(committed.header.values),
+            list(iterate_protections(committed.index, whole, committed.links)),
+            lambda keys, kept_cells: self._build_variant(base, keys, kept_cells).declarations,
+        )
+        if (first := chooser.choose_held(cores, lambda *_: True)) is None:
+            return None
+        # Once that variant is in force, the next one releases a unit that no proof needs.
+        preview = self._build_variant(
+            base, *(chooser.choose_held(cores, partial(_holds_less, first[0])) or first)
+        )
+        pins = find_withdrawn_channels(committed, preview.declarations, whole, is_initiator=True)
+        return preview._replace(pins=tuple(pins.items()))
+
+    def _build_variant(
+        self, base: Document, keys: Collection[EntryKey], kept_cells: Collection[str]
+    ) -> Preview:
+        committed = self._context.committed
+        in_force, empty = committed.header.in_force, Document(base.operator, {})
+        terms = (self._superseded, committed.superseded.get_revision_entries(in_force.completed))
+        variant = Variant(
+            0,
+            dict.fromkeys(keys, in_force.number),
+            replace_entries(empty, keys, base),
+            combine_superseded(keys, (self._document, base), *terms),
+            tuple(kept_cells),
+        )
+        document = variant.build_document(self._document)
+        linked = remove_peers(document, in_force.deferred) if in_force.deferred else document
+        deferred = (key for key in iterate_changed_entries(document, linked) if not key.startswith("cells."))
+        held = tuple(sorted({*keys, *deferred}))
+        return Preview(self._build_index(linked, variant), linked, held, variant.kept_cells)
+
+    def _build_index(self, document: Document, variant: Variant | None) -> DeclarationIndex:
+        committed = self._context.committed
+        restricted = committed.restrict_document(TRIAL_REVISION, document, variant, self._document)
+        superseded = self._superseded if variant is None else apply_variant(self._superseded, variant)
+        suspended = () if variant is None else committed.header.in_force.suspended
+        return DeclarationIndex(restricted, committed.header.secret, self._saved, suspended, superseded)
+
+
+def _holds_less(previous_keys: list[EntryKey], keys: list[EntryKey], _: list[str]) -> bool:
+    return len(keys) < len(previous_keys)
