@@ -118,7 +118,8 @@ def test_forced_clearance_needs_the_flag_and_is_logged(operators, caplog):
     with caplog.at_level(logging.WARNING):
         assert "Cleared x by force, without waiting for birch/y." in alder.run_command("clear x --force")
     assert read_cell(alder, "x").may_transmit
-    assert [record.cell for record in caplog.records if "forced" in record.message] == ["x"]
+    (record,) = (record for record in caplog.records if "forced" in record.message)
+    assert record.operator == "alder" and not hasattr(record, "cell")
 
 
 def test_instructions_are_listed_until_they_are_confirmed(operators):
