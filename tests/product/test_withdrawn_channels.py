@@ -75,7 +75,7 @@ def test_operator_that_cannot_comply_is_told_why_and_is_seen_by_the_cooperative(
     assert "band plan for x" in alder.run_command("explain")
     assert "'x' still transmits on channel 9" in alder.run_command("status")
     poll_until(lambda: read_conditions(live) == {"outside_band_plan": ("alder",)})
-    assert "band plan for x" in alder.run_command("lock z --dry-run", exit_code=3)
+    assert alder.read_json("lock z --dry-run")["what_if"]["assignment"] == {"x": 9, "z": 3}
     assert "outside the band plan" in alder.run_command("lock x", exit_code=2)
 
     for line in ("lock z", "unlock z", "set z --current none"):
