@@ -228,8 +228,9 @@ def test_random_edits_come_into_force_as_their_what_ifs_say(live, seed):
     )
     if seed % 3 == 2:
         start_observation(live, alder)
-    answers = []
     for number in range(3, 19):
         patch = draw_patch(random, alder.read_json("get document"), alder.get_result().channels, number)
-        answers.append(check_agreement(alder, patch, [birch]))
-    assert any(each.status == "fits" and each.held for each in answers)
+        check_agreement(alder, patch, [birch])
+    check_agreement(alder, create_contradiction("last"), [birch])
+    answer = check_agreement(alder, {"cells": {"spare": {"channels": CHANNELS}}}, [birch])
+    assert answer.status == "fits" and "rules.last" in answer.held
