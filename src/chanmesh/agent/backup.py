@@ -78,6 +78,7 @@ class _EarlierBackup(NamedTuple):
 def _copy_database(source: sqlite3.Connection, path: Path) -> Iterator[tuple[sqlite3.Connection, Path]]:
     """Yield a snapshot of `source` in a temporary file beside `path`."""
     with create_temporary_file(path.parent) as temporary_path, open_existing(temporary_path) as copy:
+        copy.execute("PRAGMA locking_mode = EXCLUSIVE")  # It then creates no index for a log.
         source.backup(copy)
         copy.execute("PRAGMA journal_mode = DELETE")
         yield copy, temporary_path
@@ -147,7 +148,40 @@ def _check_replacement(
 
 
 def create_backup(directory: OperatorDirectory, backup_path: Path) -> WrittenBackup:
-    """Write a backup, also while the agent runs."""
+    """Write a backup, also while the agent runs. The agent's status tells of a failure."""
+    try:
+        written = _write_backup(directory, backup_path)
+    except (StorageError, ConflictError) as error:
+        with contextlib.suppress(OSError):
+            text = f"the last backup failed: {error}"
+            write_private_file(directory.backup_error_path, text.encode(errors="replace"), is_durable=False)
+        raise
+    else:
+        with contextlib.suppress(OSError):
+            directory.backup_error_path.unlink(missing_ok=True)
+        return written
+    finally:
+        directory.transfer_files_to_owner()
+
+
+@contextlib.contextmanager
+def _open_store(path: Path) -> Iterator[sqlite3.Connection]:
+    """A full disk has no room for the index of a stopped agent's log. An exclusive reader needs none."""
+    with open_existing(path) as store:
+        try:
+            store.execute("PRAGMA schema_version")
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode not in (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE):
+                raise
+        else:
+            yield store
+            return
+    with open_existing(path) as store:
+        store.execute("PRAGMA locking_mode = EXCLUSIVE")
+        yield store
+
+
+def _write_backup(directory: OperatorDirectory, backup_path: Path) -> WrittenBackup:
     operator = directory.read_operator()
     if not directory.store_path.exists():
         raise InputError(f"{directory.store_path} does not exist, so there is no document to back up")
@@ -161,7 +195,7 @@ def create_backup(directory: OperatorDirectory, backup_path: Path) -> WrittenBac
     kept_path = None
     try:
         with (
-            open_existing(directory.store_path) as store,
+            _open_store(directory.store_path) as store,
             _copy_database(store, backup_path) as (copy, temporary_path),
         ):
             checks.check_integrity(copy, directory.store_path)
@@ -324,12 +358,14 @@ def restore_database(
                 _compare_with_store(backup, backup_path, store_path)
             _replace_store(backup, store_path)
             directory.last_backup_path.unlink(missing_ok=True)
+            directory.backup_error_path.unlink(missing_ok=True)
             if key is not None:
                 save_key_file(directory.path, operator, key)
             if (marker := directory.mirror_marker_path).name in files and not marker.exists():
                 write_private_file(marker, files[marker.name])
             present = read_credential_files(directory)
             write_credential_files(directory, select_credentials(present, files, operator), present)
+            directory.transfer_files_to_owner()
             sync_path(directory.path.absolute().parent)
     except (sqlite3.Error, OSError) as error:
         raise StorageError(f"cannot restore into {directory.path}: {error}") from error

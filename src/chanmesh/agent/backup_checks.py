@@ -30,6 +30,7 @@ from chanmesh.core.recovery.states import MARK_KEY
 from chanmesh.errors import ChanmeshError
 from chanmesh.migration.store import ConvertedStore
 from chanmesh.model.document import Document
+from chanmesh.model.observation import apply_observation
 from chanmesh.net import pki
 from chanmesh.net.connection import parse_address
 
@@ -159,7 +160,7 @@ def _are_channels_consistent(agent: Agent, values: Mapping[str, int]) -> bool:
     reported = result and (result.in_force or result).assignment
     return (
         reported in (None, values)
-        and satisfies_document(agent.document_in_force, values)
+        and satisfies_document(apply_observation(agent.document_in_force), values)
         and all(
             each.state or each.own == build_end(each.own.declaration, values) for each in agent.links.values()
         )

@@ -46,6 +46,10 @@ class OperatorDirectory:
         return self.path / "last-backup.json"
 
     @property
+    def backup_error_path(self) -> Path:
+        return self.path / "backup-error"
+
+    @property
     def mirror_marker_path(self) -> Path:
         """The file that names the mirror directory, once that has been created."""
         return self.path / "mirror-directory"
@@ -88,6 +92,20 @@ class OperatorDirectory:
 
     def write_last_backup(self, backup: SecondCopy) -> None:
         write_private_file(self.last_backup_path, msgspec.json.encode(backup), is_durable=False)
+
+    def read_backup_error(self) -> str:
+        """Return why the last `backup` wrote nothing, or "" if it succeeded."""
+        with contextlib.suppress(OSError):
+            return self.backup_error_path.read_text(errors="replace")
+        return ""
+
+    def transfer_files_to_owner(self) -> None:
+        """After a command that ran as root, let the agent read the files that it has written."""
+        with contextlib.suppress(OSError):
+            if os.geteuid() == 0 and (owner := self.path.stat()).st_uid != 0:
+                for entry in os.scandir(self.path):
+                    if entry.is_file(follow_symlinks=False) and entry.stat().st_nlink == 1:
+                        os.chown(entry.path, owner.st_uid, owner.st_gid, follow_symlinks=False)
 
     @staticmethod
     def _read_file(path: Path) -> bytes:

@@ -186,6 +186,11 @@ class AgentService:
             second_copy=(mirror and mirror.copy) or OperatorDirectory(self._directory).read_last_backup(),
             has_mirror=mirror is not None,
             mirror_error=mirror.error if mirror else "",
+            copy_warnings=tuple(
+                filter(
+                    None, (mirror and mirror.notice, OperatorDirectory(self._directory).read_backup_error())
+                )
+            ),
         )
 
     def list_neighbour_constraints(self) -> list[IncomingConstraint]:

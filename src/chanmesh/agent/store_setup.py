@@ -91,3 +91,4 @@ def complete_join(directory: OperatorDirectory, operator: str, key: bytes, is_fi
     save_key_file(directory.path, operator, key)
     if is_first and not os.path.lexists(directory.store_path):
         open_store(directory, operator, is_first=True)[0].close()
+    directory.transfer_files_to_owner()

@@ -138,9 +138,11 @@ def restore_command(source: Path, data_directory: Path, key_text: str | None, fo
     """
     from chanmesh.agent.backup import has_checksum, restore_backup
     from chanmesh.agent.mirror.restoring import is_mirror, restore_mirror
+    from chanmesh.agent.recovery_key import KEY_FILE, read_key_text
 
     refuse_parent_directory(data_directory)
-    directory = OperatorDirectory(data_directory)
+    directory, key_path = OperatorDirectory(data_directory), data_directory / KEY_FILE
+    kept_keys = set(data_directory.glob(f"{KEY_FILE}.*"))
     if is_mirror(source):
         operator = restore_mirror(source, directory, key_text, force)
     else:
@@ -152,3 +154,9 @@ def restore_command(source: Path, data_directory: Path, key_text: str | None, fo
         "If `chanmesh status` then says frozen, apply the whole document. "
         "Finally, state each radio's channel with `chanmesh confirm`."
     )
+    if set(data_directory.glob(f"{KEY_FILE}.*")) != kept_keys:
+        click.echo(
+            f"The restored store has another recovery key than {data_directory} had. Your copy of that one "
+            f"opens neither the mirror nor the record, so keep a copy of {key_path} instead."
+        )
+        click.echo(f"Recovery key: {read_key_text(key_path).strip()}")

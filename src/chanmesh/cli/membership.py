@@ -35,21 +35,19 @@ def join_command(token_text: str, data_directory: Path, key_text: str | None, ti
     operator, directory = token.operator, OperatorDirectory(data_directory)
     refuse_parent_directory(data_directory)
     key = select_join_key(directory, operator, None if key_text is None else decode_key(key_text, operator))
+
+    def finish_join() -> None:
+        complete_join(directory, operator, key, token.is_first and key_text is None)
+        click.echo(f"Joined as {operator}. The key is in {data_directory}. Next, start `chanmesh agent`.")
+        if key_text is None:
+            key_path = data_directory / KEY_FILE
+            click.echo(f"Recovery key: {encode_key(key, operator)}")
+            click.echo(f"It is also in {key_path}. Keep it secret, and keep a copy that outlasts this disk.")
+
     try:
-        asyncio.run(join_cooperative(token, data_directory, timeout_s))
+        asyncio.run(join_cooperative(token, data_directory, timeout_s, finish_join))
     except OSError as error:
         raise ChanmeshError(f"{data_directory}: {error}; repeat the command with the same token") from error
-    key_path = data_directory / KEY_FILE
-    click.echo(f"Joined as {operator}. The key is in {data_directory}. Next, start `chanmesh agent`.")
-    if key_text is None:
-        click.echo(f"Recovery key: {encode_key(key, operator)}")
-        click.echo(f"It is also in {key_path}. Keep it secret, and keep a copy that outlasts this disk.")
-    try:
-        complete_join(directory, operator, key, token.is_first and key_text is None)
-    except OSError as error:
-        raise ChanmeshError(
-            f"{error}; write the recovery key into {key_path} before the first start"
-        ) from error
 
 
 @click.command()

@@ -76,12 +76,14 @@ def _select_pinned_certificates(authority_pem: bytes, pinned_hash: bytes) -> byt
     raise ConnectionError("the token is for another cooperative, or predates a rotation of its authority")
 
 
-async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) -> None:
+async def join_cooperative(
+    token: Token, path: Path, timeout_s: float = 30.0, on_enrolled: Callable[[], object] = tuple
+) -> None:
     """Make a key in `path`, exchange `token` for its certificate, and complete the data directory.
 
     The key is saved before it is sent, and the coordinator accepts a used token again for the same key,
     so an interrupted call can be repeated. Each token gets its own key, because the directory may have been
-    stolen since an earlier call. An existing store is kept.
+    stolen since an earlier call. An existing store is kept. `on_enrolled` is the last repeatable step.
     """
     token_id = hashlib.sha256(token.secret).hexdigest()[:16]
     pending_path, authority_path = path / f"pending-key-{token_id}.pem", path / f"pending-ca-{token_id}.pem"
@@ -129,6 +131,7 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
         raise ChanmeshError(f"the coordinator's certificate is not for the new key of {token.operator!r}")
     save_band_plan(path, policy.band_plan)
     credentials.save(policy.authority_pem, token.coordinators)
+    on_enrolled()
     for each in (*path.glob("pending-key*.pem"), *path.glob("pending-ca-*.pem")):
         each.unlink(missing_ok=True)
 

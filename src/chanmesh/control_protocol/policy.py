@@ -5,6 +5,16 @@ from msgspec import Struct, field
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
 
 
+class VersionedSettings(Struct, frozen=True, array_like=True):
+    """The cooperative's settings, of which replicas and members keep copies. Version 0 has none."""
+
+    version: int = 0
+    nightly_time: str | None = None
+    timezone: str = "UTC"
+    addresses: tuple[str, ...] = ()
+    relays: tuple[str, ...] = ()
+
+
 class Policy(Struct, frozen=True):
     addresses: tuple[str, ...] = ()
     """The replicas' addresses. Empty until the cooperative publishes some."""
@@ -17,3 +27,4 @@ class Policy(Struct, frozen=True):
     """A member renews a certificate from an earlier authority at once."""
     copy_signature: bytes = b""
     """The signature for `PolicyCopy`. Each replica adds it."""
+    settings: VersionedSettings = VersionedSettings()

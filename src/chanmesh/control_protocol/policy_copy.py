@@ -1,4 +1,4 @@
-"""A member's copy of the band plan, which outlives the registry and the replicas' disks.
+"""A member's copy of the band plan and the settings, which outlives the registry and the replicas' disks.
 
 The authority signs the copy, so that a replica that has lost its own can take it back.
 """
@@ -11,7 +11,7 @@ from typing import Self
 import msgspec
 
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
-from chanmesh.control_protocol.policy import Policy
+from chanmesh.control_protocol.policy import Policy, VersionedSettings
 from chanmesh.files import write_private_file
 from chanmesh.net.revocations import Signature
 
@@ -23,17 +23,21 @@ POLICY_COPY_FILE = "policy.json"
 class PolicyCopy(msgspec.Struct, frozen=True):
     band_plan: VersionedBandPlan = msgspec.field(default_factory=VersionedBandPlan)
     signature: Signature = b""
+    settings: VersionedSettings = VersionedSettings()
 
     @classmethod
     def extract_from(cls, policy: Policy) -> Self:
-        return cls(policy.band_plan, policy.copy_signature)
+        return cls(policy.band_plan, policy.copy_signature, policy.settings)
 
     def is_ahead_of(self, other: "PolicyCopy") -> bool:
-        return self.band_plan.version > other.band_plan.version
+        return (
+            self.band_plan.version > other.band_plan.version or self.settings.version > other.settings.version
+        )
 
     def encode_statement(self) -> bytes:
         """Return the bytes that the authority signs."""
-        return b"chanmesh policy 2\0" + msgspec.msgpack.encode(self.band_plan)
+        settings = msgspec.msgpack.encode(self.settings) if self.settings.version else b""
+        return b"chanmesh policy 2\0" + msgspec.msgpack.encode(self.band_plan) + settings
 
 
 class StoredPolicy:
@@ -61,7 +65,7 @@ class StoredPolicy:
 
     def replace_copy(self, copy: PolicyCopy) -> None:
         """Keep `copy` unless the present one is newer. The next `save_changes` stores it."""
-        if copy.band_plan.version and copy != self.latest and not self.latest.is_ahead_of(copy):
+        if copy.is_ahead_of(PolicyCopy()) and copy != self.latest and not self.latest.is_ahead_of(copy):
             self.latest = copy
 
     def save_changes(self, directory: Path) -> None:

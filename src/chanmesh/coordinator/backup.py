@@ -1,6 +1,7 @@
 """The backup format of the registry, which is the same for SQLite and etcd."""
 
 import asyncio
+import contextlib
 import gzip
 import io
 import time
@@ -11,8 +12,10 @@ import msgspec
 from msgspec.structs import replace
 
 from chanmesh.coordinator.leadership.administration import Administration
+from chanmesh.coordinator.leadership.band_plans import BandPlanRecord
 from chanmesh.coordinator.leadership.membership import Member, Membership
 from chanmesh.coordinator.leadership.rotation import Rotation
+from chanmesh.coordinator.leadership.schedule import Schedule
 from chanmesh.coordinator.leadership.tables import (
     INVITATION_TABLE,
     MEMBER_TABLE,
@@ -22,16 +25,17 @@ from chanmesh.coordinator.leadership.tables import (
 )
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
 from chanmesh.core.leader import Leader, StartKind, TermStart, mark_restored
+from chanmesh.core.leader.archive import merge_archives
 from chanmesh.core.leader.rows import CORE_PREFIX
 from chanmesh.errors import ChanmeshError, ConflictError, InputError
 from chanmesh.files import create_temporary_file, publish_file, resolve_output_path
-from chanmesh.migration.registry import convert_registry
+from chanmesh.migration.registry import convert_registry, read_stored_epoch
 from chanmesh.net.pki import Authority, parse_cooperative_id
 
 _RESTORE_ADDRESS = "restore.invalid:1"
 """Published as the leader's address during a restore. The name is reserved and never resolves."""
 _ROTATION_KEY = "rotation/latest"
-_LOAD_ERRORS = (ChanmeshError, msgspec.DecodeError, LookupError, ValueError, TypeError)
+_LOAD_ERRORS = (ChanmeshError, msgspec.DecodeError, LookupError, ValueError, TypeError, zlib.error)
 _SIGNATURE = b"\x84\xaeformat_version"
 """The start of a decompressed backup, so that another large archive is refused without reading it."""
 
@@ -57,6 +61,12 @@ def write_backup(path: Path, content: bytes) -> None:
     """Write the encoded backup `content`. An existing file must be a backup that `content` supersedes."""
     path = resolve_output_path(path)
     backup = _decode_backup(io.BytesIO(content), "the coordinator's reply")
+    try:
+        rows = _convert_rows(backup.rows)
+        _load_rows({key: row for key, row in rows.items() if key != _ROTATION_KEY}, Authority.create())
+        _find_rotation_progress(rows)
+    except _LOAD_ERRORS as error:
+        raise ChanmeshError(f"no backup was written, because the registry is damaged: {error}") from error
     if path.exists() and path.stat().st_size:
         advice = "delete it or choose another path"
         try:
@@ -70,9 +80,43 @@ def write_backup(path: Path, content: bytes) -> None:
                 f"{path} holds operators that the running registry has lost ({len(missing)}, such as "
                 f"{min(missing)!r}); restore it, {advice}"
             )
+        if later := _find_later_data(existing, rows):
+            raise InputError(f"{path} holds {later} that the running registry has lost; restore it, {advice}")
     with create_temporary_file(path.parent) as temporary_path:
         temporary_path.write_bytes(content)
         publish_file(temporary_path, path)
+
+
+def _find_rotation_progress(rows: dict[str, bytes]) -> tuple[int, int]:
+    return (
+        msgspec.msgpack.decode(rows[_ROTATION_KEY], type=Rotation).progress
+        if _ROTATION_KEY in rows
+        else (0, 0)
+    )
+
+
+def _find_later_data(existing: Backup, rows: dict[str, bytes]) -> str:
+    """Name something that is later in `existing` than in `rows`, or return ""."""
+    try:
+        earlier = _convert_rows(existing.rows)
+        versions = [
+            {
+                "an epoch": read_stored_epoch(select_core_rows(each)),
+                "a band plan": BandPlanRecord(each, {}, 0.0).latest.version,
+                "settings": Schedule(each, {}, 0.0).build_copy().version,
+                "a rotation": _find_rotation_progress(each),
+            }
+            for each in (earlier, rows)
+        ]
+        old, new = (Membership(each, {}) for each in (earlier, rows))
+    except _LOAD_ERRORS:
+        return ""  # No restore could use it.
+    lowest = {name: member.generation for name, member in new.members.items()}
+    for name in sorted({*old.members, *old.revocations}):
+        known = old.members[name].generation if name in old.members else old.revocations[name]
+        if known > max(lowest.get(name, 0), new.revocations.get(name, 0)):
+            return f"a key or a revocation of {name!r}"
+    return next((name for name, version in versions[0].items() if (version,) > (versions[1][name],)), "")
 
 
 def _decode_backup(source: Path | io.BytesIO, name: str) -> Backup:
@@ -128,7 +172,7 @@ def _is_renewal(member: Member, earlier: Member) -> bool:
 
 
 def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, bytes | None]:
-    """Return the writes that keep the later membership and rotation of `replaced`."""
+    """Return the writes that keep the later members, rotation, settings and epoch records of `replaced`."""
     writes: dict[str, bytes | None] = {}
     try:
         rotation = msgspec.msgpack.decode(replaced[_ROTATION_KEY], type=Rotation)
@@ -147,6 +191,13 @@ def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, 
         if member.generation >= lowest or (restored and _is_renewal(member, restored)):
             membership.members[name] = member
     membership.merge_revocations(newer.revocations, newer.removals)
+    with contextlib.suppress(*_LOAD_ERRORS):
+        settings, now = Schedule(replaced, {}, 0.0).build_copy(), time.time()
+        Schedule(backup.rows, writes, now).merge_copy(settings, now)
+        BandPlanRecord(backup.rows, writes, 0.0).merge_copy(BandPlanRecord(replaced, {}, 0.0).latest)
+    with contextlib.suppress(*_LOAD_ERRORS):
+        records = merge_archives(select_core_rows(backup.rows), select_core_rows(replaced))
+        writes |= {CORE_PREFIX + key: row for key, row in records.items()}
     return writes
 
 

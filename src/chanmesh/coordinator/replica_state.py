@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
+from chanmesh.control_protocol.policy import VersionedSettings
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.core.leader import DatedRevision
 from chanmesh.errors import ChanmeshError, InputError
@@ -83,6 +84,7 @@ class ReplicaState:
         self._has_failed_save = False
         self._epochs = self._add_table("epoch", int, int)
         self._band_plans = self._add_table("band-plan", VersionedBandPlan, lambda row: row.version)
+        self._settings = self._add_table("settings", VersionedSettings, lambda row: row.version)
         self.member_names = self._add_table("member", bool, bool)
         """The names that were ever taken."""
         self.generations = self._add_table("generation", int, int)
@@ -124,6 +126,14 @@ class ReplicaState:
 
     def record_band_plan(self, band_plan: VersionedBandPlan) -> None:
         if band_plan.version and self._band_plans.merge_rows({LATEST: band_plan}):
+            self.request_save()
+
+    @property
+    def settings(self) -> VersionedSettings:
+        return self._settings.get(LATEST) or VersionedSettings()
+
+    def record_settings(self, settings: VersionedSettings) -> None:
+        if settings.version and self._settings.merge_rows({LATEST: settings}):
             self.request_save()
 
     def request_save(self) -> None:

@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
-from chanmesh.control_protocol.policy import Policy
+from chanmesh.control_protocol.policy import Policy, VersionedSettings
 from chanmesh.control_protocol.wire import DirectoryEntry, Rejected
 from chanmesh.coordinator.admin import AnyRequest
 from chanmesh.coordinator.replica_state import ReplicaList
@@ -25,6 +25,7 @@ class Copies(Struct, array_like=True, tag=7):
     band_plan: VersionedBandPlan | None = None
     member_names: list[str] = []
     epoch: int = 0
+    settings: VersionedSettings = VersionedSettings()
 
 
 class Hello(Struct, array_like=True, tag=0):

@@ -216,6 +216,8 @@ class AgentStatus(Struct, frozen=True):
     has_mirror: bool = False
     mirror_error: str = ""
     """Why the last write to the mirror failed. Saves are refused until one succeeds."""
+    copy_warnings: tuple[str, ...] = ()
+    """Why the last backup was refused, and why this run last kept, set aside or restored a copy."""
 
     @property
     def uncopied_revision_count(self) -> int:

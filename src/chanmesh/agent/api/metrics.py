@@ -55,6 +55,7 @@ class StatusCollector(Collector):
                 "1 while the mirror fails, so that saves are refused.",
                 bool(status.mirror_error),
             ),
+            ("copy_warnings", "Copies that were found damaged or old.", len(status.copy_warnings)),
         )
         for name, description, value in (*gauges, *_list_retuning_gauges(self._retunings)):
             gauge = GaugeMetricFamily(f"chanmesh_agent_{name}", description, labels=["operator"])

@@ -10,6 +10,7 @@ from chanmesh.agent import backup_checks as checks
 from chanmesh.agent.backup import build_backup, find_enrolled_operator, restore_database
 from chanmesh.agent.credential_files import (
     find_cooperative_id,
+    has_later_key,
     merge_addresses,
     read_credential_files,
     select_credentials,
@@ -37,6 +38,8 @@ from chanmesh.agent.recovery_key import decode_key, load_key_file
 from chanmesh.agent.store import DamagedStoreError, StorageError, Store, lock_directory, open_existing
 from chanmesh.agent.store_copy import StoreCopy
 from chanmesh.agent.store_setup import find_stored_key, open_store
+from chanmesh.core.agent.storage.revisions import IDENTIFIER_PREFIX
+from chanmesh.core.io import format_number
 from chanmesh.errors import InputError
 from chanmesh.model.result import SecondCopy
 
@@ -131,6 +134,12 @@ def _find_reason_to_restore(store: StoreCopy | str, content: MirrorContent, oper
     return ""
 
 
+def _has_same_revision(store: StoreCopy, content: MirrorContent) -> bool:
+    """Return whether the mirror's last revision is one of the store's."""
+    key = IDENTIFIER_PREFIX + format_number(content.manifest.revision)
+    return key in store.rows and store.rows[key] == content.rows.get(key)
+
+
 class MirroredDirectory:
     """One operator's data directory with its mirror. All methods block."""
 
@@ -189,6 +198,11 @@ class MirroredDirectory:
             own = read_credential_files(directory)
             if is_other_cooperative(content, find_cooperative_id(own)):
                 return
+            if isinstance(store, StoreCopy) and _has_same_revision(store, content):
+                manifest = content.manifest
+                self._copy = SecondCopy("mirror", str(path), manifest.revision, manifest.written_at, False)
+            if has_later_key(content.files, select_credentials(own, {}, operator)):
+                return  # Another agent may be running with that key.
             reason = _find_reason_to_restore(store, content, operator)
             files = select_repairs(select_credentials(own, content.files, operator), own)
             if reason:
@@ -201,12 +215,6 @@ class MirroredDirectory:
         if reason:
             self._record_notice(operator, f"the store was restored from the mirror, because {reason}")
             _restore_content(content, path, directory, operator, is_forced=True)
-        if reason or (
-            isinstance(store, StoreCopy) and content.manifest.revision <= store.agent.saved_revision
-        ):
-            self._copy = SecondCopy(
-                "mirror", str(path), content.manifest.revision, content.manifest.written_at, False
-            )
 
     def _record_notice(self, operator: str, notice: str) -> None:
         self._notice = notice

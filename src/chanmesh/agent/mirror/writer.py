@@ -158,8 +158,11 @@ class MirrorWriter:
         if content is not None and not is_own:
             if is_other_cooperative(content, find_cooperative_id(own_files)):
                 content, fault = None, "it is the mirror of another cooperative"
-            elif has_later_key(content.files, own_files):
-                raise StorageError("it holds a key that has replaced this agent's; stop or restart the agent")
+            elif has_later_key(content.files, select_credentials(own_files, {}, self._operator)):
+                raise StorageError(
+                    "it holds a key that has replaced this agent's; stop this agent, and unless another one "
+                    "has that key, run `chanmesh restore --force` on the mirror"
+                )
         try:
             store = self._read_store(is_loaded=not is_own)
             store.check_owner(self._operator, find_cooperative_id(own_files))

@@ -82,6 +82,8 @@ def _describe_status(
         yield "Recovery key", OTHER_KEY_ADVICE
     if status.mirror_error:
         yield "Mirror", f"saves are refused, because {status.mirror_error}"
+    for text in status.copy_warnings:
+        yield "Check disks", text
     if status.saved_revision and not status.needs_replacement:
         yield "Second copy", _describe_second_copy(status)
     for text in output.describe_unbound(status.unbound_causes):

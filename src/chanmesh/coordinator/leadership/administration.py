@@ -61,6 +61,7 @@ class Administration:
             band_plan=self.band_plan,
             authority_pem=rotation.trusted_pem,
             issuer_number=rotation.member_issuer_number,
+            settings=self.schedule.build_copy(),
         )
 
     def get_authority_status(self) -> admin.AuthorityStatus:

@@ -8,8 +8,10 @@ from zoneinfo import ZoneInfo
 
 import msgspec
 
+from chanmesh.control_protocol.policy import VersionedSettings
 from chanmesh.control_protocol.wire import validate_addresses
 from chanmesh.coordinator.admin import Settings
+from chanmesh.coordinator.leadership.membership import MICROSECONDS_PER_S
 from chanmesh.coordinator.leadership.tables import Table
 from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import InputError
@@ -56,6 +58,7 @@ class Schedule:
 
     def __init__(self, stored: Mapping[str, bytes], writes: dict[str, bytes | None], now: float) -> None:
         self._settings = Table("settings", Settings, stored, writes)
+        self._versions = Table("settings-version", int, stored, writes)
         self._times = Table("schedule", float, stored, writes)
         self._decision_times = Table("decision", float, stored, writes)
         self.settings = self._settings.get("current", Settings())
@@ -83,7 +86,20 @@ class Schedule:
                 raise InputError(f"relay {name!r} is not a member; enrol it with `invite` and `join` first")
         find_next_run(settings, now)
         self.settings = self._settings["current"] = settings
+        self._versions["current"] = max(int(now * MICROSECONDS_PER_S), self.build_copy().version + 1)
         if changes.keys() & {"nightly_time", "timezone"}:
+            self._skip_runs_until(now)
+
+    def build_copy(self) -> VersionedSettings:
+        """Settings that 0.7.0 or an earlier release has stored count as version 1."""
+        version = self._versions.get("current", len(self._settings))
+        return VersionedSettings(version, *msgspec.structs.astuple(self.settings))
+
+    def merge_copy(self, copy: VersionedSettings, now: float) -> None:
+        """Take the settings of `copy`, if the registry has lost them."""
+        if copy.version > self.build_copy().version:
+            self.settings = self._settings["current"] = Settings(*msgspec.structs.astuple(copy)[1:])
+            self._versions["current"] = copy.version
             self._skip_runs_until(now)
 
     def take_due_run(self, now: float) -> bool:

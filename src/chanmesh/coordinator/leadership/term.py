@@ -86,6 +86,7 @@ class Leadership:
         core_rows, stored = split_core_rows(apply_writes(stored, self._writes))
         self._administration = administration = Administration(stored, self._writes, authority)
         self._membership, self._schedule = administration.membership, administration.schedule
+        self._schedule.merge_copy(copies.settings, time.time())
         membership = self._membership
         membership.add_member_names(copies.member_names)
         membership.changes.member_names = sorted(membership.member_names.difference(copies.member_names))
@@ -395,6 +396,7 @@ class Leadership:
         self._core.on_replica_epoch(copies.epoch)
         if copies.band_plan is not None:
             self._administration.merge_band_plan(copies.band_plan)
+        self._schedule.merge_copy(copies.settings, time.time())
         self._membership.add_member_names(copies.member_names)
         self._membership.merge_revocations(copies.generations, copies.removals)
         self._end_revoked_sessions()

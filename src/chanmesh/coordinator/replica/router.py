@@ -107,7 +107,7 @@ class Router:
     def collect_copies(self) -> uplink.Copies:
         state = self._state
         tables = dict(state.generations), dict(state.removals), state.band_plan, list(state.member_names)
-        return uplink.Copies(*tables, state.epoch)
+        return uplink.Copies(*tables, state.epoch, state.settings)
 
     def open_uplink(self, address: str, send_event: Callable[[uplink.Event], None]) -> None:
         self._send_event = send_event
@@ -270,12 +270,13 @@ class Router:
                 self._send_event(uplink.Copies(generations, removals))
 
     def merge_member_policy(self, copy: PolicyCopy) -> None:
-        """Adopt the band plan in a member's `copy`, if it is newer than this replica's."""
-        is_newer = copy.band_plan.version > self._state.band_plan.version
+        """Adopt the band plan and the settings in a member's `copy`, if this replica's are older."""
+        is_newer = copy.is_ahead_of(PolicyCopy(self._state.band_plan, settings=self._state.settings))
         if is_newer and self._authority.is_signature_valid(copy.encode_statement(), copy.signature):
             self._state.record_band_plan(copy.band_plan)
+            self._state.record_settings(copy.settings)
             if self._send_event is not None:
-                self._send_event(uplink.Copies(band_plan=copy.band_plan))
+                self._send_event(uplink.Copies(band_plan=copy.band_plan, settings=copy.settings))
 
     def request_connection(self, host: Host, peer: str) -> None:
         if host.sessions:
@@ -384,6 +385,7 @@ class Router:
             return
         self.policy = policy
         self._state.record_band_plan(policy.band_plan)
+        self._state.record_settings(policy.settings)
         for host in self.hosts:
             if host.policy is not None:
                 self._send_policy(host)

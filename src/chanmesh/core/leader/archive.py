@@ -4,13 +4,15 @@ Each epoch writes one row. Those rows are packed into compressed pages, which on
 """
 
 import zlib
-from collections.abc import Callable
+from bisect import bisect_right
+from collections.abc import Callable, Mapping
+from itertools import groupby
 
 from msgspec import Struct
 from msgspec.msgpack import decode, encode
 
 from chanmesh.core.leader.status import EpochKind, EpochSummary, Verdict
-from chanmesh.core.transaction import Table, Transaction
+from chanmesh.core.transaction import MemoryRows, Table, Transaction
 from chanmesh.errors import ConflictError
 
 RETENTION_S = 400 * 86_400
@@ -68,6 +70,9 @@ class _Page(Struct, frozen=True, array_like=True, gc=False):
     latest_time_s: int
     compressed_rows: bytes
 
+    def decode_rows(self) -> list[_Row]:
+        return decode(zlib.decompress(self.compressed_rows), type=list[_Row])
+
 
 class EpochArchive:
     def __init__(self, transaction: Transaction, wall_clock: Callable[[], float]) -> None:
@@ -94,12 +99,31 @@ class EpochArchive:
             self._delete_old_pages(time_s)
 
     def _pack_rows(self) -> None:
-        rows = list(self._rows.values())
+        self._add_page(list(self._rows.values()))
+        self._rows.remove(*self._rows)
+        self._name_count = 0
+
+    def _add_page(self, rows: list[_Row]) -> None:
         page = _Page(max(row.time_s for row in rows), zlib.compress(encode(rows), 1))
         self._pages.put(rows[0].epoch, page)
-        self._rows.remove(*self._rows)
         self._page_bytes += len(page.compressed_rows)
-        self._name_count = 0
+
+    def merge_records(self, other: "EpochArchive") -> None:
+        """Add the records of `other`, which is an earlier, a later or a diverged copy of this archive."""
+        common = [epoch for epoch, page in self._pages.items() if other._pages.get(epoch) == page]
+        rows = other._unpack_rows(set(common)) | (own := self._unpack_rows(set(common)))
+        if len(rows) == len(own):
+            return
+        self._pages.remove(*self._pages.keys() - common)
+        self._rows.remove(*self._rows)
+        for _, group in groupby(sorted(rows), lambda epoch: bisect_right(common, epoch)):
+            run = [rows[epoch] for epoch in group]
+            for start in range(0, len(run), MAX_PAGE_EPOCH_COUNT):
+                self._add_page(run[start : start + MAX_PAGE_EPOCH_COUNT])
+
+    def _unpack_rows(self, omitted_pages: set[int]) -> dict[int, _Row]:
+        pages = (page for epoch, page in self._pages.items() if epoch not in omitted_pages)
+        return {row.epoch: row for page in pages for row in page.decode_rows()} | self._rows
 
     def _delete_old_pages(self, time_s: int) -> None:
         """Age deletes one page for each new one, so a clock that jumps ahead cannot empty the archive."""
@@ -114,10 +138,17 @@ class EpochArchive:
         """`epoch` must be decided. Raise ConflictError if the archive does not have it."""
         row = self._rows.get(epoch)
         if row is None and (first_epoch := max(filter(epoch.__ge__, self._pages), default=0)):
-            rows = decode(zlib.decompress(self._pages[first_epoch].compressed_rows), type=list[_Row])
+            rows = self._pages[first_epoch].decode_rows()
             row = next((each for each in rows if each.epoch == epoch), None)
         if row is None:
             oldest = next(iter(self._pages or self._rows), None)
             extent = "is empty" if oldest is None else f"starts at epoch {oldest}"
             raise ConflictError(f"epoch {epoch} is not in the archive, which {extent}")
         return row.build_record()
+
+
+def merge_archives(rows: Mapping[str, bytes], other: Mapping[str, bytes]) -> dict[str, bytes | None]:
+    """Return the writes that add the records in the core's rows `other` to its `rows`."""
+    transaction = Transaction(MemoryRows(rows))
+    EpochArchive(transaction, float).merge_records(EpochArchive(Transaction(MemoryRows(other)), float))
+    return transaction.take_writes()

@@ -64,6 +64,7 @@ function describeAgent(status) {
     status.needs_replacement && "The agent is frozen. Restore a newer backup, or apply the whole document.",
     status.is_frozen && !status.needs_replacement && "The agent is frozen until its new document is in force.",
     status.mirror_error && `Saves are refused, because ${status.mirror_error}.`,
+    ...(status.copy_warnings ?? []).map((text) => `Check the disks: ${text}.`),
     ...status.pending_protections,
     ...status.band_plan_violations,
   ];
