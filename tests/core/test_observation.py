@@ -368,7 +368,7 @@ def test_locked_cell_that_is_confirmed_on_another_channel_keeps_its_lock_and_ret
     cooperative = start_observation(*documents, a="absent")
     cooperative.stop_agent("b")  # The channel in force stays 1 until the lock is saved.
     confirm_channel(cooperative, 3, duration_s=0.001)
-    cooperative.patch_document("a", {"cells": {"x": {"locked": 1, "current": 2}}})
+    cooperative.patch_document("a", {"cells": {"x": {"locked": 1}}})
     cooperative.start_agent("b")
     cooperative.run_for(15)
     patch = {"cells": {"y": {"channels": [1]}}, "constraints": {"k": create_separation("y", "a/x")}}
