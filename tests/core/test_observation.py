@@ -427,9 +427,7 @@ def test_last_statement_of_a_channel_holds(statements, is_entering, has_leader):
         cooperative.cluster.elect_leader(has_continuity=True)
         cooperative.start_agent("a")
     cooperative.run_for(30)
-    # The first epoch of the mode cannot tell whether a confirmation preceded the mode.
-    keeps_target = is_entering and not has_leader and statements.endswith("confirm 2")
-    assert_conflict_on_channel_2(cooperative, claims=(1, 2) if keeps_target else (2,))
+    assert_conflict_on_channel_2(cooperative)
 
 
 @pytest.mark.parametrize("client", ["person", "per_cell"])
@@ -631,7 +629,6 @@ def test_neighbour_is_incomplete_while_a_correction_that_conflicts_with_it_is_he
     assert (result.excluded, result.conflicts) == ((), ("a",))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lock may have been in force")
 def test_cell_off_its_lock_is_not_retuned_after_a_lost_disk():
     cooperative = start_observation(create_cell_document("a", [3, 6], locked=6))
     cooperative.lose_disk("a")

@@ -37,7 +37,7 @@ def find_violation(text, **mix):
 
 
 def test_move_in_the_observation_mode_is_found(monkeypatch):
-    monkeypatch.setattr(ObservationFollower, "mark_cells", lambda self, document: document)
+    monkeypatch.setattr(ObservationFollower, "mark_cells", lambda self, document, *_: document)
     assert find_violation("in the observation mode", has_observation=True)
 
 

@@ -21,7 +21,6 @@ from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.writes import (
     REFRESH_TIMEOUT_S,
     DocumentWriter,
-    check_corrections,
     limit_memory,
     refresh_links,
     wait_for_draft,
@@ -351,8 +350,7 @@ class AgentService:
                 if self._local_what_if is not None:
                     await asyncio.wait([self._local_what_if])  # Its thread outlasts a timeout.
                 core = self._runner.get_core()
-                whole, _, changes = core.editor.check_edit(limited := limit_memory(edit), is_refreshed)
-                check_corrections(core, limited)
+                whole, _, changes, _ = core.editor.check_edit(limit_memory(edit), is_refreshed)
                 preview = core.preview_save(whole, cores)
                 document, revision = preview.declarations.document, core.saved_revision
                 base = core.what_ifs.get_base(preview)

@@ -50,14 +50,6 @@ def limit_memory(edit: Edit) -> Edit:
     return edit._replace(apply=apply_edit)
 
 
-def check_corrections(core: Agent, edit: Edit) -> None:
-    """Refuse a `current` that the observation mode would ignore. A revert or a recovery corrects nothing."""
-    is_revert = edit.revision_in_force is not None or edit.document_in_force is not None
-    is_repeat = core.editor.find_repeat(edit.idempotency) is not None
-    if core.observation.is_observing and not (is_revert or is_repeat or core.is_frozen):
-        core.observation.check_corrections(edit.apply(core.document))
-
-
 async def refresh_links(runner: AgentRunner, timeout_s: float = math.inf) -> bool:
     """Return whether the links are those of the latest epoch. A session alone does not show that."""
     if runner.core is not None and runner.core.is_ready:
@@ -108,7 +100,6 @@ class DocumentWriter:
         has_current_links = await refresh_links(runner) if needs_links else runner.get_core().is_ready
         core = runner.get_core()
         earlier, is_recovery = core.editor.list_pending_withdrawals(), core.needs_replacement
-        check_corrections(core, limited)
         reply = core.submit_edit(limited, has_current_links)
         warnings = [describe_recovery(core.document)] if is_recovery else []
         await runner.wait_until_durable(f"revision {reply.revision}")

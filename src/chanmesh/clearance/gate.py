@@ -86,9 +86,7 @@ class Gate:
     def _has_withdrawn_target(self, cell: str) -> bool:
         """A cell keeps such a target while its move is refuted or blocked."""
         target = self._cells.get_target(cell)
-        return target is not None and (
-            self._view.is_outside_band_plan(target) or self._withdrawals.is_expired(target)
-        )
+        return target is not None and self._withdrawals.is_withdrawn(target)
 
     def _awaits_cut_over(self, cell: str) -> bool:
         """A cell that was switched off may start again, and an earlier retuning goes on to its end."""
@@ -98,7 +96,10 @@ class Gate:
         # No cell is observed anew outside the band plan or off its lock, so one that is stated there returns.
         is_outside = row.confirmed is not None and self._view.is_outside_band_plan(row.confirmed)
         saved = self._view.saved_document.cells.get(cell)
-        is_locked = saved is not None and saved.locked == self._cells.state.targets[cell]
+        # After a loss, a cell is observed on its lock, although that may never have been in force.
+        is_locked = (
+            saved is not None and saved.locked == self._cells.get_target(cell) and not row.follows_loss
+        )
         is_staying = cell in self.stale and row.is_unplanned and not (is_outside or is_locked)
         return cell in self._conflicting or (is_observed and is_staying)
 
@@ -110,6 +111,8 @@ class Gate:
             return {}
         if self._awaits_cut_over(cell):
             return {self._view.operator: {Blocker(self._view.operator, cell, "", "observation")}}
+        if row.is_target_barred:
+            return {self._view.operator: {Blocker(self._view.operator, cell, "", "saved_cell")}}
         blockers = self._blockers.by_cell.get(cell, {})
         if row.is_new and cell not in self._view.saved_document.cells:
             # The save has removed the entries that name the cell too, and those may never have bound.
@@ -187,11 +190,22 @@ class Gate:
         if row.is_unknown:
             return CellStatus("unknown", target, None, False, has_stop, since=row.since)
         claims = tuple(sorted(row.collect_claims()))
+        instructed = (each.channel for each in row.instructions if each.channel is not None)
+        cleared = tuple(sorted({*row.cleared_targets, *instructed}))
         is_told = row.stage in (Stage.RUNNING, Stage.DELIVERED)
         must_stop = target is None or has_stop or (is_told and row.last_channel is None)
         if is_told and row.last_channel == target and not self._is_recalled(cell):
             return CellStatus(
-                "retune_due", target, row.confirmed, not must_stop, must_stop, (), row.since, None, claims
+                "retune_due",
+                target,
+                row.confirmed,
+                not must_stop,
+                must_stop,
+                (),
+                row.since,
+                None,
+                claims,
+                cleared,
             )
         is_clear, group = self.is_clear(cell), self.get_group(cell)
         own = (Blocker(self._view.operator, each, "", "own_cell") for each in group & self._unready - {cell})
@@ -211,5 +225,14 @@ class Gate:
         may_transmit = is_clear and target is not None and self._cells.header.mode == "manual"
         must_stop &= not may_transmit
         return CellStatus(
-            state, target, row.confirmed, may_transmit, must_stop, blockers, row.since, opens_at, claims
+            state,
+            target,
+            row.confirmed,
+            may_transmit,
+            must_stop,
+            blockers,
+            row.since,
+            opens_at,
+            claims,
+            cleared,
         )

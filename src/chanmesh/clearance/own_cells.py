@@ -4,7 +4,6 @@ A channel is claimed before any client can learn that the cell may use it, and o
 it. Each change requires a sync, which precedes the client's reply and the reports to the neighbours.
 """
 
-from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from copy import copy
 
@@ -33,40 +32,16 @@ def _add_channels(channels: tuple[int, ...], *added: int | None) -> tuple[int, .
     return tuple(sorted({*channels, *(each for each in added if each is not None)}))
 
 
-def _find_renamed_cells(changed: Collection[str], old: StateView, new: StateView) -> set[str]:
-    """Return each added cell that has the `current` of another cell, which the same epoch removes."""
-    currents = Counter(old.document.cells[cell].current for cell in changed if cell not in new.targets)
-    renamed = set()
-    for cell in (cell for cell in changed if cell not in old.targets):
-        if currents[current := new.document.cells[cell].current]:
-            currents[current] -= 1
-            renamed.add(cell)
-    return renamed
-
-
 def _is_observed(cell: str, state: StateView) -> bool:
     return cell in state.document.cells and state.document.cells[cell].observed is not None
 
 
-def _is_target_stated(cell: str, row: CellRow, old: StateView, new: Document, saved: Document) -> bool:
-    """Return whether `new` observes `cell` on a corrected `current`, which no later statement has replaced.
-
-    An exported document has the targets as `current`, so such a correction confirms no open retuning.
-    """
-    before, after, latest = (each.cells.get(cell) for each in (old.document, new, saved))
-    if before is None or after is None or after.observed is None:
-        return False
-    if old.targets[cell] == after.observed and (before.current is not None or row.is_unknown):
-        return False
-    is_superseded = latest is not None and latest.observed not in (None, after.observed)
-    return before.current != after.current == after.observed and not is_superseded
-
-
 class OwnCells:
     def __init__(
-        self, transaction: Transaction, state: StateView | None, epoch: int, wall_clock: Callable[[], float]
+        self, transaction: Transaction, view: CommittedView, wall_clock: Callable[[], float]
     ) -> None:
         self._transaction = transaction
+        self._view = view
         self._wall_clock = wall_clock
         self._stored_header = transaction.load(HEADER_KEY, Header)
         self.is_stored = self._stored_header is not None
@@ -76,8 +51,9 @@ class OwnCells:
         """The removed cells. An old document adds one again with a `current` that is no longer true."""
         self._versions = Table(transaction, VERSION_PREFIX, str, int)
         """By peer, because one version for all would date each change of a cell that the peer cannot see."""
-        self.state = state or NO_STATE
-        self.state_epoch = epoch
+        self.barred_cells = {cell for cell, row in self.rows.items() if row.is_target_barred}
+        self.state = view.get_state() or NO_STATE
+        self.state_epoch = view.applied_epoch
         """No later epoch has changed a target or a rule."""
         self._inherited: set[str] | None = None
         """The cells whose targets date from before the start, and are unconfirmed. None stands for all.
@@ -109,6 +85,7 @@ class OwnCells:
 
     def save_header(self) -> None:
         self.header.has_had_state |= self.state is not NO_STATE
+        self.header.has_statements = self.header.has_had_state
         if self.header != (self._stored_header or Header()):
             self._stored_header = copy(self.header)
             self._transaction.put(HEADER_KEY, self._stored_header)
@@ -124,6 +101,8 @@ class OwnCells:
             self.rows.remove(cell)
         else:
             self.rows.put(cell, row)
+        if row.is_target_barred and cell in self.rows:
+            self.barred_cells.add(cell)
         if (
             old_row is None
             or cell not in self.rows
@@ -146,9 +125,7 @@ class OwnCells:
 
     # Epochs
 
-    def apply_state(
-        self, state: StateView | None, epoch: int, saved: Document, had_link: Callable[[str], bool]
-    ) -> None:
+    def apply_state(self, state: StateView | None, epoch: int, had_link: Callable[[str], bool]) -> None:
         """`had_link` tells whether a peer had a link before `epoch`, and so was shown its shared cells."""
         old = self.state
         if self.header.is_lost or state is None:
@@ -167,7 +144,7 @@ class OwnCells:
         if changed or state.rules != old.rules or state.document.rules != old.document.rules:
             self.state_epoch, self.change_count = epoch, self.change_count + 1
         self.state = state
-        renamed = _find_renamed_cells(changed, old, state)
+        renamed = self._find_renamed_cells(changed, old)
         for cell, previous in changed.items():
             row, target = self._retarget_cell(cell, old, cell in renamed), state.targets.get(cell)
             if row.peers:
@@ -177,30 +154,46 @@ class OwnCells:
                 previous |= set() if target is None else {target}
             self.retargeted_cells[cell] = None
             self._put_row(cell, row, previous)
-        for cell, row in list(self.rows.items()):
-            if _is_target_stated(cell, row, old, state.document, saved):
-                self.confirm_channel(cell, state.targets[cell])
+
+    def _get_current(self, cell: str) -> int | None:
+        """A later save may have corrected the `current` of an added cell."""
+        saved = self._view.saved_document.cells.get(cell)
+        return (saved if saved and saved.current is not None else self.state.document.cells[cell]).current
+
+    def _find_renamed_cells(self, changed: Collection[str], old: StateView) -> set[str]:
+        """Return each added cell whose `current` may be a copy from a cell that the same epoch removes."""
+        added = [cell for cell in changed if cell not in old.targets]
+        if not (added and (removed := [cell for cell in changed if cell not in self.state.targets])):
+            return set()
+        previous, channels = self._view.collect_previous_channels(), set()
+        for cell in removed:  # `get document` gives a cell its target as `current`.
+            channels |= {old.document.cells[cell].current, old.targets[cell], *previous.get(cell, ())}
+        return {cell for cell in added if self._get_current(cell) in channels}
 
     def _retarget_cell(self, cell: str, old: StateView, is_renamed: bool) -> CellRow:
         row, old_target = self.rows.get(cell), old.targets.get(cell)
-        current = self.state.document.cells[cell].current if old_target is None else None
+        current = self._get_current(cell) if old_target is None else None
         if row is None and old_target is None:
             return self._create_row(cell, current, is_renamed)
+        row = row or CellRow(old_target, self._wall_clock())
         # The gate has kept such a cell off its old target since its channel was confirmed.
-        was_held = row is not None and row.is_unplanned and row.confirmed is not None and not row.is_forced
-        was_held &= all(_is_observed(cell, each) for each in (old, self.state))
-        row = replace(row or CellRow(old_target, self._wall_clock()), is_forced=False, peers=(), couplings=())
+        was_staying = row.is_unplanned and row.confirmed is not None and not row.is_forced
+        was_staying &= all(_is_observed(cell, each) for each in (old, self.state))
+        may_have_moved = not (row.is_target_barred or was_staying or old_target == row.confirmed)
+        is_unplanned = _is_observed(cell, self.state) or (row.is_unplanned and self._view.is_observing)
+        row = replace(row, is_forced=False, is_target_barred=False, peers=(), couplings=())
         is_inherited = self._take_inherited(cell)
         if old_target is None:  # It is added again before its removal was confirmed.
             self._removed.remove(cell)
-            row = replace(row, manual_targets=_add_channels(row.manual_targets, current))
-        elif (is_inherited or self.header.mode == "manual") and old_target != row.confirmed and not was_held:
+            return replace(row, is_new=True, manual_targets=_add_channels(row.manual_targets, current))
+        if may_have_moved and (is_inherited or self.header.mode == "manual"):
             row = replace(row, manual_targets=_add_channels(row.manual_targets, old_target))
         if cell in self.state.targets:
-            return replace(row, is_unplanned=_is_observed(cell, self.state))
+            return replace(row, is_unplanned=is_unplanned)
         self._removed.put(cell, True)
         couplings = tuple(each for each in list_couplings(old.rules) if cell in each.cells)
-        return replace(row, peers=tuple(old.peers_by_cell.get(cell, ())), couplings=couplings)
+        peers = tuple(old.peers_by_cell.get(cell, ()))
+        return replace(row, peers=peers, couplings=couplings, is_unplanned=False)
 
     def end_catch_up(self) -> None:
         """The epochs from before the start are applied. Later calls change nothing."""
@@ -220,10 +213,17 @@ class OwnCells:
             self._removed.remove(cell)
             return CellRow(None, self._wall_clock(), is_new=True, manual_targets=_add_channels((), current))
         # A hook tunes each cell that it is given, so it gets even `current` only in a cleared run.
-        needs_run = self.header.mode != "manual" and current == self.get_target(cell)
-        needs_run = needs_run and self.state.document.cells[cell].observed is None
+        is_observed = _is_observed(cell, self.state)
+        needs_run = self.header.mode != "manual" and current == self.get_target(cell) and not is_observed
         instructions = (Instruction(current, 0, 0, Stage.LOST),) if needs_run else ()
-        return CellRow(current, self._wall_clock(), is_new=current is None, instructions=instructions)
+        since, is_new = self._wall_clock(), current is None
+        row = CellRow(current, since, is_new, instructions=instructions, is_unplanned=is_observed)
+        earlier = self.state.document.cells[cell].current  # As in `add_stated_channel`.
+        return (
+            row
+            if is_observed or earlier in (None, current)
+            else replace(row, manual_targets=_add_channels((), earlier))
+        )
 
     def has_record(self, cell: str) -> bool:
         """Return whether the store knows better than a document's `current` which channel `cell` is on."""
@@ -234,36 +234,11 @@ class OwnCells:
         self._removed.put(cell, True)
         self._update_row(cell, CellRow(channel, self._wall_clock()))
 
-    def find_unstarted_cells(self, view: CommittedView) -> set[str]:
-        """Return the new cells that nobody was allowed to start. In the mode `manual`, they lack consent."""
-        new = {
-            cell
-            for cell, row in self.rows.items()
-            if row.is_new and not (row.is_unknown or row.is_forced or row.collect_claims())
-        }
-        peers = {peer for cell in new for peer in view.list_declared_peers(cell)}
-        unbound = {
-            each.cells[0] for peer in peers for _, each in view.iterate_unbound(peer, view.get_link(peer))
-        }
-        return new & unbound if self.header.mode == "manual" else new
-
-    def find_unplanned_channels(self) -> dict[str, int]:
-        """Return the confirmed channels that no search and no run has moved their cells off."""
-        return {
-            cell: row.confirmed
-            for cell, row in self.rows.items()
-            if row.is_unplanned and row.confirmed is not None
-        }
-
-    def select_lasting_channels(self, cells: Collection[str], saved: Document) -> dict[str, int]:
-        """Return the confirmed channels of `cells`, except where a retuning to an observed target goes on."""
-        return {
-            cell: row.confirmed
-            for cell in cells
-            if cell in saved.cells
-            and (row := self.get_row(cell)).confirmed is not None
-            and (cell not in self.rows or row.is_unplanned or saved.cells[cell].observed is None)
-        }
+    def collect_possible_channels(self, cell: str) -> set[int]:
+        """Return the claims of `cell`, with its target if a person may have used that without a run."""
+        row, target = self.get_row(cell), self.get_target(cell)
+        may_use_target = self.header.mode == "manual" and not row.is_target_barred
+        return row.collect_claims() | ({target} if may_use_target and target is not None else set())
 
     def find_stale_claims(self) -> dict[str, set[int] | None]:
         """Return the channels other than its target that each cell may be on. None stands for any."""
@@ -317,8 +292,10 @@ class OwnCells:
         self.header.mode, self.change_count = mode, self.change_count + 1
         self._transaction.require_sync()
         for cell, row in list(self.rows.items()) if was_manual or mode == "manual" else ():
-            channels = (self.get_target(cell),) if was_manual else (each.channel for each in row.instructions)
-            targets = _add_channels(row.manual_targets, *channels)
+            instructed = [each.channel for each in row.instructions]
+            has_target = was_manual and not row.is_target_barred
+            targets = _add_channels(row.manual_targets, *instructed, *[self.get_target(cell)] * has_target)
+            row = replace(row, cleared_targets=_add_channels(row.cleared_targets, *instructed))
             confirmed = row.confirmed
             if any(each.channel is None for each in row.instructions):  # The radio may be off.
                 confirmed, targets = None, _add_channels(targets, confirmed)
@@ -365,26 +342,58 @@ class OwnCells:
                 return True
         return False
 
-    def confirm_channel(self, cell: str, channel: int | None, is_unplanned: bool = False) -> None:
-        """The radio is on `channel`. A run in progress can still move it.
-
-        `is_unplanned` sets that field even if the cell claims `channel`.
-        """
+    def confirm_channel(self, cell: str, channel: int | None, is_target_barred: bool = False) -> None:
+        """The radio is on `channel`. A run in progress can still move it."""
         row = self.get_row(cell)
-        row = replace(row, is_unplanned=row.is_unplanned or is_unplanned)
+        row = replace(row, is_unplanned=row.is_unplanned or self._view.is_observing)
         is_pending = row.stage is Stage.RUNNING and row.last_channel != channel
-        self._confirm_channel(cell, row, channel, row.instructions[-1:] if is_pending else ())
+        self._confirm_channel(
+            cell, row, channel, row.instructions[-1:] if is_pending else (), is_target_barred
+        )
 
     def _confirm_channel(
-        self, cell: str, row: CellRow, channel: int | None, remaining: tuple[Instruction, ...]
+        self,
+        cell: str,
+        row: CellRow,
+        channel: int | None,
+        remaining: tuple[Instruction, ...],
+        is_target_barred: bool = False,
     ) -> None:
         self._take_inherited(cell)
-        is_new, peers = row.is_new and channel is None, row.peers
-        confirmed = CellRow(channel, row.since, is_new, is_forced=row.is_forced, instructions=remaining)
-        is_unplanned = channel is not None and (row.is_unplanned or channel not in row.collect_claims())
-        self._update_row(
-            cell, replace(confirmed, peers=peers, couplings=row.couplings, is_unplanned=is_unplanned)
+        self._view.report_confirmation()
+        confirmed = CellRow(
+            channel,
+            row.since,
+            is_new=row.is_new and channel is None,
+            is_forced=row.is_forced,
+            instructions=remaining,
+            peers=row.peers,
+            couplings=row.couplings,
+            is_unplanned=channel is not None and (row.is_unplanned or channel not in row.collect_claims()),
+            is_target_barred=is_target_barred,
+            follows_loss=row.is_unknown or (row.follows_loss and channel == row.confirmed),
         )
+        self._update_row(cell, confirmed)
+
+    def add_stated_channel(self, cell: str, channel: int) -> None:
+        """The radio is on `channel` according to a file. That may be an old one, so no claim is released."""
+        if not (row := self.get_row(cell)).is_unknown:
+            claims = _add_channels(row.manual_targets, row.confirmed)
+            self._update_row(
+                cell, replace(row, confirmed=channel, is_new=False, manual_targets=claims, is_unplanned=True)
+            )
+
+    def lift_bar(self, cell: str) -> None:
+        self.barred_cells.discard(cell)
+        if (row := self.rows.get(cell)) is not None and row.is_target_barred:
+            self._update_row(cell, replace(row, is_target_barred=False))
+
+    def record_cleared_target(self, cell: str) -> bool:
+        """A person reads that `cell` may use its target. Return whether that is new. It needs no sync."""
+        row, target = self.rows[cell], self.get_target(cell)
+        if is_new := target not in row.cleared_targets:
+            self.rows.put(cell, replace(row, cleared_targets=_add_channels(row.cleared_targets, target)))
+        return is_new
 
     def end_instruction(self, cell: str, sequence: int, stage: Stage) -> bool:
         """Return whether the last instruction of `cell` is that of run `sequence`, and has changed."""
@@ -398,4 +407,4 @@ class OwnCells:
         return True
 
     def force_cell(self, cell: str) -> None:
-        self._update_row(cell, replace(self.rows[cell], is_forced=True))
+        self._update_row(cell, replace(self.rows[cell], is_forced=True, is_target_barred=False))

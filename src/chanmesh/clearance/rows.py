@@ -27,6 +27,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     has_had_state: bool = False
     is_lost: bool = False
     """The cells of the next state in force are unknown."""
+    has_statements: bool = False
+    """The rows have what the saved document states. Release 0.7.0 stored that only with its epoch."""
 
 
 class Stage(IntEnum):
@@ -69,6 +71,12 @@ class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
     """For a removed cell, `peers` are the neighbours that it was shared with, and these are its rules."""
     is_unplanned: bool = False
     """No search or run has sent the cell to its target, so the observation mode leaves it where it is."""
+    is_target_barred: bool = False
+    """The gate has forbidden the target ever since the last confirmation, so no person has used it."""
+    cleared_targets: tuple[int, ...] = ()
+    """The targets that a person has read as cleared since the last confirmation."""
+    follows_loss: bool = False
+    """The channel was unknown until it was confirmed."""
 
     @property
     def last_instruction(self) -> Instruction | None:

@@ -24,6 +24,7 @@ from chanmesh.clearance.kept_channels import KeptChannels
 from chanmesh.clearance.neighbour_claims import NeighbourClaims
 from chanmesh.clearance.overdue import Overdue, find_overdue
 from chanmesh.clearance.own_cells import OwnCells
+from chanmesh.clearance.positions import Positions
 from chanmesh.clearance.rows import PREFIX, Stage
 from chanmesh.clearance.runs import Dispatch, RunScheduler
 from chanmesh.clearance.withdrawals import WithdrawalTracker
@@ -78,10 +79,11 @@ class Clearance:
         self._clock = clock
         self._wall_clock = wall_clock
         self._transaction = transaction = Transaction(MemoryRows(store.scan(PREFIX)))
-        self._cells = cells = OwnCells(transaction, view.get_state(), view.applied_epoch, wall_clock)
+        self._cells = cells = OwnCells(transaction, view, wall_clock)
         self._neighbours = neighbours = NeighbourClaims(transaction, view)
         self._blockers = BlockerTable(view, cells, neighbours)
         self._withdrawals = WithdrawalTracker(view, cells, wall_clock)
+        self._positions = Positions(view, cells, self._withdrawals, self._apply_commits, self._schedule_step)
         self._gate = Gate(view, cells, self._blockers, self._withdrawals, wall_clock)
         self._kept_channels = KeptChannels(view, cells, neighbours)
         self._runs = RunScheduler(view, cells, self._gate, self._kept_channels)
@@ -103,13 +105,15 @@ class Clearance:
         self._evaluated: object = None
         self._client_deadline = self._evaluate_at = -inf
         self._wake_at = inf
-        view.report_unstarted_cells(lambda: cells.find_unstarted_cells(view))
-        view.report_unplanned_channels(cells.find_unplanned_channels)
+        view.attach_radios(self._positions)
         if not cells.is_stored:  # Only the rows that are written with a state can say otherwise.
             cells.claim_earlier_targets(view.collect_earlier_targets(wall_clock() - MAX_UPGRADE_LAG_S))
             if not cells.rows:  # Otherwise a neighbour may have moved with them, and has to report.
                 neighbours.assume_targets()
+        if not cells.header.has_statements:
+            self._positions.record_stored_statements()
         if not view.is_store_intact:  # The first update can end the mark of a restored store.
+            cells.header.has_had_state |= bool(view.saved_document.cells)  # That may have committed since.
             cells.record_loss()
 
     # Events
@@ -148,6 +152,9 @@ class Clearance:
                 name: self._gate.describe_cell(name, name in stops)
                 for name in {**cells.state.targets, **cells.rows}
             }
+            for name in [name for name in cells.rows if statuses[name].may_transmit]:
+                if header.mode == "manual" and cells.record_cleared_target(name):
+                    self._schedule_step()
         withdrawals = self._withdrawals.list_withdrawals()
         return ClearanceStatus(header.mode, self._view.applied_epoch, header.sequence, statuses, withdrawals)
 
@@ -230,10 +237,7 @@ class Clearance:
     def finish_run(self, sequence: int, outcome: RunOutcome, cells: Collection[str] | None = None) -> None:
         """Record the outcome for `cells`, by default all of the run. A repeated call changes nothing."""
         names = self._cells.list_run_cells(sequence) if cells is None else cells
-        confirmed = self._runs.finish_run(sequence, outcome, names, self._clock())
-        self._view.report_confirmations(
-            self._cells.select_lasting_channels(confirmed, self._view.saved_document)
-        )
+        self._runs.finish_run(sequence, outcome, names, self._clock())
         self._schedule_step()
 
     def confirm_channels(self, channels: Mapping[str, int | None]) -> None:
@@ -242,9 +246,7 @@ class Clearance:
             self._check_cell(cell)
             if channel is not None and not 0 <= channel <= limits.MAX_CHANNEL:
                 raise InputError(f"cell {cell!r}: channel is {channel}; expected 0 to {limits.MAX_CHANNEL}")
-        for cell, channel in channels.items():
-            self._cells.confirm_channel(cell, channel, is_unplanned=self._view.is_observing)
-        self._view.report_confirmations({cell: each for cell, each in channels.items() if each is not None})
+        self._positions.confirm_channels(channels)
         self._schedule_step()
 
     def confirm_assignment(self, assignment: Mapping[str, int]) -> None:
@@ -357,7 +359,7 @@ class Clearance:
             cells.record_loss()
         for epoch, state, links in view.take_commits():
             had_link = partial(self._had_link, {peer: old for peer, old, _ in links})
-            cells.apply_state(state, epoch, view.saved_document, had_link)
+            cells.apply_state(state, epoch, had_link)
             for peer, old, new in links:
                 self._neighbours.apply_link(peer, old, new, epoch)
                 if cells.header.has_client:
@@ -441,6 +443,7 @@ class Clearance:
     def _evaluate(self, now: float) -> None:
         """Bring the blockers, the gate and the cycles up to date. Without a client, nothing reads them."""
         view, cells = self._view, self._cells
+        self._positions.lift_bars()
         retargeted, cells.retargeted_cells = cells.retargeted_cells, {}
         is_changed = self._withdrawals.follow_session(now) or now >= self._evaluate_at
         if not cells.header.has_client:

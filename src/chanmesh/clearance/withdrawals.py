@@ -77,9 +77,9 @@ class WithdrawalTracker:
             self._view.request_catch_up()
         return probe[1] + ISOLATION_TIMEOUT_S
 
-    def is_expired(self, channel: int) -> bool:
+    def is_withdrawn(self, channel: int) -> bool:
         """Return whether the leader's clock or the own one forbids a start on `channel`."""
-        return self._local.is_expired(channel)
+        return self._view.is_outside_band_plan(channel) or self._local.is_expired(channel)
 
     def _find_stops(self, schedule: PlanSchedule) -> dict[str, None]:
         if not self._cells.header.is_lost:
@@ -108,7 +108,7 @@ class WithdrawalTracker:
         rows = {} if self._cells.header.is_lost else self._cells.rows
         for name in sorted({*targets, *rows}):
             if (row := rows.get(name)) is not None and not row.is_unknown:
-                yield name, row.collect_claims()
+                yield name, self._cells.collect_possible_channels(name)
             elif name in targets:
                 yield name, (targets[name],)
 

@@ -16,6 +16,7 @@ _BLOCKER_FORMATS = {
     "no_room": "room for {0.constraint}, to which {0.operator} has consented",
     "removal": "its removal to come into force",
     "saved_entry": "{0.constraint} to come into force",
+    "saved_cell": "the verdict on its saved channels",
     "own_cell": "your cell {0.cell}",
     "band_plan": "a target inside the band plan",
     "observation": "the cooperative's cut-over or a corrected `current`",

@@ -22,6 +22,7 @@ BlockerCause = Literal[
     "consent",
     "no_room",
     "saved_entry",
+    "saved_cell",
     "removal",
     "own_cell",
     "band_plan",
@@ -49,6 +50,7 @@ class Blocker(Struct, frozen=True, order=True):
     no_room: as `consent`, but `operator` has consented, and a refutation holds `constraint` or that consent.
     saved_entry: `constraint` is a saved entry that is not in force, and names the waiting cell, which has
         never been on the air.
+    saved_cell: `cell` is the waiting cell itself. An undecided save replaces its target.
     removal: `cell` is the waiting cell itself, which has never been on the air. The saved document lacks it.
     own_cell: both cells must retune in one run, and `cell` is not ready.
     band_plan: `cell` is the waiting cell itself, and the band plan lacks its target.
@@ -74,6 +76,8 @@ class CellStatus(Struct, frozen=True):
     """When its closed window opens, in seconds since 1970."""
     claims: tuple[int, ...] = ()
     """Every channel that the cell may be on. Empty if it is off or `unknown`."""
+    cleared: tuple[int, ...] = ()
+    """The channels that it was cleared for since its last confirmation."""
     is_stated: bool = False
     """The cell is observed on its `current`. That channel is not cleared, so no radio is told it."""
 

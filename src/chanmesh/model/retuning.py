@@ -70,7 +70,11 @@ def explain_moves(
 
     `find_constraints(cell, channel)` yields the bound constraints that `channel` violates.
     """
-    old = {cell: each for cell, each in find_start_values(document, previous).items() if each != values[cell]}
+    old = {
+        cell: channel
+        for cell, channel in find_start_values(document, previous).items()
+        if channel != values[cell] and document.cells[cell].observed is None  # Its radio has not moved.
+    }
     moves: dict[str, Move] = {}
     for cell, channel in old.items():
         if plan is not None and not plan.has_channel(channel):

@@ -17,7 +17,7 @@ from chanmesh.agent.api.requests import (
     read_write_request,
 )
 from chanmesh.agent.memory import require_channel_memory, translate_memory_error
-from chanmesh.core.agent.editing import Edit, create_replacement
+from chanmesh.core.agent.editing import Edit, create_replacement, create_revert
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model import consent
 from chanmesh.model.band_plan import BandPlan
@@ -185,10 +185,7 @@ async def revert_document(request: web.Request, operator: str, service: Backend)
 
     revision, document = await _get_revert_target(service)
     while True:
-        # A constraint that only the saved revision consents to has not bound in any epoch.
-        edit = Edit(
-            restore_document, confirmed=("unbind",), revision_in_force=revision, document_in_force=document
-        )
+        edit = create_revert(revision, document)._replace(apply=restore_document)
         try:
             return await _save_edit(service, write, edit, is_forced)
         except RevisionMismatchError:

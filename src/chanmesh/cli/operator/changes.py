@@ -23,7 +23,11 @@ from chanmesh.cli.operator.connection import (
     wait_for_revision,
 )
 from chanmesh.cli.operator.output import escape_controls, format_names, print_json, print_line
-from chanmesh.cli.operator.radio_output import print_cleared_result, read_matching_radios
+from chanmesh.cli.operator.radio_output import (
+    print_cleared_result,
+    print_edited_currents,
+    read_matching_radios,
+)
 from chanmesh.cli.operator.verdicts import (
     WHAT_IF_EXIT_CODES,
     ContradictionError,
@@ -437,6 +441,8 @@ async def submit_change(
             )
     if on_saved is not None:
         await on_saved()
+    elif reverted_to is None:
+        await print_edited_currents(client, old, new)
     is_withdrawal = "unbind" in confirmed or any(item.kind == "unbind" for item in consent_changes)
     is_withdrawal |= bool(_find_removed_sharing(old, new) or old.accepted.keys() - new.accepted.keys())
     if not options.is_waiting:

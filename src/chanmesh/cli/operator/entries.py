@@ -8,7 +8,7 @@ import msgspec
 from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
 from chanmesh.cli.operator.connection import pass_client
 from chanmesh.cli.operator.files import add_comma_option
-from chanmesh.cli.operator.retuning import add_retuning_options, parse_retuning_fields
+from chanmesh.cli.operator.retuning import add_retuning_options, create_confirmation, parse_retuning_fields
 from chanmesh.cli.parameters import Command
 from chanmesh.client import AgentClient
 from chanmesh.errors import ExitCode
@@ -98,7 +98,12 @@ async def add_cell(
         return editing.add_entry(document, "cells", name, {**kept, **fields}, is_replacing)
 
     return await submit_change(
-        client, options, edit_document, confirmed=("reshare",), may_withdraw=is_replacing and bool(neighbours)
+        client,
+        options,
+        edit_document,
+        confirmed=("reshare",),
+        may_withdraw=is_replacing and bool(neighbours),
+        on_saved=create_confirmation(client, [name], fields) if is_replacing else None,
     )
 
 

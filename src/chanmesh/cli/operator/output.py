@@ -105,6 +105,8 @@ def _describe_verdict(result: Result) -> str:
     if result.status == "unsatisfiable":
         changes = "held changes" if result.held else "change"
         can_revert = result.in_force and (result.held or result.in_force.revision != result.revision)
+        if result.conflicts and all(key.startswith("cells.") for key in result.held):  # As at a cut-over.
+            return f"{summary} It ends once either side of the conflict makes room; run `chanmesh explain`."
         undo = f", or `chanmesh revert` to withdraw the {changes}" if can_revert else ""
         return f"{summary} Run `chanmesh explain` to see why{undo}."
     if result.held and result.refuted_count:

@@ -13,6 +13,7 @@ from chanmesh.errors import ChanmeshError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.cell_texts import describe_wait, format_local_time, has_same_targets
 from chanmesh.model.clearance import CellStatus
+from chanmesh.model.document import Document
 from chanmesh.model.glossary import CLEARANCE_MODES
 from chanmesh.model.instructions import RadioStatus
 from chanmesh.model.result import Result
@@ -179,6 +180,23 @@ def print_cleared_result(
         )
         output.print_table(("cell", "channel", *(["frequency"] if plan else []), *STATE_HEADER), rows)
         print_advice(radios)
+
+
+async def print_edited_currents(client: AgentClient, old: Document, new: Document) -> None:
+    """Name the cells in force whose radios the agent does not take to be on their edited `current`."""
+    edited = {
+        name: cell.current
+        for name, cell in new.cells.items()
+        if name in old.cells and cell.current not in (None, old.cells[name].current)
+    }
+    radios = await try_read_radios(client) if edited else None
+    cells = radios.cells if radios else {}
+    if names := [name for name, channel in edited.items() if name in cells and cells[name].on_air != channel]:
+        output.print_line(
+            f"The `current` of these cells may be an exported or an old one, so it confirms nothing: "
+            f"{output.format_names(names)}. If a radio is on that channel, run `chanmesh confirm`.",
+            is_error=True,
+        )
 
 
 def describe_mode(radios: RadioStatus) -> str:

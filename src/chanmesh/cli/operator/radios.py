@@ -35,7 +35,7 @@ def _is_cleared(cell: CellStatus, channel: int | None) -> bool:
     """A cell in the state `unknown` has no clearance to compare with."""
     if channel in (None, cell.on_air) or cell.state == "unknown":
         return True
-    return cell.may_transmit if channel == cell.target else channel in cell.claims
+    return channel in cell.cleared or (channel == cell.target and cell.may_transmit)
 
 
 def _warn_of_uncleared_cells(before: RadioStatus, after: RadioStatus, plan: BandPlan | None) -> None:
@@ -72,19 +72,12 @@ async def _warn_of_locked_cells(client: AgentClient, radios: RadioStatus, names:
 
 
 async def confirm_current(client: AgentClient, cells: Iterable[str], channel: int) -> None:
-    """Confirm `channel` for those of `cells` that are in force, since their `current` has no other effect."""
+    """Confirm `channel` for those of `cells` that are in force, even if their `current` has not changed."""
     known = (await client.radios.get_status()).cells
-    names = [
-        name
-        for name in cells
-        if (cell := known.get(name)) and {cell.on_air, cell.target, *cell.claims} != {channel}
-    ]
-    if names:
-        radios = await client.radios.confirm_channels(dict.fromkeys(names, channel))
-        summary = f"Confirmed as on the air: {output.format_names(names)}."
-        if names := [name for name in names if name in radios.cells and radios.cells[name].target != channel]:
-            summary += f" Not retuned to the target: {output.format_names(names)}."
-        output.print_line(summary, is_error=True)
+    if names := [name for name in cells if name in known]:
+        if any({known[name].on_air, *known[name].claims} != {channel} for name in names):
+            await client.radios.confirm_channels(dict.fromkeys(names, channel))
+        output.print_line(f"Confirmed as on the air: {output.format_names(names)}.", is_error=True)
 
 
 @click.command("confirm")

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 import click
 
@@ -65,6 +65,14 @@ def parse_retuning_fields(
     return fields
 
 
+def create_confirmation(
+    client: AgentClient, cells: Sequence[str], fields: Mapping[str, object]
+) -> Callable[[], Awaitable[None]] | None:
+    """Return the `on_saved` that confirms the `current` among `fields`."""
+    channel = fields.get("current")
+    return functools.partial(confirm_current, client, cells, channel) if isinstance(channel, int) else None
+
+
 @click.command("set")
 @add_cells_argument
 @add_retuning_options
@@ -84,19 +92,12 @@ async def set_command(
         raise click.UsageError(
             "pass at least one of --current, --locked, --retune-cost, --preferred and --window"
         )
-    confirm = None
-    if isinstance(channel := fields.get("current"), int) and not options.is_dry_run:
-        confirm = functools.partial(confirm_current, client, cells, channel)
-    # In the observation mode, the confirmation changes the verdict. Otherwise it must follow the new target.
-    is_observing = confirm is not None and (await client.get_status()).is_observing
     exit_code = await submit_change(
         client,
         options,
         lambda saved: editing.update_cells(saved, dict.fromkeys(cells, fields)),
-        on_saved=confirm if is_observing else None,
+        on_saved=create_confirmation(client, cells, fields),
     )
-    if confirm is not None and not is_observing:
-        await confirm()
     if isinstance(window := fields.get("window"), str):
         print_local_zone(await try_read_radios(client), [window])
     return exit_code

@@ -1,13 +1,15 @@
 """All that `chanmesh.clearance` sees of an agent. Only the observation mode lets it affect an epoch."""
 
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
 from typing import NamedTuple
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.link.guard import iterate_conflicts
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT
 from chanmesh.core.agent.link.state import Link, LinkState, map_values
+from chanmesh.core.agent.statements import Position, RadioRecords
 from chanmesh.core.agent.storage.commit_feed import OwnState
 from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.consent.declarations import DeclarationIndex
@@ -18,7 +20,7 @@ from chanmesh.model.rules import Constraint, Rule
 from chanmesh.model.terms import have_same_terms
 from chanmesh.search.interface import BoundConstraint
 
-__all__ = ["BoundConstraint", "Commit", "CommittedView", "LinkView", "StateView"]
+__all__ = ["BoundConstraint", "Commit", "CommittedView", "LinkView", "Position", "StateView"]
 
 
 class StateView(NamedTuple):
@@ -116,9 +118,9 @@ class CommittedView:
 
     @property
     def settings_version(self) -> object:
-        """Changes with the saved document, the one in force and the band plan."""
-        committed = self._committed
-        return self._context.revisions.saved, committed.held_revision, committed.restrictions.plan_version
+        """Changes with the saved document, its verdict, the document in force and the band plan."""
+        committed, saved = self._committed, self._context.revisions.saved
+        return saved, self.has_undecided_save, committed.held_revision, committed.restrictions.plan_version
 
     def is_outside_band_plan(self, channel: int) -> bool:
         plan = self._committed.restrictions.plan
@@ -137,6 +139,18 @@ class CommittedView:
         return find_conflicting_cells(
             self._committed.find_own_conflicts().values(), self._committed.header.values
         )
+
+    def collect_linked_conflicts(self) -> set[str]:
+        """Return the cells whose targets violate a constraint."""
+        links = (self._committed.links[peer] for peer in self._committed.conflicts)
+        return {each.own_cell for link in links for each in iterate_conflicts(link.own, link.peer)}
+
+    @property
+    def has_undecided_save(self) -> bool:
+        return self._committed.header.covered_number < self._context.revisions.saved.number
+
+    def collect_previous_channels(self) -> dict[str, set[int]]:
+        return self._context.history.collect_previous_channels()
 
     @property
     def has_leader(self) -> bool:
@@ -286,18 +300,13 @@ class CommittedView:
             self._session.overdue = (cell_count, since)
             self._session.request_sync()
 
-    def report_unstarted_cells(self, find_cells: Callable[[], Collection[str]]) -> None:
-        """The start of the observation mode does not mark the cells of `find_cells` as observed."""
-        self._context.observation.find_unstarted_cells = find_cells
+    def attach_radios(self, radios: RadioRecords) -> None:
+        """`radios` gets the statements of writes, and says where the observation mode observes cells."""
+        self._context.observation.radios = radios
 
-    def report_unplanned_channels(self, find_channels: Callable[[], dict[str, int]]) -> None:
-        """The start of the observation mode observes cells on the channels of `find_channels`."""
-        self._context.observation.find_unplanned_channels = find_channels
-
-    def report_confirmations(self, channels: Mapping[str, int]) -> None:
-        """In the observation mode, the agent's next step saves `channels` as the observed ones."""
-        if self.is_observing and self._context.observation.record_confirmations(channels):
-            self._context.has_event = True
+    def report_confirmation(self) -> None:
+        """In the observation mode, the agent's next step saves the channels that have changed."""
+        self._context.has_event |= self.is_observing
 
     def record_disclosure(self, peer: str, cell: str, channel: int) -> dict[str, bytes]:
         """Return the rows that must be durable before `peer` is shown `channel`. Call it between steps."""

@@ -9,6 +9,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.statements import StatementFinder
 from chanmesh.core.agent.storage.revisions import IDEMPOTENCY_KEY_COUNT
 from chanmesh.core.consent import guards
 from chanmesh.core.consent.declarations import DeclarationIndex
@@ -57,6 +58,10 @@ class Edit(NamedTuple):
     document_in_force: Document | None = None
     """Like `revision_in_force`, because more of one revision can come into force while its saves are held."""
 
+    @property
+    def is_revert(self) -> bool:
+        return self.document_in_force is not None
+
     def build_document(self, saved: Document) -> Document:
         document = self.apply(saved)
         return keep_consent(document, saved, self.kept_sections) if self.kept_sections else document
@@ -68,10 +73,18 @@ def create_replacement(
     return Edit(lambda _: document, True, tuple(kept_sections), confirmed)
 
 
+def create_revert(revision: int, document: Document) -> Edit:
+    """`document` is that of `revision`, which is in force."""
+    # A constraint that only the saved revision consents to has not bound in any epoch.
+    return Edit(lambda _: document, False, (), ("unbind",), None, revision, document_in_force=document)
+
+
 class CheckedEdit(NamedTuple):
     document: Document
     diff: GrantDiff
     changes: tuple[ConsentChange, ...]
+    statements: dict[str, int]
+    """The channels that the edit says the radios are on."""
 
 
 class DocumentEditor:
@@ -80,6 +93,9 @@ class DocumentEditor:
         self._committed = context.committed
         self._restrictions = context.committed.restrictions
         self._tracker = context.committed.tracker
+        self._statements = StatementFinder(
+            context.transaction, context.revisions, context.committed, context.history
+        )
         self.withdrawals = WithdrawalLog(context.transaction)
         self._pending_withdrawals = PendingWithdrawals(context.committed.links)
         context.committed.link_listeners.append(self._on_link_written)
@@ -109,14 +125,17 @@ class DocumentEditor:
         if (revision := self.find_repeat(edit.idempotency)) is not None:
             return WriteReply(agent.operator, revision, changes=self._effects.get(revision, ()))
         self._check_preconditions(edit)
-        document, diff, changes = self.check_edit(edit, has_current_links)
+        document, diff, changes, statements = self.check_edit(edit, has_current_links)
         if self._restrictions.schedule.announcement is not None and not agent.is_frozen:
             self._check_announcement(document)
         if "accepted" in edit.kept_sections and agent.needs_replacement and not edit.defers_offline:
             self._require_known_acceptances(document)
         if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
             raise ConsentChangeError([change for change in changes if change.kind not in edit.confirmed])
+        self._statements.record_write(document, statements)
         revision = agent.save_document(document, edit.idempotency, edit.defers_offline)
+        if statements and agent.observation.radios is not None:
+            agent.observation.radios.record_statements(statements)
         self.withdrawals.record_diff(diff, document.cells)
         if changes and edit.idempotency is not None:
             self._store_effects(revision, changes)
@@ -132,7 +151,17 @@ class DocumentEditor:
             raise InputError(f"operator is {document.operator!r}; expected {agent.operator!r}")
         if not (edit.is_replacement and agent.is_frozen):  # A lost document may list withdrawn channels.
             check_document(self._restrictions.plan, document, saved, agent.document_in_force)
-        document = agent.observation.mark_cells(document)
+        observation, written = agent.observation, document
+        statements = (
+            {} if edit.is_revert else self._statements.find_statements(written, observation.is_observing)
+        )
+        document = observation.mark_cells(written, statements)
+        observation.check_statements(document, statements)
+        if edit.is_revert and document == saved != written:
+            raise ConflictError(
+                "the saved document differs from the one in force only in where its cells are observed, "
+                "and a revert does not change that; nothing was saved. `chanmesh explain` names the conflict"
+            )
         if draft is None:
             diff = self._diff_edit(document)
             changes = self._find_changes(edit, document, diff, has_current_links)
@@ -150,7 +179,7 @@ class DocumentEditor:
             changes += guards.find_unprotected_starts(saved, document, variant.held)
         if edit.defers_offline and agent.is_frozen:
             changes.append(DEFERRAL_WARNING)
-        return CheckedEdit(document, diff, tuple(changes))
+        return CheckedEdit(document, diff, tuple(changes), statements)
 
     def list_pending_withdrawals(self) -> list[GrantKey]:
         """Return each consent in force that the saved document withdraws.

@@ -4,13 +4,13 @@ The cut-over of a member without a conflict commits alone, since it enforces onl
 that needs a shared cell to move waits for the leader, so that it searches once the others' cells can move.
 """
 
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from chanmesh.core.agent.link.guard import iterate_conflicts
 from chanmesh.core.agent.link.state import map_values
+from chanmesh.core.agent.statements import Position, RadioRecords
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.transaction import Transaction
@@ -21,6 +21,7 @@ from chanmesh.model.observation import Conflict, collect_observed, set_observed
 from chanmesh.wire.control import Revision
 
 _ROW_KEY = "observation"
+_NO_STATEMENTS: Mapping[str, int] = {}
 
 
 class _Row(Struct, frozen=True, array_like=True):
@@ -28,8 +29,6 @@ class _Row(Struct, frozen=True, array_like=True):
     """The version of the band plan whose mode the saved revision follows."""
     first_number: int = 0
     """The first revision that was saved in the present observation, or 0 outside one."""
-    confirmed: dict[str, int] = {}
-    """For each cell that was confirmed off its observed channel: the channel that was stated last."""
 
 
 class ObservationFollower:
@@ -41,11 +40,10 @@ class ObservationFollower:
         self._is_released = False
         """The leader has let the cut-over start."""
         self._needs_search: tuple[object, bool] = (None, False)
-        self.find_unstarted_cells: Callable[[], Collection[str]] = tuple
-        """Returns the cells in force that are known never to have been on the air."""
-        self.find_unplanned_channels: Callable[[], dict[str, int]] = dict
-        """Returns the confirmed channels that are not their cells' targets, although no search moved them."""
-        self._unstarted: tuple[object, Collection[str]] = (None, ())
+        self.radios: RadioRecords | None = None
+        """Set by the clearance that is built with this agent."""
+        self._compared: object = None
+        """The inputs for which `find_due_document` has last found nothing."""
 
     @property
     def is_observing(self) -> bool:
@@ -55,91 +53,64 @@ class ObservationFollower:
             return self._row.first_number > 0
         return restrictions.schedule.is_observing
 
-    def mark_cells(self, document: Document) -> Document:
+    def mark_cells(self, document: Document, statements: Mapping[str, int] = _NO_STATEMENTS) -> Document:
         """Return `document` as it is saved in the present mode, whatever its own `observed` fields are."""
         if not self.is_observing:
             return set_observed(document, {})
-        committed, cells, saved = self._committed, document.cells, self._revisions.saved_document.cells
+        committed, positions = self._committed, self._collect_positions()
         base = self._revisions.find_document(committed.header.in_force)
         if base is None or not (committed.is_in_force or committed.is_newcomer):
-            channels = self._select_lost_channels(document)
-        else:
-            channels = {name: self._select_channel(name, cell, base) for name, cell in cells.items()}
-        for name, channel in self._collect_confirmed_channels().items():
-            if name in cells and name in saved:
-                current = cells[name].current
-                stated = channel if current in (None, saved[name].current) else current
-                channels[name] = self._apply_lock(name, cells[name], stated)
+            return set_observed(document, self._select_lost_channels(document))
+        saved, channels = self._revisions.saved_document.cells, {}
+        for name, cell in document.cells.items():
+            previous = saved.get(name) if self._row.first_number else None
+            if name not in base.cells:
+                is_kept = cell.current is None and previous is not None
+                channels[name] = previous.observed if previous and is_kept else cell.current
+                continue
+            position = positions.get(name)
+            if name in statements:
+                position = (position or Position())._replace(confirmed=statements[name], is_staying=True)
+            channels[name] = self._select_channel(name, cell, position, previous, base.cells[name])
         return set_observed(document, channels)
 
-    def check_corrections(self, document: Document) -> None:
-        """Raise if a lock would keep `mark_cells` from following a new `current` in `document`."""
-        saved = self._revisions.saved_document.cells
-        for name, cell in document.cells.items():
-            is_corrected = name in saved and cell.current != saved[name].current
-            if (
-                is_corrected
-                and cell.current is not None
-                and cell.current != self._apply_lock(name, cell, cell.current)
-            ):
+    def _collect_positions(self) -> Mapping[str, Position]:
+        positions = {} if self.radios is None else self.radios.collect_positions()
+        return dict.fromkeys(self._committed.header.values, Position()) if positions is None else positions
+
+    def _select_channel(
+        self, name: str, cell: Cell, position: Position | None, previous: Cell | None, in_force: Cell
+    ) -> int | None:
+        """`previous` is the saved cell, if the present observation has marked that."""
+        target = self._committed.header.values[name]
+        if position is None:
+            return target
+        if position.is_staying and position.confirmed is not None:
+            if cell.locked == target:  # That lock holds (P12), so the radio has to return.
+                return target
+            # A revision that observes a cell outside the band plan would be refuted, so that cell returns.
+            if not self._committed.restrictions.find_withdrawn({name: position.confirmed}):
+                return position.confirmed
+        if (marked := previous or in_force).observed is None and position.is_new:
+            is_off = previous is not None or (position.is_unstarted and cell.current is None)
+            return None if is_off else target
+        if self._is_entering or cell.locked == target:  # An earlier vote may have moved the cell.
+            return target
+        return position.confirmed if marked.observed is None else marked.observed
+
+    def check_statements(self, document: Document, statements: Mapping[str, int]) -> None:
+        """Raise if a lock has kept `mark_cells` from following one of `statements` in `document`."""
+        for name, channel in statements.items() if self.is_observing else ():
+            if (cell := document.cells[name]).locked == cell.observed != channel:
                 raise ConflictError(
-                    f"cell {name!r}: current is {cell.current}, but the cell is locked on {cell.locked}; "
+                    f"cell {name!r}: current is {channel}, but the cell is locked on {cell.locked}; "
                     "nothing was saved. Unlock the cell to have it observed on another channel"
                 )
-
-    def _apply_lock(self, name: str, cell: Cell, channel: int) -> int:
-        """A lock on the channel in force holds (P12), so a radio that is confirmed off it has to return."""
-        is_held = cell.locked is not None and cell.locked == self._committed.header.values.get(name)
-        return self._committed.header.values[name] if is_held else channel
-
-    def _collect_confirmed_channels(self) -> dict[str, int]:
-        """The first save in the mode takes the earlier confirmations too. Withdrawn ones are left out."""
-        if not (self.is_observing and self._committed.tracker.is_intact):
-            return {}
-        channels = ({} if self._row.first_number else self.find_unplanned_channels()) | self._row.confirmed
-        withdrawn = self._committed.restrictions.find_withdrawn(channels)
-        return {name: channel for name, channel in channels.items() if name not in withdrawn}
-
-    def record_confirmations(self, channels: Mapping[str, int]) -> bool:
-        """Return whether a save is now due, which observes the cells on `channels`."""
-        saved = self._revisions.saved_document.cells
-        changed = {
-            name: channel
-            for name, channel in channels.items()
-            if name in saved and self._row.confirmed.get(name, saved[name].observed) != channel
-        }
-        if changed:
-            self._store_row(replace(self._row, confirmed=self._row.confirmed | changed))
-        return bool(changed)
 
     def _store_row(self, row: _Row) -> None:
         if row != self._row:
             self._row = row
             self._transaction.put(_ROW_KEY, row)
-
-    def _select_channel(self, name: str, cell: Cell, base: Document) -> int | None:
-        """An edit of `current` corrects the channel. A cell that is added without one is not on the air."""
-        old, saved = base.cells.get(name), self._revisions.saved_document.cells.get(name)
-        channel = None if old is None else self._committed.header.values[name]
-        # The last save may commit before this one, so its corrections are the ones to keep.
-        previous = saved if saved and saved.observed is not None and not self._is_entering else old
-        if previous is None:
-            return cell.current
-        is_corrected = cell.current not in (None, previous.current)
-        if channel is not None and cell.locked == channel and (is_corrected or previous is not old):
-            return channel  # A lock on the channel in force holds.
-        if is_corrected:
-            return cell.current
-        if old is None or previous is not old:
-            return previous.observed
-        is_marked = old.observed is not None or (saved is not None and saved.observed is not None)
-        return channel if is_marked or (self._is_entering and not self._is_unstarted(name, cell)) else None
-
-    def _is_unstarted(self, name: str, cell: Cell) -> bool:
-        committed = self._committed
-        if self._unstarted[0] != (key := (committed.header.in_force, committed.restrictions.plan_version)):
-            self._unstarted = (key, self.find_unstarted_cells())
-        return cell.current is None and name in self._unstarted[1]
 
     def _select_lost_channels(self, document: Document) -> dict[str, int | None]:
         """The neighbours rely on the regained channels. A lock may have held since `current` was true."""
@@ -182,29 +153,22 @@ class ObservationFollower:
             return None
         if self.is_observing != bool(self._row.first_number):
             return self.mark_cells(revisions.saved_document)
-        saved = revisions.saved_document.cells
-        has_confirmation = any(
-            name in saved and saved[name].observed != self._apply_lock(name, saved[name], channel)
-            for name, channel in self._collect_confirmed_channels().items()
-        )
-        if not ((self._is_entering or has_confirmation) and committed.is_in_force):
+        version = self.radios and self.radios.get_version()
+        inputs = (version, revisions.saved, committed.header.state_epoch, committed.restrictions.plan_version)
+        if inputs == self._compared or not committed.is_in_force:
             return None
-        document = self.mark_cells(revisions.saved_document)  # An earlier vote may have moved a cell.
-        return None if document is revisions.saved_document else document
+        if (document := self.mark_cells(revisions.saved_document)) is not revisions.saved_document:
+            return document
+        self._compared = inputs
+        return None
 
     def record_save(self, revision: Revision) -> bool:
         """Return whether `revision` is the first of an observation, so that earlier ones must not commit."""
-        row, saved = self._row, self._revisions.saved_document.cells
-        confirmed = {
-            name: stated if self._apply_lock(name, saved[name], stated) != stated else channel
-            for name, stated in self._collect_confirmed_channels().items()
-            if name in saved and (channel := saved[name].observed) is not None
-        }
-        if self.is_observing != bool(row.first_number):
+        if self.is_observing != bool(self._row.first_number):
             first_number = revision.number if self.is_observing else 0
-            row, self._is_released = _Row(self._committed.restrictions.plan_version, first_number), False
-        self._store_row(replace(row, confirmed=confirmed))
-        return row.first_number == revision.number
+            self._store_row(_Row(self._committed.restrictions.plan_version, first_number))
+            self._is_released = False
+        return self._row.first_number == revision.number
 
     # The cut-over
 

@@ -4,10 +4,10 @@ from collections.abc import Callable
 from functools import partial
 
 from chanmesh.checkers.problem import JsonObject, merge_patch, remove_history
-from chanmesh.core.agent.editing import Edit
+from chanmesh.core.agent.editing import Edit, create_replacement, create_revert
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.model.consent import CHANGE_KINDS, ConsentChangeError
-from chanmesh.model.editing import CONSENT_SECTIONS
+from chanmesh.model.editing import CONSENT_SECTIONS, refresh_current_channels
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.replies import WriteReply
 from chanmesh.model.result import Result
@@ -115,6 +115,23 @@ class Clients:
             self._recorder.log(f"EDIT lock {operator}")
             self.save_document(merge_patch(document, {"cells": self._cluster.random.choice(locks)}))
 
+    def revert_document(self, operator: str) -> WriteReply:
+        """Save the document in force again as `POST /revert` does, and raise the agent's refusal."""
+        driver = self._cluster.agents[operator]
+        if (in_force := driver.agent.in_force) is None:
+            raise ConflictError("no revision is in force")
+        document = driver.agent.document_in_force
+        request = Request(remove_history(convert_document(document)), is_forced=True)
+        return self._send_edit(driver, request, create_revert(in_force.revision, document), lambda: None)
+
+    def apply_export(self, operator: str) -> WriteReply:
+        """Apply the output of `chanmesh get document` unchanged, and raise the agent's refusal."""
+        driver = self._cluster.agents[operator]
+        in_force = driver.agent.in_force
+        document = refresh_current_channels(driver.agent.document, in_force.assignment if in_force else {})
+        request = Request(remove_history(convert_document(document)))
+        return self._send_edit(driver, request, create_replacement(document), lambda: None)
+
     def read_latest(self, operator: str, on_result: Callable[[Result], None] | None = None) -> None:
         driver = self._get_responsive_driver(operator)
         if driver is None:
@@ -216,7 +233,11 @@ class Clients:
             CHANGE_KINDS if request.is_forced else (),
             defers_offline=request.defers_offline,
         )
+        return self._send_edit(driver, request, edit, on_acknowledged)
 
+    def _send_edit(
+        self, driver: AgentDriver, request: Request, edit: Edit, on_acknowledged: Callable[[], None]
+    ) -> WriteReply:
         def acknowledge_save() -> None:
             self._record_acknowledgement(driver, save)
             on_acknowledged()

@@ -1,8 +1,11 @@
 """The observation mix: changes of the mode, added to another mix whose cells all state a `current`."""
 
+from collections.abc import Callable
+from contextlib import suppress
 from random import Random
 from typing import Self
 
+from chanmesh.errors import ChanmeshError
 from chanmesh.testing.simulator.administrator import Administrator
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import Snapshot
@@ -29,8 +32,6 @@ class ObservationSeedRun(SeedRun):
 
     def add_observation(self, random: Random) -> Self:
         self._administrator = _schedule_modes(self.cluster, self.recorder, random, self._LAST_REQUEST_AT)
-        if self._fleet is not None:
-            self._fleet.follows_corrections = True
         for document in self._generator.documents.values():
             for cell in document["cells"].values():
                 if random.random() < 0.85:
@@ -53,4 +54,15 @@ class ObservationRadioRun(RadioRun):
     def add_observation(self, random: Random) -> Self:
         administrator = _schedule_modes(self.cluster, self.recorder, random, 60.0)
         self.cluster.scheduler.call_at(80.0, administrator.set_mode, False)
+        for _ in range(random.choice([0, 2, 6])):
+            write = random.choice([self._clients.apply_export, self._clients.revert_document])
+            operator = random.choice(list(self._workload.documents))
+            self.cluster.scheduler.call_at(random.uniform(5.0, 70.0), self._write_copy, write, operator)
         return self
+
+    def _write_copy(self, write: Callable[[str], object], operator: str) -> None:
+        """An export or a revert moves no radio, so the checks fail if an agent takes it for a statement."""
+        if self.cluster.agents[operator].is_running and self.cluster.agents[operator].agent.is_ready:
+            with suppress(ChanmeshError):
+                write(operator)
+                self.cluster.counters["copied_save_count"] += 1

@@ -91,6 +91,8 @@ class SeedRun:
         plan_type = HeldEventPlan if has_held_saves else LossEventPlan if has_losses else EventPlan
         self._events = plan_type(self.cluster, self._clients, self.recorder, self._generator, plan)
         self._fleet = Fleet(self.cluster, self.history, Random(f"{seed} radios")) if has_radios else None
+        if self._fleet is not None:
+            self._fleet.follows_corrections = True
 
     def run(self) -> None:
         self.recorder.on_epoch = self._events.read_after_decision

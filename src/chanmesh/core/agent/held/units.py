@@ -9,6 +9,8 @@ So is each cell's part in the cut-over, because one conflict without a solution 
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.transaction import Table, Transaction
@@ -93,6 +95,14 @@ def _split_acceptances(
         yield Unit(number, False, tuple(sorted(remaining)))
 
 
+def _is_current_edit(key: EntryKey, old: Document, new: Document, in_force: Collection[str]) -> bool:
+    """The `current` of a cell in force affects no search, so an edit of it depends on no earlier save."""
+    section, name = split_entry_key(key)
+    if section != "cells" or name not in in_force or name not in old.cells or name not in new.cells:
+        return False
+    return replace(old.cells[name], current=new.cells[name].current) == new.cells[name]
+
+
 def _split_first_entries(keys: Iterable[EntryKey]) -> Iterator[Unit]:
     """A proof holds a cell only if it uses no other entry of the document."""
     for key in keys:
@@ -118,7 +128,9 @@ class PendingSaves:
         is_recorded = previous.number in self._saves and not in_force.variant
         if not is_recorded and (base := revisions.find_document(in_force)) is not None and in_force.number:
             self._add_unrecorded(previous.number, iterate_changed_entries(base, document))
-        if keys := tuple(iterate_changed_entries(document, revisions.saved_document)):
+        saved, values = revisions.saved_document, committed.header.values
+        changed = iterate_changed_entries(document, saved)
+        if keys := tuple(key for key in changed if not _is_current_edit(key, document, saved, values)):
             self._saves.put(revisions.saved.number, keys)
 
     def _list_unrecorded(self, keys: Iterable[EntryKey]) -> list[EntryKey]:

@@ -187,6 +187,13 @@ class History:
                 yield start, entry.epoch
             start, has_values = None, True
 
+    def collect_previous_channels(self) -> dict[str, set[int]]:
+        """Return the channels that the stored epochs have moved each cell off."""
+        channels: dict[str, set[int]] = {}
+        for move in (move for entry in self._entries for move in entry.moves):
+            channels.setdefault(move.cell, set()).add(move.previous_channel)
+        return channels
+
     def list_retunings(self) -> list[Retuning]:
         return [
             move.build_retuning(entry.epoch, entry.time, entry.values[move.cell])

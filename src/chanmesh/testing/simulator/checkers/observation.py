@@ -62,6 +62,29 @@ def _follows_confirmation(history: History, previous: Epoch, epoch: Epoch, opera
     return any([each for each in channels if each is not None][-1:] == [channel] for channels in stated)
 
 
+def _follows_radio(history: History, epoch: Epoch, operator: str, cell: str) -> bool:
+    """Return whether `epoch` observes `cell` where its radio was at the save, after a conflict of the cell.
+
+    A move without clearance counts from its confirmation on, because no agent can know of it before.
+    """
+    revision, channel = epoch.in_force[operator], epoch.committed[operator][cell]
+    if history.air is None or revision.document["cells"][cell].get("observed") != channel:
+        return False
+    saved_at = history.get_save(operator, revision).time
+    tunings = (each for each in history.air.events if isinstance(each, Tuning))
+    known: list[Tuning | Confirmation] = [each for each in tunings if each.is_cleared or not each.epoch]
+    events = sorted(known + history.air.statements, key=lambda each: each.time)
+    channels = [each.channel for each in events if each.cell == (operator, cell) and each.time <= saved_at]
+    earlier = (each for each in reversed(history.epochs) if each.time <= saved_at)
+    return channels[-1:] == [channel] and any(_has_conflict(each, operator, cell) for each in earlier)
+
+
+def _has_conflict(epoch: Epoch, operator: str, cell: str) -> bool:
+    problem = build_problem(each.document for each in epoch.in_force.values())
+    conflicts = (each for each in problem.relations if CONFLICT in each.definition)
+    return any(problem.cells[index] == (operator, cell) for each in conflicts for index in each.cells)
+
+
 def _find_correction(
     history: History, operator: str, cell: str, old_revision: SavedRevision, revision: SavedRevision
 ) -> int | None:
@@ -98,6 +121,8 @@ def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[st
             ):
                 continue
             if _follows_confirmation(history, previous, epoch, operator, name):
+                continue
+            if _follows_radio(history, epoch, operator, name):
                 continue
             if history.was_disk_lost(operator, voted_at, epoch.time) and (
                 cell.get("current") is None

@@ -4,13 +4,14 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
+from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.air.log import AirEpoch, AirLog, Cell
 from chanmesh.testing.air.progress import check_targets
 from chanmesh.testing.air.relations import Timeline
 from chanmesh.testing.simulator.attempt_recorder import convert_document
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.fault_model import is_undetectable
-from chanmesh.testing.simulator.history import Epoch, History
+from chanmesh.testing.simulator.history import Epoch, History, Save
 from chanmesh.testing.simulator.radios.station import Behaviour, Client, Station
 
 SETTLE_TIMEOUT_S = 900.0
@@ -36,14 +37,17 @@ class Fleet:
         self.log = history.air = AirLog(is_fault_free=not has_faults)
         self.stations: dict[str, Station] = {}
         self.follows_corrections = False
-        """An operator that corrects the `current` of an observed cell has retuned its radio by hand."""
+        """An operator that edits the `current` of an observed or silent cell has tuned its radio by hand."""
         self._cluster = cluster
         self._history = history
         self._random = random
         self._get_behaviour = get_behaviour or partial(draw_behaviour, random, has_faults)
         self._epoch_count = 0
-        self._currents: dict[Cell, int | None] = {}
-        """The `current` with which each cell in force was added."""
+        self._save_counts: dict[str, int] = {}
+        self._cells: set[Cell] = set()
+        """The cells in force."""
+        self._corrections: dict[Cell, int] = {}
+        """The edited `current` of each saved cell that has yet to come into force."""
         self._repeat_update()
 
     def _repeat_update(self) -> None:
@@ -65,20 +69,33 @@ class Fleet:
     def add_radios(self) -> None:
         """A cell with `current` is on the air from the first epoch that has it."""
         while self._epoch_count < len(self._history.epochs):
-            epoch, previous = self._history.epochs[self._epoch_count], self._currents
-            in_force = epoch.in_force
+            in_force, previous = self._history.epochs[self._epoch_count].in_force, self._cells
             self._epoch_count += 1
-            self._currents = {
-                (operator, name): cell.get("current")
-                for operator, revision in in_force.items()
-                for name, cell in revision.document["cells"].items()
-            }
-            for (operator, name), current in self._currents.items():
-                is_observed = current == in_force[operator].document["cells"][name].get("observed", -1)
-                if (operator, name) not in previous:
-                    self._get_station(operator).add_radio(name, current)
-                elif self.follows_corrections and is_observed and current != previous[operator, name]:
-                    self._get_station(operator).retune_by_hand(name, current, epoch.number)
+            self._cells = set()
+            for operator, revision in in_force.items():
+                for name, entry in revision.document["cells"].items():
+                    self._cells.add(cell := (operator, name))
+                    if cell not in previous:
+                        current = self._corrections.pop(cell, entry.get("current"))
+                        self._get_station(operator).add_radio(name, current)
+        for operator, saves in self._history.saves.items() if self.follows_corrections else ():
+            for save in saves[self._save_counts.get(operator, 0) :]:
+                if save.request is not None and not save.request.is_confirmation and save.parent_index >= 0:
+                    self._follow_save(operator, saves[save.parent_index].revision.document, save)
+            self._save_counts[operator] = len(saves)
+
+    def _follow_save(self, operator: str, parent: JsonObject, save: Save) -> None:
+        """Any other edit of `current` stands for an old file, which says nothing true about the radio."""
+        station = self._get_station(operator)
+        for name in parent["cells"].keys() - save.revision.document["cells"].keys():
+            self._corrections.pop((operator, name), None)
+        for name, entry in save.revision.document["cells"].items():
+            if (current := entry.get("current")) in (None, parent["cells"].get(name, {}).get("current")):
+                continue
+            if name not in station.air or name not in parent["cells"]:
+                self._corrections[operator, name] = current
+            elif current == entry.get("observed") or station.air.get(name) is None:
+                station.retune_by_hand(name, current, self._history.epochs[-1].number + 1)
 
     def replace_client(self, operator: str) -> None:
         self._get_station(operator).behaviour = self._get_behaviour(operator)
