@@ -228,7 +228,7 @@ def test_current_on_the_target_of_a_waiting_cell_confirms_it():
     assert cooperative.get_cell("a").state == "waiting"
     cooperative.patch_document("a", {"cells": {"x": {"current": 1}}})
     cooperative.run_for(5)
-    assert (cooperative.get_cell("a").state, cooperative.get_cell("a").is_stated) == ("on_air", True)
+    assert (cooperative.get_cell("a").state, cooperative.get_cell("a").on_air) == ("on_air", 1)
 
 
 @pytest.mark.parametrize("client", ["person", "per_cell"])

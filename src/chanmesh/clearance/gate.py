@@ -181,12 +181,8 @@ class Gate:
         row, target = self._cells.rows.get(cell), self._cells.get_target(cell)
         if row is None:
             state: CellState = "retune_due" if has_stop else "on_air"
-            entry = self._cells.state.document.cells[cell]
             claims: tuple[int, ...] = (self._cells.state.targets[cell],)
-            is_stated = entry.observed is not None and entry.observed == entry.current
-            return CellStatus(
-                state, target, target, not has_stop, has_stop, claims=claims, is_stated=is_stated
-            )
+            return CellStatus(state, target, target, not has_stop, has_stop, claims=claims)
         if row.is_unknown:
             return CellStatus("unknown", target, None, False, has_stop, since=row.since)
         claims = tuple(sorted(row.collect_claims()))

@@ -78,8 +78,6 @@ class CellStatus(Struct, frozen=True):
     """Every channel that the cell may be on. Empty if it is off or `unknown`."""
     cleared: tuple[int, ...] = ()
     """The channels that it was cleared for since its last confirmation."""
-    is_stated: bool = False
-    """The cell is observed on its `current`. That channel is not cleared, so no radio is told it."""
 
 
 class RetuningCounts(Struct, frozen=True):
