@@ -145,7 +145,7 @@ def test_cell_that_is_renamed_in_an_export_is_not_on_its_target():
     assert (cell.target, cell.on_air, cell.may_transmit) == (2, None, False)
 
 
-def test_earlier_target_counts_as_cleared_only_if_a_person_has_read_that():
+def test_earlier_target_counts_as_cleared_only_if_the_cell_could_use_it():
     cooperative = create_waiting_cell("absent")
     cooperative.move_cell("a", 3)
     assert cooperative.get_cell("a").may_transmit

@@ -188,6 +188,8 @@ class OwnCells:
             return replace(row, is_new=True, manual_targets=_add_channels(row.manual_targets, current))
         if may_have_moved and (is_inherited or self.header.mode == "manual"):
             row = replace(row, manual_targets=_add_channels(row.manual_targets, old_target))
+            if not (self.header.has_client or cell in old.peers_by_cell):  # No neighbour was in its way.
+                row = replace(row, cleared_targets=row.manual_targets)
         if cell in self.state.targets:
             return replace(row, is_unplanned=is_unplanned)
         self._removed.put(cell, True)
@@ -388,12 +390,11 @@ class OwnCells:
         if (row := self.rows.get(cell)) is not None and row.is_target_barred:
             self._update_row(cell, replace(row, is_target_barred=False))
 
-    def record_cleared_target(self, cell: str) -> bool:
-        """A person reads that `cell` may use its target. Return whether that is new. It needs no sync."""
-        row, target = self.rows[cell], self.get_target(cell)
-        if is_new := target not in row.cleared_targets:
-            self.rows.put(cell, replace(row, cleared_targets=_add_channels(row.cleared_targets, target)))
-        return is_new
+    def record_cleared_targets(self, is_clear: Callable[[str], bool]) -> None:
+        """In the mode `manual`, a person may use each target that `is_clear`. It needs no sync."""
+        for cell, row in list(self.rows.items()):
+            if (target := self.get_target(cell)) not in (None, *row.cleared_targets) and is_clear(cell):
+                self.rows.put(cell, replace(row, cleared_targets=_add_channels(row.cleared_targets, target)))
 
     def end_instruction(self, cell: str, sequence: int, stage: Stage) -> bool:
         """Return whether the last instruction of `cell` is that of run `sequence`, and has changed."""

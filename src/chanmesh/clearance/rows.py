@@ -74,7 +74,7 @@ class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
     is_target_barred: bool = False
     """The gate has forbidden the target ever since the last confirmation, so no person has used it."""
     cleared_targets: tuple[int, ...] = ()
-    """The targets that a person has read as cleared since the last confirmation."""
+    """The targets that a person was cleared for since the last confirmation."""
     follows_loss: bool = False
     """The channel was unknown until it was confirmed."""
 

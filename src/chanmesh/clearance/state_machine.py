@@ -152,9 +152,6 @@ class Clearance:
                 name: self._gate.describe_cell(name, name in stops)
                 for name in {**cells.state.targets, **cells.rows}
             }
-            for name in [name for name in cells.rows if statuses[name].may_transmit]:
-                if header.mode == "manual" and cells.record_cleared_target(name):
-                    self._schedule_step()
         withdrawals = self._withdrawals.list_withdrawals()
         return ClearanceStatus(header.mode, self._view.applied_epoch, header.sequence, statuses, withdrawals)
 
@@ -472,6 +469,8 @@ class Clearance:
             return
         delay_s = self._withdrawals.update_stops(now)
         delay_s = min(delay_s, self._gate.update_cells() - self._wall_clock())
+        if cells.header.mode == "manual":
+            cells.record_cleared_targets(self._gate.is_clear)
         self._cycles.update_cells(is_ready, now)
         self._evaluated = (inputs, len(self._cycles.stops), self._has_open_query)
         self._evaluate_at = min(

@@ -74,10 +74,20 @@ async def _warn_of_locked_cells(client: AgentClient, radios: RadioStatus, names:
 async def confirm_current(client: AgentClient, cells: Iterable[str], channel: int) -> None:
     """Confirm `channel` for those of `cells` that are in force, even if their `current` has not changed."""
     known = (await client.radios.get_status()).cells
-    if names := [name for name in cells if name in known]:
-        if any({known[name].on_air, *known[name].claims} != {channel} for name in names):
-            await client.radios.confirm_channels(dict.fromkeys(names, channel))
-        output.print_line(f"Confirmed as on the air: {output.format_names(names)}.", is_error=True)
+    if not (names := [name for name in cells if name in known]):
+        return
+    if any({known[name].on_air, *known[name].claims} != {channel} for name in names):
+        known = (await client.radios.confirm_channels(dict.fromkeys(names, channel))).cells
+    summary = f"Confirmed as on the air: {output.format_names(names)}."
+    if names := [name for name in names if name in known and _has_other_target(known[name], channel)]:
+        summary += f" Not retuned to the target: {output.format_names(names)}."
+    output.print_line(summary, is_error=True)
+
+
+def _has_other_target(cell: CellStatus, channel: int) -> bool:
+    """The observation mode or an undecided save may be about to replace the target."""
+    is_replaced = any(each.cause in ("observation", "saved_cell") for each in cell.waiting_for)
+    return cell.target != channel and not is_replaced
 
 
 @click.command("confirm")
