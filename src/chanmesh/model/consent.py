@@ -1,5 +1,6 @@
 """An operator's consent to its neighbours' constraints: what it reads, and the edits that change it."""
 
+import shlex
 from collections.abc import Collection, Iterable, Sequence
 from typing import Literal, get_args
 
@@ -206,6 +207,12 @@ def accept_constraints(document: Document, constraints: Iterable[NeighbourConstr
     return _validate_edit(document, replace(document, accepted=accepted, declined=declined))
 
 
+def _format_unshare_command(cell: str, operator: str) -> str:
+    option = "--keep-constraints"
+    arguments = (option, "--", cell, operator) if cell.startswith("-") else (cell, operator, option)
+    return shlex.join(("chanmesh", "unshare", *arguments))
+
+
 def decline_constraints(document: Document, constraints: Iterable[NeighbourConstraint]) -> Document:
     """Refuse the exact terms of each of `constraints`. Other terms that were accepted before stay."""
     accepted, declined = dict(document.accepted), dict(document.declined)
@@ -216,7 +223,7 @@ def decline_constraints(document: Document, constraints: Iterable[NeighbourConst
         if cell in document.cells and item.operator in document.cells[cell].shared_with:
             raise InputError(
                 f"{format_value(key)} binds because shared_with of {cell!r} lists {item.operator}; first run "
-                f"`chanmesh unshare {cell} {item.operator} --keep-constraints`"
+                f"`{_format_unshare_command(cell, item.operator)}`"
             )
         if (own_name := own_names.get(get_terms(entry))) is not None:
             raise InputError(

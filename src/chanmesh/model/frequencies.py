@@ -15,7 +15,7 @@ UNITS_BY_FOLDED_NAME: dict[str, FrequencyUnit] = {unit.casefold(): unit for unit
 ROUNDING_ERROR_HZ = Fraction(1, 100)
 """A spreadsheet's sums are off by far less than this, and no typed frequency has such a fraction."""
 
-_FREQUENCY = re.compile(r"([0-9]{1,18}(?:\.[0-9]{1,18})?) ?([kmg]?hz)")
+_FREQUENCY = re.compile(r"([0-9]{1,18}(?:\.[0-9]{1,18})?|\.[0-9]{1,18}) ?([kmg]?hz)")
 
 
 def convert_to_hertz(number: Fraction | int, unit: FrequencyUnit) -> int:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Container, Iterable, Mapping
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from heapq import merge
-from itertools import chain, filterfalse, groupby, islice
+from itertools import chain, filterfalse, groupby, islice, pairwise
 from math import ceil, floor
 from typing import get_args
 from unicodedata import normalize
@@ -50,6 +50,8 @@ _DIRECTIONS: dict[str, Direction] = {
     **dict.fromkeys(("-", "minus", "down"), "below"),
     "\N{PLUS-MINUS SIGN}": "either",
 }
+_LEADING_POINT = re.compile(r"(?<![\w.])\.(?=[0-9])")
+_LEADING_COMMA = re.compile(r"^\s*,(?=[0-9])")
 _EXPONENT = re.compile(r"[0-9][eE][-+]?[0-9]")
 _MONTH = r"(?![kmg]?hz)[^\W\d]{3,9}"
 _DATE = re.compile(
@@ -59,7 +61,9 @@ _DATE = re.compile(
 _NOT_A_DATE = re.compile(r"(?:(?:1[3-9]|[2-9][0-9]|[1-9][0-9]{2,})(?:[-/.]|$)){2}.*|([0-9]+[-/.]){3}[0-9].*")
 """Neither of the first two numbers can be a month, or there are more than three."""
 _SLASH_LIST = re.compile(r"[0-9]+(?: ?/ ?[0-9]+){2,}")
-_NUMERIC_TEXT = re.compile(r"[(\[ ]*[-+±]?[0-9](?:[-0-9.,;|~至()\[\]\s]|[kmg]?hz|step|to)*+", re.IGNORECASE)
+_NUMERIC_TEXT = re.compile(
+    r"[(\[ ]*[-+±]?\.?[0-9](?:[-0-9.,;|~至()\[\]\s]|[kmg]?hz|step|to)*+", re.IGNORECASE
+)
 _PERIOD_GROUPS = re.compile(r"[1-9][0-9]{0,2}\.[0-9]{3}")
 _BRACKETED_ROW = re.compile(r"[(\[]([^()\[\]]*)[)\]]")
 _ROW_PART = re.compile(rf"[^ ,]+(?: {_UNIT.pattern}(?:-[^ ,]+(?: {_UNIT.pattern})?)?)?", _UNIT.flags)
@@ -72,6 +76,7 @@ RULE_PARAMETERS: dict[str, object] = {
     if field.name not in ("cells", "ranges")
 }
 """The type of each field of the rule types, apart from `cells`. The text of `tuples` also has `ranges`."""
+_MAX_CHANNEL_WIDTH_HZ = 100_000_000
 _TYPE_ALIASES = dict.fromkeys(("max_distance", "maximum_distance", "maximum_separation"), "max_separation")
 
 
@@ -92,6 +97,8 @@ class NumberFormat:
     """Whether `plan` only stands in for an unknown plan, so that it says nothing about valid channels."""
     has_decimal_comma: bool = False
     """Whether other numbers of the same input have a decimal comma, although `comma` does not state it."""
+    has_semicolons: bool = False
+    """Whether the number is from a CSV file with semicolons, as a locale with a decimal comma saves it."""
     saved_channels: frozenset[int] = frozenset()
     """The channels that the entry names already. They stay valid after `plan` has withdrawn them."""
     allows_withdrawn: bool = False
@@ -166,7 +173,12 @@ def _normalize_numbers(text: str) -> tuple[str, bool]:
         raise InputError(
             "a spreadsheet rounds a number in scientific notation; format the column to show every digit"
         )
-    return _DASH.sub("-", text.strip("[] ,;|")), text.startswith("[")
+    return _LEADING_POINT.sub("0.", _DASH.sub("-", text.strip("[] ,;|"))), text.startswith("[")
+
+
+def _normalize_number(text: str) -> tuple[str, bool]:
+    """Like `_normalize_numbers`, for a text that is no list, so that ",6" has a decimal comma."""
+    return _normalize_numbers(_LEADING_COMMA.sub("0,", convert_full_width(text)))
 
 
 def _describe_field(field: str, text: str) -> str:
@@ -265,7 +277,13 @@ def _convert_edge(number: str, unit: FrequencyUnit, numbers: NumberFormat, is_lo
     plan, frequency_hz = numbers.require_plan(), convert_to_hertz(Fraction(number), unit)
     bound = Fraction(frequency_hz - plan.origin_hz, plan.unit_hz)
     is_near_band = any(band.first - band.step < bound < band.last + band.step for band in plan.bands)
+    # The step of a withdrawn band is unknown, so it is taken from the saved channels that it had.
+    withdrawn = sorted(filterfalse(plan.has_channel, numbers.saved_channels))
     step = max(band.step for band in plan.bands)
+    if withdrawn and not is_near_band:
+        index = min(range(len(withdrawn)), key=lambda each: abs(withdrawn[each] - bound))
+        gaps = (second - first for first, second in pairwise(withdrawn[max(index - 1, 0) : index + 2]))
+        step = max(step, min(gaps, default=_MAX_CHANNEL_WIDTH_HZ // plan.unit_hz))
     is_near_saved = any(abs(bound - channel) < step for channel in numbers.saved_channels)
     if not (is_near_band or is_near_saved or numbers.allows_withdrawn):
         return plan.convert_frequency(frequency_hz)  # Raises the error.
@@ -349,13 +367,13 @@ def _split_quantity(text: str, numbers: NumberFormat) -> tuple[str, FrequencyUni
 def parse_channel(field: str, text: str, numbers: NumberFormat = CHANNEL_NUMBERS) -> int:
     """Return the channel number of one channel or frequency."""
     with prefix_errors(_describe_field(field, text)):
-        text, is_literal = _normalize_numbers(text)
+        text, is_literal = _normalize_number(text)
         return _convert_channel(*_split_quantity(text, numbers), numbers, is_literal)
 
 
-def _check_period(number: str, numbers: NumberFormat, is_below_unit: bool) -> None:
+def _check_period(number: str, numbers: NumberFormat, may_be_grouped: bool) -> None:
     """Refuse a distance whose period may group thousands. The band plan shows that only for a channel."""
-    is_suspect = numbers.comma is None and (numbers.has_decimal_comma or is_below_unit)
+    is_suspect = numbers.comma is None and (numbers.has_decimal_comma or may_be_grouped)
     if (is_suspect or numbers.comma == "decimal") and _PERIOD_GROUPS.fullmatch(number):
         raise InputError(f"it has 2 readings; write {number.replace('.', '')} or {number}0")
 
@@ -366,7 +384,7 @@ def parse_distance(text: str, numbers: NumberFormat, round_units: Callable[[Frac
     Rounding a minimum up, or a maximum down, allows exactly the same channels.
     """
     with prefix_errors(_describe_field("distance", text)):
-        quantity, channel_unit_count = _CHANNEL_COUNT_UNIT.subn("", _normalize_numbers(text)[0])
+        quantity, channel_unit_count = _CHANNEL_COUNT_UNIT.subn("", _normalize_number(text)[0])
         if channel_unit_count:
             return _parse_unitless(quantity)
         number, unit = _split_quantity(quantity, numbers)
@@ -379,7 +397,9 @@ def parse_distance(text: str, numbers: NumberFormat, round_units: Callable[[Frac
                 )
             return distance
         plan, distance_hz = numbers.require_plan(), convert_to_hertz(Fraction(number), unit)
-        _check_period(number, numbers, is_below_unit=distance_hz < plan.unit_hz and unit in ("Hz", "kHz"))
+        width_hz = 0 if numbers.is_plan_assumed else (plan.last_channel - plan.bands[0].first) * plan.unit_hz
+        is_suspect = distance_hz < plan.unit_hz or (numbers.has_semicolons and distance_hz * 1000 <= width_hz)
+        _check_period(number, numbers, may_be_grouped=is_suspect and unit in ("Hz", "kHz"))
         if round_units is None:
             return plan.convert_distance(distance_hz)
         return round_units(Fraction(distance_hz, plan.unit_hz))

@@ -15,11 +15,10 @@ CommaMeaning = Literal["list", "decimal", "thousands"]
 
 RASTER_HZ = 25
 """Every common channel raster, down to 3.125 kHz, is a multiple of this."""
-MIN_MHZ_BY_LAST_DIGIT = {"0": 50, "5": 26}
-"""From there to 99.95 MHz, a frequency on the 50 kHz raster has the form of a list of two channels.
-
-The mobile bands start at 26 MHz. Below 50 MHz, a pair that ends in 0 is a list, such as Wi-Fi's "36,40".
-"""
+MIN_MOBILE_BAND_MHZ = 26
+"""From there to 99.99 MHz, a frequency with a decimal comma has the form of a list of two channels."""
+WIFI_CHANNELS = range(36, 65, 4)
+"""Two of these are a list, such as "36,40"."""
 
 _SHORT_PAIR = re.compile(r"(?<![-0-9.,])([1-9][0-9]?),([0-9][0-9]?)(?![-0-9.]|,[0-9])")
 _COMMA_RUN = re.compile(r"(?<![0-9.])[0-9]++(?:,[0-9]++)++")
@@ -67,9 +66,9 @@ def _is_decimal(groups: list[str], is_frequency: bool) -> bool:
 
 
 def has_megahertz_reading(text: str, plan: BandPlan | None) -> bool:
-    """Return whether a pair in `text`, as MHz, is in `plan`, or without a plan on the 50 kHz raster."""
+    """Return whether a pair in `text`, as MHz, is in `plan`, or without a plan in the mobile bands."""
     return any(
-        int(whole) >= MIN_MHZ_BY_LAST_DIGIT.get(fraction.ljust(2, "0")[-1], 100)
+        int(whole) >= MIN_MOBILE_BAND_MHZ and not {int(whole), int(fraction)}.issubset(WIFI_CHANNELS)
         if plan is None
         else plan.find_channel(int(whole + fraction.ljust(6, "0"))) is not None
         for whole, fraction in _SHORT_PAIR.findall(text)

@@ -46,3 +46,5 @@ class Conversion(Struct, frozen=True):
     notices: tuple[str, ...]
     headers: tuple[str, ...]
     """The headers of the tables, or of the rows that resemble a header, for `Layout.columns`."""
+    layout_names: dict[str, str] = {}
+    """For each of `headers` that the layout maps or skips: the name that selects it there."""

@@ -18,6 +18,12 @@ from chanmesh.model.band_plan import BandPlan, load_band_plan
 from chanmesh.model.plan_schedule import PlanSchedule, ScheduledPlan
 
 _DURATION = re.compile(r"\+(\d{1,6}(?:\.\d+)?) ?([smhd])")
+_TIME = re.compile(
+    r"(?P<date>[0-9]{4}-?[0-9]{2}-?[0-9]{2})"
+    r"(?:[T ] *(?P<hour>[0-9][0-9]?)(?:[:.]?(?P<minute>[0-9]{2})(?::?(?P<second>[0-9]{2}(?:\.[0-9]+)?))?)?"
+    r" *(?P<utc>Z|UTC|GMT)?(?P<offset>[-+][0-9]{2}(?::?[0-9]{2})?)?)?",
+    re.IGNORECASE,
+)
 _UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
 
@@ -26,11 +32,23 @@ def parse_time(text: str) -> float:
     if (match := _DURATION.fullmatch(text.strip())) is not None:
         return time.time() + float(match[1]) * _UNIT_SECONDS[match[2]]
     try:
-        return datetime.fromisoformat(text.strip().replace(" UTC", "Z")).timestamp()
+        if (match := _TIME.fullmatch(text.strip())) is None:
+            raise ValueError(text)
+        parts = match.groupdict("")
+        clock = ":".join(parts[name].zfill(2) for name in ("hour", "minute", "second"))
+        moment = datetime.fromisoformat(
+            f"{parts['date']}T{clock}{parts['offset'] or 'Z' * bool(parts['utc'])}"
+        )
+        timestamp, other_timestamp = moment.timestamp(), moment.replace(fold=1).timestamp()
     except (ValueError, OverflowError):
         raise click.BadParameter(
             f"{text!r} is no time; expected one such as '2031-03-01 02:00+08:00', or a delay such as +14d"
         ) from None
+    if timestamp != other_timestamp:
+        raise click.BadParameter(
+            f"{text!r} has 2 readings, because the clocks change then; add its UTC offset"
+        )
+    return timestamp
 
 
 def describe_schedule(schedule: PlanSchedule) -> Iterator[str]:

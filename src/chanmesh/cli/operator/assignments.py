@@ -23,12 +23,12 @@ from chanmesh.cli.operator.connection import (
     refresh_local_state,
     wait_for_revision,
 )
+from chanmesh.cli.operator.files import write_output
 from chanmesh.cli.operator.radios import print_instructions
 from chanmesh.cli.operator.withdrawals import print_withdrawals, read_withdrawals
 from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
-from chanmesh.errors import ChanmeshError, ExitCode, UndecidedError
-from chanmesh.files import write_private_file
+from chanmesh.errors import ExitCode, InputError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.cell_texts import has_same_targets
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section, refresh_current_channels
@@ -37,6 +37,7 @@ from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
 from chanmesh.model.instructions import RadioStatus
 from chanmesh.model.result import ConsentRequest, Result, compare_assignments
 from chanmesh.model.tables.export import format_export
+from chanmesh.model.tables.files import UNSUPPORTED_SUFFIXES, WORKBOOK_SUFFIXES
 
 MAX_READ_ATTEMPT_COUNT = 3
 
@@ -81,7 +82,7 @@ async def _list_requests(client: AgentClient) -> tuple[ConsentRequest, ...]:
 
 
 def _print_indented(data: object) -> None:
-    click.echo(json.dumps(data, indent=2, ensure_ascii=False))
+    click.echo(json.dumps(data, indent=2, ensure_ascii=False).encode())
 
 
 _LISTINGS: dict[
@@ -286,6 +287,8 @@ async def export_command(
     is_json: bool,
 ) -> ExitCode:
     """Write the targets and the cells' states as CSV. Nothing is written if no revision is in force."""
+    if output_path is not None and output_path.suffix.lower() in (*WORKBOOK_SUFFIXES, *UNSUPPORTED_SUFFIXES):
+        raise InputError(f"--output is {str(output_path)!r}, but the export is no workbook; name a .csv file")
     result, radios = await _read_cleared_result(client, epoch, is_waiting, timeout_s)
     if result.status != "solved" or result.refuted_count:
         output.print_line(
@@ -301,13 +304,5 @@ async def export_command(
         # Excel needs the byte order mark to read a file as UTF-8.
         encoding = "utf-8" if output_path is None else "utf-8-sig"
         content = format_export(result, radios, await read_epoch_plan(client, epoch), unit).encode(encoding)
-    try:
-        if output_path is None or str(output_path) == "-":
-            click.echo(content, nl=False)
-        elif output_path.exists() and not output_path.is_file():
-            output_path.write_bytes(content)  # A pipe or a device.
-        else:
-            write_private_file(output_path.resolve(), content)
-    except OSError as error:
-        raise ChanmeshError(f"{output_path}: cannot write the file: {error.strerror}") from None
+    write_output(output_path, content)
     return STATUS_EXIT_CODES[result.status]

@@ -21,6 +21,7 @@ from chanmesh.model import consent
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.explanation import NeighbourConstraint
 from chanmesh.model.glossary import CONSENT_STATES
+from chanmesh.model.keywords import parse_operators
 
 
 @click.command("share")
@@ -36,8 +37,10 @@ async def share_command(
     Later constraints bind too, unasked, and the neighbour can use them to find out which channels the cell
     can take. `chanmesh accept` consents to single constraints.
     """
+    if not (operators := parse_operators("OPERATOR", " ".join(neighbours))):
+        raise InputError(f"OPERATOR is {' '.join(neighbours)!r}; to withdraw consent, run `chanmesh unshare`")
     return await submit_change(
-        client, options, lambda saved: consent.share_cell(saved, cell, neighbours), confirmed=("reshare",)
+        client, options, lambda saved: consent.share_cell(saved, cell, operators), confirmed=("reshare",)
     )
 
 

@@ -14,6 +14,7 @@ from chanmesh.client import AgentClient
 from chanmesh.errors import ExitCode
 from chanmesh.model import editing, notation
 from chanmesh.model.document import Document
+from chanmesh.model.keywords import parse_operators
 from chanmesh.model.parsing import CONSTRAINT_TYPES, RULE_TYPES
 from chanmesh.model.rules import Rule
 from chanmesh.model.separators import CommaMeaning
@@ -87,11 +88,7 @@ async def add_cell(
         **parse_retuning_fields(retuning_texts, numbers),
     }
     if neighbours:
-        operators = notation.split_operator_names(" ".join(neighbours))
-        has_none = "none" in map(str.casefold, operators)
-        if has_none and len(operators) > 1:
-            raise click.UsageError(f"--share-with is {', '.join(operators)}; expected operators or none")
-        fields["shared_with"] = [] if has_none else operators
+        fields["shared_with"] = parse_operators("--share-with", " ".join(neighbours))
 
     def edit_document(document: Document) -> Document:
         kept = msgspec.to_builtins(document.cells.get(name, {}))

@@ -1,7 +1,8 @@
 """Loads the files of `validate`, `apply` and `patch`, with the options that describe a spreadsheet."""
 
 import functools
-from collections.abc import Sequence
+import os
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, get_args
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 from chanmesh import limits
 from chanmesh.cli.operator.output import format_names, print_line
 from chanmesh.cli.parameters import FILE, Command
-from chanmesh.errors import InputError
+from chanmesh.errors import ChanmeshError, InputError
 from chanmesh.files import resolve_output_path, write_private_file
 from chanmesh.model.band_plan import BandPlan, InexactFrequencyError, build_unrestricted_plan, check_document
 from chanmesh.model.document import Cell, Document
@@ -37,6 +38,7 @@ from chanmesh.model.upload import Layout
 STANDARD_INPUT = Path("-")
 ASSUMED_UNITS_HZ = (1_000, 100, 25, 1)
 """Without a band plan, `validate` reads frequencies in the first of these units that is exact."""
+MAX_LINK_COUNT = 40
 
 FILE_OR_STANDARD_INPUT = click.Path(path_type=Path, allow_dash=True)
 
@@ -73,6 +75,34 @@ def _save_layout(files: InputFiles) -> None:
             raise InputError(f"{path}: cannot write the file: {error.strerror}") from None
 
 
+def _find_descriptor(path: Path) -> int | None:
+    """Return the open file descriptor that `path` names, as /dev/stdout and /dev/fd/3 do."""
+    directory = os.path.realpath("/dev/fd")
+    for _ in range(MAX_LINK_COUNT):
+        if os.path.realpath(path.parent) == directory and path.name.isdecimal():
+            return int(path.name)
+        if not path.is_symlink():
+            break
+        path = path.parent / path.readlink()
+    return None
+
+
+def write_output(path: Path | None, content: bytes) -> None:
+    """Replace a regular file with an owner-only one. Write to anything else, by default standard output."""
+    try:
+        if path is None or str(path) == "-":
+            click.echo(content, nl=False)
+        elif (descriptor := _find_descriptor(path)) is not None:
+            with open(descriptor, "wb", closefd=False) as stream:
+                stream.write(content)
+        elif path.exists() and not path.is_file():
+            path.write_bytes(content)  # A pipe or a device.
+        else:
+            write_private_file(resolve_output_path(path), content)
+    except OSError as error:
+        raise ChanmeshError(f"{path}: cannot write the file: {error.strerror}") from None
+
+
 def _parse_column_options(values: Sequence[str]) -> dict[str, str]:
     renamed: dict[str, str] = {}
     for value in values:
@@ -83,6 +113,15 @@ def _parse_column_options(values: Sequence[str]) -> dict[str, str]:
             raise InputError(f"--column maps the header {header!r} twice")
         renamed[header] = column
     return renamed
+
+
+def _exclude_headers(names: Iterable[str], flagged: Sequence[str]) -> list[str]:
+    """Return a layout's `names` without those that select the same header as one of `flagged`."""
+    return [
+        name
+        for name in names
+        if not any(is_same_header(name, other) or is_same_header(other, name) for other in flagged)
+    ]
 
 
 def add_file_parameters(command: Command) -> Command:
@@ -149,11 +188,17 @@ def add_file_parameters(command: Command) -> Command:
         stated = {
             name: value for name in ("encoding", "comma", "cell", "unit") if (value := arguments.pop(name))
         }
+        for header in ignored:
+            if any(is_same_header(header, name) and is_same_header(name, header) for name in renamed):
+                raise InputError(f"--column maps the header {header!r}, but --ignore-column skips it")
+        flagged = (*renamed, *ignored)
         layout = replace(
             layout,
             columns=renamed
-            | {name: column for name, column in layout.columns.items() if name not in renamed},
-            ignored_columns=tuple(dict.fromkeys(layout.ignored_columns + ignored)),
+            | {name: layout.columns[name] for name in _exclude_headers(layout.columns, flagged)},
+            ignored_columns=tuple(
+                dict.fromkeys([*_exclude_headers(layout.ignored_columns, flagged), *ignored])
+            ),
             ignores_other_columns=layout.ignores_other_columns or is_ignoring_unknown,
             sheets=sheet_names or layout.sheets,
             **stated,

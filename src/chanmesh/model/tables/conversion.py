@@ -11,7 +11,7 @@ from chanmesh.model.input_errors import MultipleInputErrors, list_errors
 from chanmesh.model.notation import NumberFormat
 from chanmesh.model.tables.entries import merge_tables
 from chanmesh.model.tables.files import parse_files
-from chanmesh.model.tables.headers import HeaderError
+from chanmesh.model.tables.headers import HeaderError, find_layout_name
 from chanmesh.model.tables.reading import Table
 from chanmesh.model.upload import Conversion, Upload
 
@@ -56,6 +56,7 @@ def convert_upload(
         ]
         if isinstance(error, MultipleInputErrors) and error.is_truncated:
             notices.append(f"The check ended after {len(messages)} errors")
-    return Conversion(
-        revision, patch, tuple(messages), tuple(notices), tuple(filter(None, dict.fromkeys(headers)))
-    )
+    headers = list(filter(None, dict.fromkeys(headers)))
+    candidates = (*upload.layout.ignored_columns, *upload.layout.columns)
+    names = {header: name for header in headers if (name := find_layout_name(candidates, header))}
+    return Conversion(revision, patch, tuple(messages), tuple(notices), tuple(headers), names)

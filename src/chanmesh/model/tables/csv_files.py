@@ -1,5 +1,6 @@
 """Reads and writes CSV text."""
 
+import codecs
 import csv
 import io
 import re
@@ -9,14 +10,23 @@ from typing import Self
 
 from chanmesh import limits
 from chanmesh.errors import InputError
+from chanmesh.model.tables.names import describe_conversion
 
 DELIMITERS = ",;\t|"
 
 Record = tuple[int, list[str]]
 """The number of a row that is not empty, from 1, and its fields."""
 
-MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
-_CONVERTED_WORD = re.compile(rf"true|false|({MONTHS})[a-z]*[-/. ]*[0-9].*", re.IGNORECASE)
+_MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
+_CONVERTED_WORD = re.compile(rf"true|false|({_MONTHS})[a-z]*[-/. ]*[0-9].*", re.IGNORECASE)
+_TEXT_FORMULA = re.compile(r'="((?:[^"]|"")*)"')
+_BYTE_ORDER_MARKS = {
+    codecs.BOM_UTF8: "UTF-8",
+    codecs.BOM_UTF32_LE: "UTF-32",
+    codecs.BOM_UTF32_BE: "UTF-32",
+    codecs.BOM_UTF16_LE: "UTF-16",
+    codecs.BOM_UTF16_BE: "UTF-16",
+}
 _EMBEDDED_FORMULA_START = re.compile(r'(?<=;)(?=[\s"]*[-=+@])')
 
 
@@ -37,12 +47,15 @@ class StyledText(str):
 
 def escape_text(text: str) -> str:
     """Prefix an apostrophe if a spreadsheet would read `text` as a formula, number, date or boolean."""
-    return text if not text or (text[0].isalpha() and not _CONVERTED_WORD.fullmatch(text)) else f"'{text}"
+    is_plain = text[:1].isalpha() and not (_CONVERTED_WORD.fullmatch(text) or describe_conversion(text))
+    return text if not text or is_plain else f"'{text}"
 
 
 def unescape_text(text: str) -> str:
-    """Remove surrounding whitespace, and the apostrophe of `escape_text`."""
+    """Remove surrounding whitespace, and the apostrophe of `escape_text` or an exporter's ="007"."""
     text = text.strip()
+    if match := _TEXT_FORMULA.fullmatch(text):
+        return EscapedText(match[1].replace('""', '"').strip())
     return EscapedText(text[1:]) if text.startswith("'") and escape_text(text[1:]) == text else text
 
 
@@ -68,6 +81,8 @@ def format_csv(header: Sequence[str], rows: Iterable[Sequence[str | int | Decima
 
 
 def decode_csv(content: bytes, encoding: str) -> str:
+    """A byte order mark overrides `encoding`."""
+    encoding = next((name for mark, name in _BYTE_ORDER_MARKS.items() if content.startswith(mark)), encoding)
     try:
         text = content.decode(encoding)
     except UnicodeDecodeError as error:

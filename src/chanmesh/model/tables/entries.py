@@ -1,9 +1,10 @@
 """Turns the rows of tables into the entries of a document."""
 
 import re
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from datetime import date, timedelta
+from functools import partial
 
 import msgspec
 
@@ -14,6 +15,7 @@ from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.frequencies import FrequencyUnit
 from chanmesh.model.input_errors import ErrorCollector, add_prefix, list_errors
+from chanmesh.model.keywords import FALSE_WORDS, NOBODY_WORDS, TRUE_WORDS, parse_numeric_flag, parse_operators
 from chanmesh.model.notation import CHANNEL_NUMBERS, BandPlanRequiredError, NumberFormat
 from chanmesh.model.parsing import (
     RULE_TYPES,
@@ -26,32 +28,12 @@ from chanmesh.model.parsing import (
 )
 from chanmesh.model.rules import Constraint, Offset, Rule
 from chanmesh.model.tables.misreadings import check_note_after_cells
+from chanmesh.model.tables.names import NameChecker
 from chanmesh.model.tables.reading import Row, Table, iterate_row_errors
 from chanmesh.model.tables.unit_checks import check_bands, check_units
 from chanmesh.model.window import parse_window
 
-TRUE_WORDS = ("yes", "y", "true", "x", "是")
-FALSE_WORDS = ("no", "n", "false", "否")
-NOBODY_WORDS = ("no", "false", "none", "nobody", "n/a", "-", "否", "无")
-EVERYBODY_WORDS = ("all", "any", "everyone", "everybody")
 _ANY_TIME_WORDS = ("any", "any time", "anytime", "always")
-_SENTENCE_WORDS = {
-    *EVERYBODY_WORDS,
-    "no",
-    "none",
-    "nobody",
-    "yes",
-    "not",
-    "never",
-    "except",
-    "excluding",
-    "but",
-    "without",
-    "and",
-    "or",
-    "only",
-}
-
 _SINGLE_NUMBER = re.compile(r"([0-9]{5})([.,]00?)?")
 _DECIMAL_COMMA = re.compile(r"[^,.]*[0-9],[0-9][^,.]*")
 _SERIAL_DATE_ORIGIN = date(1899, 12, 30)
@@ -85,26 +67,12 @@ def _parse_lock(text: str, current: object, numbers: NumberFormat) -> object:
                 f"locked is {text!r}, but current is not given; give the channel in either field"
             )
         return current
-    if word == "0" or (word == "1" and current != 1):
+    if (flag := parse_numeric_flag(word)) is not None and not (flag and current == 1):
         raise InputError(
-            f"locked is {text!r}: it has 2 readings; write {'no' if word == '0' else 'yes'}, "
-            f"or [{word}] for that channel"
+            f"locked is {text!r}: it has 2 readings; write {'yes' if flag else 'no'}, "
+            f"or [{flag:d}] for that channel"
         )
     return notation.parse_channel("locked", text, numbers)
-
-
-def _parse_shared_with(text: str) -> list[str]:
-    """Return the operators with standing consent. An answer to a yes-or-no question names none."""
-    text = notation.convert_full_width(text)
-    if text.casefold() in NOBODY_WORDS:
-        return []
-    words = () if text.startswith("[") else notation.split_operator_names(text.casefold())
-    if text.casefold() in (*TRUE_WORDS, *FALSE_WORDS) or not _SENTENCE_WORDS.isdisjoint(words):
-        raise InputError(
-            f"shared_with is {text!r}; list the operators, leave it empty for none, "
-            f"or write [{text}] for an operator of that name"
-        )
-    return notation.split_operator_names(text.strip("[]"))
 
 
 def build_cell(
@@ -125,7 +93,7 @@ def build_cell(
         text, column = texts[name], replace(numbers, unit=units.get(name, units.get("channels")))
         with errors.catch_errors():
             if name == "shared_with":
-                fields[name] = _parse_shared_with(text)
+                fields[name] = parse_operators(name, text, saved.shared_with if saved else ())
             elif name == "retune_cost":
                 fields[name] = notation.parse_integer(name, text)
             elif name == "window":
@@ -187,10 +155,14 @@ def _parse_rule_row(row: Row, document: Document, cells: Collection[str], number
     return parse_rule(row.name, _build_relation(row, names, document.rules.get(row.name), numbers), cells)
 
 
+def _get_reference(row: Row) -> str:
+    return "/".join(filter(None, (row.fields.get("neighbour"), row.fields["neighbour_cell"])))
+
+
 def _parse_constraint_row(
     row: Row, document: Document, cells: Collection[str], numbers: NumberFormat
 ) -> Constraint:
-    reference = "/".join(filter(None, (row.fields.get("neighbour"), row.fields["neighbour_cell"])))
+    reference = _get_reference(row)
     fields = _build_relation(
         row, (row.fields["cell"], reference), document.constraints.get(row.name), numbers
     )
@@ -199,6 +171,48 @@ def _parse_constraint_row(
 
 def _get_rows(tables: Iterable[Table], section: str) -> Iterable[Row]:
     return (row for table in tables if table.header.section == section for row in table.rows)
+
+
+def _list_names(row: Row) -> Iterator[tuple[str, str, str]]:
+    """Yield the kind, the column and the text of each name that `row` can introduce."""
+    section = row.header.section
+    yield section, section[:-1], row.name
+    if section == "constraints":
+        operator, _, cell = _get_reference(row).partition("/")
+        yield "operators", "neighbour" if row.fields.get("neighbour") else "neighbour_cell", operator
+        yield "neighbour_cells", "neighbour_cell", cell
+    elif (text := row.fields.get("shared_with", "")).casefold() not in NOBODY_WORDS and "[" not in text:
+        yield from (("operators", "shared_with", name) for name in notation.split_operator_names(text))
+
+
+def _create_name_checkers(saved: Document, tables: Sequence[Table]) -> dict[str, NameChecker]:
+    references = [entry.cells[1].partition("/") for entry in saved.constraints.values()]
+    names: dict[str, Collection[str]] = {
+        "cells": saved.cells,
+        "rules": saved.rules,
+        "constraints": saved.constraints,
+        "operators": {each[0] for each in references}.union(
+            *(each.shared_with for each in saved.cells.values())
+        ),
+        "neighbour_cells": {each[2] for each in references},
+    }
+
+    def list_names(kind: str) -> list[str]:
+        rows = (row for table in tables for row in table.rows)
+        return [name for row in rows for each, _, name in _list_names(row) if each == kind]
+
+    return {kind: NameChecker(names[kind], partial(list_names, kind)) for kind in names}
+
+
+def _check_names(row: Row, checkers: Mapping[str, NameChecker]) -> None:
+    for kind, column, name in _list_names(row):
+        is_in_reference = column == "neighbour_cell" and not row.fields.get("neighbour")
+        # A spreadsheet converts no part of "birch/02-Jan", but its author may have joined converted fields.
+        if name and column not in row.escaped_columns:
+            escaped = f"[{name}]" if column == "shared_with" else ""
+            if is_in_reference:
+                escaped = f"the operator in a column 'neighbour', and '{name}"
+            checkers[kind].check_name(column, name, escaped)
 
 
 def _check_offset_signs(table: Table, entries: Mapping[str, Cell | Rule], errors: ErrorCollector) -> None:
@@ -213,7 +227,11 @@ def _check_offset_signs(table: Table, entries: Mapping[str, Cell | Rule], errors
     signs = [notation.convert_full_width(row.fields.get("distance", ""))[:1] for row, _ in offsets]
     has_negative = "-" in signs
     for (row, entry), sign in zip(offsets, signs, strict=True):
-        if sign.isdigit() and entry.direction != "above" and (has_negative or entry.direction == "below"):
+        if (
+            sign not in ("", "+", "-", "\N{PLUS-MINUS SIGN}")
+            and entry.direction != "above"
+            and (has_negative or entry.direction == "below")
+        ):
             message = (
                 f"{row.source}: distance is {format_value(row.fields['distance'])}, "
                 f"{'beside' if has_negative else 'in place of'} a negative offset: it has 2 readings; "
@@ -281,7 +299,7 @@ def merge_tables(
     names |= {
         name: None for table in tables if table.header.section == "cells" for name in table.invalid_names
     }
-    channel_count = 0
+    channel_count, name_checkers = 0, _create_name_checkers(replaced or document, tables)
     for section in sections:
         first_rows: dict[str, Row] = {}
         for row in _get_rows(tables, section):
@@ -291,7 +309,10 @@ def merge_tables(
                 )
                 continue
             row_numbers = numbers.keep_channels(getattr(replaced or document, section).get(row.name))
+            if row.delimiter == ";":
+                row_numbers = replace(row_numbers, has_semicolons=True)
             try:
+                _check_names(row, name_checkers)
                 if section == "cells":
                     cells[row.name] = _parse_cell_row(row, document, row_numbers)
                     check_bands(row.header, cells[row.name], numbers)

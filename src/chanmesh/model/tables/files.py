@@ -11,7 +11,13 @@ from chanmesh.model.diagnostics import suggest_name
 from chanmesh.model.input_errors import ErrorCollector
 from chanmesh.model.parsing import prefix_errors
 from chanmesh.model.tables.csv_files import decode_csv
-from chanmesh.model.tables.headers import IGNORED, ColumnMapping, describe_missing_header, is_same_header
+from chanmesh.model.tables.headers import (
+    IGNORED,
+    NOTES,
+    ColumnMapping,
+    describe_missing_header,
+    is_same_header,
+)
 from chanmesh.model.tables.reading import (
     Table,
     iterate_row_errors,
@@ -59,8 +65,8 @@ def _parse_file(
         with prefix_errors(file.name):
             text = decode_csv(file.content, layout.encoding)
         if layout.cell:
-            lines = ((number, line.strip(' \t",;')) for number, line in enumerate(text.splitlines(), 1))
-            yield parse_channel_list(lines, file.name, layout.cell, layout.unit)
+            lines = enumerate(text.splitlines(), 1)
+            yield parse_channel_list(lines, file.name, layout.cell, layout.unit, layout.comma, is_csv=True)
         else:
             yield parse_table(text, file.name, mapping)
         return
@@ -115,9 +121,9 @@ def parse_files(
             errors.add_error(InputError(f"--column names the header {name!r}, which no table has{hint}"))
     if errors.errors:
         ErrorCollector(chain(errors.errors, iterate_row_errors(tables))).raise_errors()
-    skipped = dict.fromkeys(text for text, column in headers if column == IGNORED)
-    if layout.ignores_other_columns and skipped:
-        notices.append(f"Ignored columns: {', '.join(skipped)}")
+    for label, kind in (("columns", IGNORED), ("notes", NOTES)):
+        if skipped := dict.fromkeys(text for text, column in headers if column == kind):
+            notices.append(f"Ignored {label}: {', '.join(skipped)}")
     return LoadedTables(tables, notices + [notice for table in tables for notice in table.notices])
 
 

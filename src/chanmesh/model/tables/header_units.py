@@ -25,6 +25,10 @@ _UNCONVERTED_UNIT = re.compile(
     r"ヘルツ|\u0433(?:\u0435\u0440)?\u0446|(?<![a-z])[kmg]?c/s|[(\[] ?(?:[千仟兆吉]+周?|[kmg]c) ?[)\]]"
 )
 """Japanese, Russian, cycles per second, and a prefix alone."""
+_PREFIX = "(?:[km](?:cs?|h)?|gh|kilo|mega|giga)\\.?"
+_BRACKETED_PREFIX = re.compile(rf"[(\[] ?(?:in )?{_PREFIX} ?[)\]]")
+_SCALED_DISTANCE = re.compile(rf"(?:^|[ _/,(\[-])(?:{_PREFIX}|g|'?000s?)[ )\]]*$")
+"""A header that ends in a prefix without its unit, as "Spacing (K)" does."""
 _ANY_UNIT = re.compile(f"hz|{_UNCONVERTED_UNIT.pattern}")
 _WHOLE_UNIT = re.compile(
     r"(?<![a-z0-9])(?<![0-9][ _-])(?:[kmg]hz|(?<=[(\[])hz|(?<=in )hz|(?<=: )hz"
@@ -32,6 +36,7 @@ _WHOLE_UNIT = re.compile(
 )
 _STEP = re.compile(r"(?:steps|units|multiples) of [0-9.,]+ ?[kmg]?hz|in [0-9.,]+ ?[kmg]?hz (?:steps|units)")
 _MAX_TITLE_LENGTH = 4096
+_MAX_UNIT_LENGTH = 16
 _MAX_STEP_HZ = 200_000_000
 """A frequency in a header names a band if it is above this, and otherwise may be the channels' width."""
 _CYRILLIC_WORD = re.compile(r"[\u0430-\u044f]+")
@@ -73,6 +78,14 @@ def mentions_unit(text: str, counts_frequency: bool = False) -> bool:
 def is_unit_label(text: str) -> bool:
     """Return whether `text` is only a unit, as in "MHz" or "(kHz)"."""
     return bool(_UNIT.fullmatch(_normalize_header(text).strip("()[] ")))
+
+
+def is_unit_text(text: str) -> bool:
+    """Return whether the field `text` is only a unit, in any spelling, such as "kilohertz" or "in MHz"."""
+    if len(text) > _MAX_UNIT_LENGTH:
+        return False
+    text = _normalize_title(text).strip("()[] .").removeprefix("in ")
+    return bool(_UNIT.fullmatch(text) or _UNCONVERTED_UNIT.fullmatch(text) or text in ("kc", "mc"))
 
 
 def _normalize_title(title: str) -> str:
@@ -117,7 +130,10 @@ def check_multiplier(header: str, column: str, numbers: NumberFormat) -> None:
     """Refuse a `header` whose unit or multiplier would be lost if `column` were read with `numbers`."""
     text = _normalize_header(header)
     frequency, has_factor = _FREQUENCY.search(text), _UNIT.search(text) and _FACTOR.search(text)
-    if not has_factor and numbers.unit is None and mentions_unit(header):
+    has_prefix = _BRACKETED_PREFIX.search(text) or (column == "distance" and _SCALED_DISTANCE.search(text))
+    if column == "distance" and frequency is None:
+        has_factor = has_factor or _FACTOR.search(text)
+    if not has_factor and numbers.unit is None and (has_prefix or mentions_unit(header)):
         raise InputError(
             f"the header {format_value(header)} does not name exactly one unit of Hz, kHz, MHz and GHz; "
             f"rename it, as in '{column} (MHz)'"

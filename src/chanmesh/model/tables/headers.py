@@ -66,6 +66,12 @@ def is_same_header(name: str, header: str) -> bool:
     return _split_unit(name) in ((keyword, unit), (keyword, None))
 
 
+def find_layout_name(names: Iterable[str], header: str) -> str | None:
+    """Return the one of a layout's `names` that selects `header`. The most exact one wins."""
+    matches = (name for name in names if is_same_header(name, header))
+    return min(matches, key=lambda name: (name != header, _split_unit(name)[1] is None), default=None)
+
+
 @dataclass(frozen=True, slots=True)
 class ColumnMapping:
     """How a planner's own headers are read."""
@@ -77,31 +83,33 @@ class ColumnMapping:
 
     def __post_init__(self) -> None:
         for header, target in self.renamed.items():
+            if header in self.ignored:
+                raise InputError(f"--column maps the header {header!r}, but --ignore-column skips it")
             if _split_unit(target)[0] not in (*_ALL_COLUMNS, "name", NOTES):
                 hint = suggest_name(target, _ALL_COLUMNS) or f"; the columns are {', '.join(_ALL_COLUMNS)}"
                 raise InputError(f"--column maps {header!r} to the unknown column {target!r}{hint}")
 
+    def find_name(self, header: str) -> str | None:
+        return find_layout_name((*self.ignored, *self.renamed), header)
+
     def map_header(self, header: str) -> tuple[str, FrequencyUnit | None]:
         """Return the column that `header` names, not yet validated, and its unit."""
         keyword, unit = _split_unit(header)
-        if any(is_same_header(name, header) for name in self.ignored):
+        if (name := self.find_name(header)) is None:
+            return (NOTES, None) if keyword in NOTE_HEADERS else (keyword, unit)
+        if name not in self.renamed:
             return IGNORED, None
-        for name, target in self.renamed.items():
-            if is_same_header(name, header):
-                column, target_unit = _split_unit(target)
-                if column in FREQUENCY_COLUMNS:
-                    unit = find_unit(header)
-                if unit and target_unit and unit != target_unit:
-                    raise InputError(
-                        f"the header {header!r} has the unit {unit}, but --column gives {target_unit}"
-                    )
-                return column, unit or target_unit
-        return (NOTES, None) if keyword in NOTE_HEADERS else (keyword, unit)
+        column, target_unit = _split_unit(self.renamed[name])
+        if column in FREQUENCY_COLUMNS:
+            unit = find_unit(header)
+        if unit and target_unit and unit != target_unit:
+            raise InputError(f"the header {header!r} has the unit {unit}, but --column gives {target_unit}")
+        return column, unit or target_unit
 
     def counts_channels(self, header: str) -> bool:
         """Return whether `header`, or the column that it is mapped to, ends as "distance (channels)" does."""
-        targets = (target for name, target in self.renamed.items() if is_same_header(name, header))
-        return any(_CHANNEL_COUNT_SUFFIX.search(normalize_keyword(text)) for text in (header, *targets))
+        target = self.renamed.get(self.find_name(header) or "", "")
+        return any(_CHANNEL_COUNT_SUFFIX.search(normalize_keyword(text)) for text in (header, target))
 
 
 @dataclass(frozen=True, slots=True)

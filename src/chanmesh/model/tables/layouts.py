@@ -13,8 +13,8 @@ from chanmesh.model.diagnostics import format_value
 from chanmesh.model.notation import convert_full_width, has_unit
 from chanmesh.model.tables.headers import IGNORED, NOTES, RANGE_END, Header
 
-_ONE_CHANNEL = re.compile(r"[0-9]+([.,][0-9]+)?( ?[kmg]?hz)?", re.IGNORECASE)
-_RANGE_END = re.compile(r"[0-9]+([.,][0-9]+| [0-9]{3})*( ?[kmg]?hz)?", re.IGNORECASE)
+_ONE_CHANNEL = re.compile(r"(?:[0-9]+([.,][0-9]+)?|\.[0-9]+)( ?[kmg]?hz)?", re.IGNORECASE)
+_RANGE_END = re.compile(r"(?:[0-9]+([.,][0-9]+| [0-9]{3})*|\.[0-9]+)( ?[kmg]?hz)?", re.IGNORECASE)
 
 
 def is_one_channel(text: str) -> bool:

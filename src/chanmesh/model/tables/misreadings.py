@@ -15,8 +15,15 @@ from chanmesh.model.notation import (
     split_cell_names,
 )
 from chanmesh.model.parsing import RULE_TYPES
-from chanmesh.model.tables.csv_files import DELIMITERS, MONTHS, EscapedText, Record, StyledText
-from chanmesh.model.tables.header_units import is_unit_label, mentions_unit, states_unit
+from chanmesh.model.separators import CommaMeaning
+from chanmesh.model.tables.csv_files import DELIMITERS, EscapedText, Record, StyledText, read_records
+from chanmesh.model.tables.header_units import (
+    find_unit,
+    is_unit_label,
+    is_unit_text,
+    mentions_unit,
+    states_unit,
+)
 from chanmesh.model.tables.headers import (
     COLUMNS,
     FREQUENCY_COLUMNS,
@@ -26,6 +33,7 @@ from chanmesh.model.tables.headers import (
     Header,
     has_column_names,
 )
+from chanmesh.model.tables.names import is_scientific_number
 
 _SUMMARY_NAME = re.compile(
     r"((grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal|итого|всего|[合总總総小共]\s*[计計]|总数|汇总)"
@@ -36,16 +44,14 @@ _SUBTOTAL_NAME = re.compile(
     r"|汇总|小计|合计|计数|平均值):?"
 )
 """The label that a spreadsheet gives a group's summary. It starts with the group's name, or with "Grand"."""
-_CONVERTED_NAME = re.compile(
-    rf"\d([.,]\d+)?E\+\d\d|\d\d?-({MONTHS})|({MONTHS})-\d\d|\d{{4}}-\d\d-\d\d 00:00:00", re.IGNORECASE
+_FOOTER_LABELS = (
+    *("version", "revision", "rev", "year", "date", "page", "updated", "last_updated"),
+    *("版本", "年份", "日期", "页码"),
 )
-_TITLE_LABELS = {
-    *COLUMNS,
-    *("version", "revision", "rev", "year", "date", "page", "band"),
-    *("版本", "年份", "日期", "页码", "频段"),
-}
+_TITLE_LABELS = {*COLUMNS, *_FOOTER_LABELS, "band", "频段"}
 _BAND_NAME = re.compile(r"(1800|1900|2100|2600) ?mhz|(2\.4|3\.5|5\.8) ?ghz", re.IGNORECASE)
 _MAX_FREQUENCY_RATIO = 4
+_SPACED_NUMBERS = re.compile(r"[0-9z] +(?![0-9]{3}(?![0-9]))[0-9]|^[0-9]{1,2} +[0-9]{3}\.")
 _FRACTION = re.compile(r"[0-9]\.0*[1-9]")
 _DIGIT_GROUP = re.compile(r"[0-9.]+ ?([kmg]?hz)?", re.IGNORECASE)
 
@@ -201,13 +207,69 @@ def check_summary_label(label: str, group_names: Container[str] | None) -> None:
         raise InputError(f"{format_value(label)} looks like a summary row; delete or rename it")
 
 
-def check_converted_names(fields: Mapping[str, str]) -> None:
-    """A spreadsheet saves distinct long numbers as one "4.60001E+14", and the name "1-2" as "02-Jan"."""
-    for column in ("cell", "rule", "constraint", "neighbour", "neighbour_cell"):
-        name = fields.get(column, "")
-        is_typed = isinstance(name, EscapedText) or re.search("[A-Z]{3}", name)  # No date is in capitals.
-        if _CONVERTED_NAME.fullmatch(name) and not is_typed:
+def check_rounded_name(column: str, name: str) -> None:
+    """A spreadsheet saves distinct long numbers as one "4.60001E+14", whose rows would then be joined."""
+    if is_scientific_number(name) and not isinstance(name, EscapedText):
+        raise InputError(
+            f"{column} is {name!r}: the spreadsheet seems to have converted a name to scientific "
+            f"notation or a date; format the column as text and retype it, or write '{name} for that name"
+        )
+
+
+def check_footer_label(name: str) -> None:
+    if normalize_keyword(name) in _FOOTER_LABELS:
+        raise InputError(f"{format_value(name)} looks like the label of a footer; delete or rename the row")
+
+
+def is_column_numbering(values: Sequence[str]) -> bool:
+    """Return whether `values` count their columns, as the row below the header of an official form does."""
+    numbers = [convert_full_width(value).strip("()-.") for value in values if value]
+    return len(numbers) > 1 and numbers == [str(index + 1) for index in range(len(numbers))]
+
+
+def check_skipped_units(header: Header, values: Sequence[str], fields: Mapping[str, str]) -> None:
+    """Refuse a unit in a skipped column that may be meant for a number which is read without it."""
+    pairs = list(zip(header.columns, values, strict=False))
+    for index, (skipped, text) in enumerate(pairs):
+        if skipped not in (NOTES, IGNORED) or not text or not is_unit_text(text):
+            continue
+        previous_column, previous_text = pairs[index - 1] if index else ("", "")
+        # After a skipped number, such as a bandwidth, the unit is that number's.
+        is_taken = index > 1 and previous_column in (NOTES, IGNORED) and is_numeric_text(previous_text)
+        for column in filter(fields.get, FREQUENCY_COLUMNS):
+            unit = header.units.get(column, header.units.get("channels"))
+            if column == "distance" and unit is None:
+                is_lost = _lacks_unit(header, column, [fields])
+            elif is_taken or column not in ("channels", "distance", "tuples", previous_column):
+                continue
+            elif unit is None:
+                is_lost = _lacks_unit(header, column, [fields])
+            else:
+                is_lost = (
+                    column == previous_column and unit != find_unit(text) and not has_unit(fields[column])
+                )
+            if is_lost:
+                raise InputError(
+                    f"{column} is {format_value(fields[column])}, but the skipped column "
+                    f"{format_value(header.texts[index])} has the unit {format_value(text)}; put the unit "
+                    f"after the number, or in its header, as in '{column} (MHz)'"
+                )
+
+
+def check_single_column(lines: Sequence[tuple[int, str]], title: str, comma: CommaMeaning | None) -> None:
+    """Refuse a list of channels whose numbered `lines` are the rows of a table. One line may be a list."""
+    delimiters = DELIMITERS.replace(",", "") if comma in ("decimal", "thousands") else DELIMITERS
+    for number, text in lines:
+        counts = {
+            each: sum(map(bool, next(read_records(text, each, False), (0, []))[1])) for each in delimiters
+        }
+        if len(lines) > 1:
+            is_wide = max(counts.values()) > 1 or bool(_SPACED_NUMBERS.search(text.split('"')[0]))
+        else:
+            is_wide = any(1 < count == title.count(each) + 1 for each, count in counts.items())
+        if is_wide:
+            hint = ", or state the comma's meaning with --comma" * (counts.get(",", 0) > 1)
             raise InputError(
-                f"{column} is {name!r}: the spreadsheet seems to have converted a name to scientific "
-                f"notation or a date; format the column as text and retype it, or write '{name} for that name"
+                f"row {number} has several values, {format_value(text)}; --cell reads one column. Delete the "
+                f"other columns, or put one list on one line{hint}"
             )

@@ -11,8 +11,9 @@ from chanmesh.model.frequencies import FrequencyUnit
 from chanmesh.model.input_errors import ErrorCollector, list_errors
 from chanmesh.model.notation import convert_full_width, has_unit
 from chanmesh.model.parsing import check_entry_count, prefix_errors
+from chanmesh.model.separators import CommaMeaning
 from chanmesh.model.tables import misreadings
-from chanmesh.model.tables.csv_files import DELIMITERS, Record, read_records
+from chanmesh.model.tables.csv_files import DELIMITERS, EscapedText, Record, read_records
 from chanmesh.model.tables.header_units import find_unit
 from chanmesh.model.tables.headers import (
     COLUMNS,
@@ -50,6 +51,9 @@ class Row:
     note_after_cells: str
     channel_texts: list[str] = field(default_factory=list)
     """The parts of `channels`, if it joins rows that each seem to have one channel."""
+    escaped_columns: Collection[str] = ()
+    """The columns whose text was protected from a spreadsheet's conversion."""
+    delimiter: str = ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -104,20 +108,25 @@ def _build_row(header: Header, values: Sequence[str], delimiter: str, source: st
     if delimiter:
         misreadings.check_split_values(header, values, delimiter)
         note = misreadings.find_note_after_cells(header.columns, values, delimiter)
-    misreadings.check_converted_names(fields)
+    misreadings.check_skipped_units(header, values, fields)
     name = fields[required[0]]
+    misreadings.check_rounded_name(required[0], name)
     if not delimiter and not labels and name == header.texts[header.columns.index(required[0])]:
         raise InputError(f"{format_value(name)} repeats the header; give the header one row, and unmerge it")
     for label in (name, values[0]):
         # A subtotal of rules or constraints lacks a required value.
         misreadings.check_summary_label(label, labels if header.section == "cells" else None)
+    if header.section == "cells" and labels:
+        misreadings.check_footer_label(name)
     labels.update(convert_full_width(label).casefold() for label in (name, values[0]))
     for column in required:
         if not fields[column]:
             raise InputError(f"{column} is empty in {format_value(list(filter(None, values)))}")
     if fields.get(RANGE_END):
         fields["channels"] = join_range_ends(fields, header)
-    return Row(source, str(name), {column: str(text) for column, text in fields.items()}, header, note)
+    escaped = tuple(column for column, text in fields.items() if isinstance(text, EscapedText))
+    texts = {column: str(text) for column, text in fields.items()}
+    return Row(source, str(name), texts, header, note, [], escaped, delimiter)
 
 
 def _build_table(
@@ -134,6 +143,7 @@ def _build_table(
     if first is not None and (with_units := apply_unit_row(header, first)):
         header = with_units
         header_rows.append(first[1])
+        first = next(body, None)
     rows: list[Row] = []
     channel_rows: dict[str, Row] = {}
     labels: set[str] = set()
@@ -167,6 +177,10 @@ def _build_table(
             rows.append(row)
             with prefix_errors(f"row {number}"):
                 check_entry_count(header.section, len(rows))
+    is_numbering = first and rows and misreadings.is_column_numbering(first[1])
+    if first and is_numbering and not all(row.name.strip("()-.").isdigit() for row in rows):
+        message = f"{format_value(first[1])} seems to number the columns; delete the row"
+        errors.add_error(InputError(message), f"row {first[0]}")
     for row in channel_rows.values():
         row.fields["channels"] = "\n".join(row.channel_texts)
     with errors.catch_errors():
@@ -218,14 +232,24 @@ def parse_sheet(records: Sequence[Record], source: str, mapping: ColumnMapping) 
 
 
 def parse_channel_list(
-    lines: Iterable[tuple[int, str]], source: str, cell: str, unit: FrequencyUnit | None
+    records: Iterable[tuple[int, str]],
+    source: str,
+    cell: str,
+    unit: FrequencyUnit | None,
+    comma: CommaMeaning | None = None,
+    is_csv: bool = False,
 ) -> Table:
-    """Return a table of one `cell`, with the channels in the numbered `lines`. Its title may name a unit."""
+    """Return a table of one `cell`, with the channels in the numbered `records`. A title may name a unit."""
+    raw_texts = dict(records)
+    lines = [(number, text.strip(' \t",;') if is_csv else text) for number, text in raw_texts.items()]
     lines = [(number, text) for number, text in lines if text]
     titles = [text for _, text in takewhile(lambda line: line[1][0].isalpha() or line[1][0] == "#", lines)]
     with prefix_errors(source):
         for number, text in lines[len(titles) :]:
             misreadings.check_style(f"row {number}", text)
+        if is_csv:
+            body = [(number, raw_texts[number]) for number, _ in lines[len(titles) :]]
+            misreadings.check_single_column(body, "".join(titles[-1:]), comma)
         channels = "\n".join(text for _, text in lines[len(titles) :])
         units = {each for each in (unit, *map(find_unit, titles)) if each}
         if len(units) > 1:
@@ -240,6 +264,6 @@ def parse_channel_list(
     header = Header(
         len(titles), "cells", texts, ["cell", "channels"], {"channels": units.pop()} if units else {}, False
     )
-    row = Row(source, cell, {"cell": cell, "channels": channels}, header, "")
+    row = Row(source, cell, {"cell": cell, "channels": channels}, header, "", escaped_columns=("cell",))
     notices = [f"{source}: skipped the title {format_value(titles)}"] if titles else []
     return Table(header, [row], source, {}, bool(titles), notices)

@@ -25,14 +25,16 @@ const uploads = new WeakMap();
 const getStorageKey = (operator) => `columns of ${operator}`;
 const loadChoices = (operator) => new Map(JSON.parse(localStorage.getItem(getStorageKey(operator))));
 
-function showColumnChoices(headers, operator) {
+// `layoutNames` has the stored header that the agent applied to each of `headers`, which may be spelt otherwise.
+function showColumnChoices(headers, layoutNames, operator) {
   const choices = loadChoices(operator);
   const createChoice = (header) => {
     const options = COLUMN_CHOICES.map((column) => new Option(column));
     const select = createElement("select", "", new Option("as its header says", ""), ...options);
-    select.value = choices.get(header) ?? "";
+    const storedHeader = getEntry(layoutNames, header) ?? header;
+    select.value = choices.get(storedHeader) ?? "";
     select.onchange = () => {
-      const changed = loadChoices(operator).set(header, select.value);
+      const changed = loadChoices(operator).set(storedHeader, "").set(header, select.value);
       localStorage.setItem(getStorageKey(operator), JSON.stringify([...changed].filter(([, column]) => column)));
     };
     return createElement("label", "", `Read “${header}”`, select);
@@ -108,8 +110,10 @@ async function previewUpload(session, form, operator) {
     if (uploads.get(session) !== upload) return;
     upload.conversion = conversion;
     // A stored choice may be the cause of an error.
-    const chosen = conversion.errors.length ? loadChoices(operator).keys() : [];
-    showColumnChoices([...new Set([...conversion.headers, ...chosen])], operator);
+    const chosen = conversion.errors.length ? [...loadChoices(operator).keys()] : [];
+    const applied = new Set(Object.values(conversion.layout_names));
+    const headers = new Set([...conversion.headers, ...chosen.filter((header) => !applied.has(header))]);
+    showColumnChoices([...headers], conversion.layout_names, operator);
     const { patch, revision } = conversion;
     if (patch && Object.keys(patch).length) {
       const description = `The upload of ${formatNames(files.map(({ name }) => name))}`;
