@@ -6,8 +6,16 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
 from chanmesh.model.upload import TableFile, Upload
-from tests.support.browser import find_clipped_texts, press_button, read_text, set_width, wait_for_text
+from tests.support.browser import (
+    answer_dialog,
+    find_clipped_texts,
+    press_button,
+    read_text,
+    set_width,
+    wait_for_text,
+)
 from tests.support.live import poll_until
+from tests.support.pages import open_operator_page
 from tests.support.processes import ProcessCooperative
 
 RULES = """rule,type,cells,distance,tuples,receivers
@@ -121,3 +129,21 @@ def test_replacement_keeps_the_consent_decisions_and_names_its_revision(live):
     )
     conversion = alder.call_client(lambda client: client.convert_tables(upload))
     assert (conversion.patch, len(conversion.errors)) == (None, 3)
+
+
+@pytest.mark.slow
+def test_replacement_asks_before_it_drops_consent_and_names_a_removed_cell(live, browser, tmp_path):
+    shared = {"channels": [1, 2], "shared_with": ["birch"]}
+    terms = {"type": "separation", "cells": ["y", "alder/old"], "distance": 1}
+    alder = live.add_operator("alder", cells={"north": shared, "old": shared})
+    live.add_operator("birch", cells={"y": {"channels": [5]}}, constraints={"k": terms})
+    (tmp_path / "cells.csv").write_text("cell,channels\nnorth,1-4\n")
+    open_operator_page(browser, alder)
+    wait_for_text(browser, "#cells", "north")
+    browser.find_element(By.CSS_SELECTOR, "[name=replaces]").click()
+    preview_files(browser, tmp_path / "cells.csv")
+    wait_for_text(browser, "#upload-answer", "This change removes birch from shared_with of 'north'")
+    assert "removes cell 'old'" in read_text(browser, "#upload-answer")
+    press_button(browser, "upload-answer", "Save")
+    assert "removes birch from shared_with of 'north'" in answer_dialog(browser, is_accepted=False)
+    assert alder.read_json("status")["saved_revision"] == 1

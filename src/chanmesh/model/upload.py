@@ -46,5 +46,7 @@ class Conversion(Struct, frozen=True):
     notices: tuple[str, ...]
     headers: tuple[str, ...]
     """The headers of the tables, or of the rows that resemble a header, for `Layout.columns`."""
+    document: dict[str, Any] | None = None
+    """With `Upload.replace`: the body of the `PUT` that saves it. `patch` then only shows the difference."""
     layout_names: dict[str, str] = {}
     """For each of `headers` that the layout maps or skips: the name that selects it there."""

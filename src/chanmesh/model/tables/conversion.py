@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import asdict
+
 from chanmesh.errors import InputError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import keep_consent
@@ -37,7 +39,7 @@ def convert_upload(
     check_channel_count: Callable[[int], None],
 ) -> Conversion:
     """`saved` is the document of `revision`."""
-    numbers, patch = NumberFormat(plan, comma=upload.layout.comma), None
+    numbers, patch, replacement = NumberFormat(plan, comma=upload.layout.comma), None, None
     headers: list[str] = []
     notices: list[str] = []
     messages: list[str] = []
@@ -47,6 +49,8 @@ def convert_upload(
         if upload.replace:
             document = build_replacement(saved, tables, numbers, check_channel_count)
             patch = create_patch(saved, keep_consent(document, saved, CONSENT_SECTIONS))
+            sections = asdict(document).items()
+            replacement = {name: each for name, each in sections if name not in CONSENT_SECTIONS}
         else:
             patch = create_patch(saved, merge_tables(saved, tables, numbers, None, check_channel_count))
     except InputError as error:
@@ -59,4 +63,4 @@ def convert_upload(
     headers = list(filter(None, dict.fromkeys(headers)))
     candidates = (*upload.layout.ignored_columns, *upload.layout.columns)
     names = {header: name for header in headers if (name := find_layout_name(candidates, header))}
-    return Conversion(revision, patch, tuple(messages), tuple(notices), tuple(headers), names)
+    return Conversion(revision, patch, tuple(messages), tuple(notices), tuple(headers), replacement, names)

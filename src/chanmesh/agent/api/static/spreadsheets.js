@@ -114,11 +114,12 @@ async function previewUpload(session, form, operator) {
     const applied = new Set(Object.values(conversion.layout_names));
     const headers = new Set([...conversion.headers, ...chosen.filter((header) => !applied.has(header))]);
     showColumnChoices([...headers], conversion.layout_names, operator);
-    const { patch, revision } = conversion;
+    const { patch, revision, document: replacement } = conversion;
     if (patch && Object.keys(patch).length) {
       const description = `The upload of ${formatNames(files.map(({ name }) => name))}`;
       tryChange(session, {
-        ...buildPatchChange(description, JSON.stringify(patch), revision),
+        ...buildPatchChange(description, JSON.stringify(replacement ?? patch), revision),
+        ...(replacement && { method: "PUT" }),
         elementId: "upload-answer",
         createPreview: (state) => createPreview(patch, state),
       });

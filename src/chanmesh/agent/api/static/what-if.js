@@ -40,9 +40,10 @@ export async function tryChange(session, change, isLocal = true, isDisclosing = 
   const whatIf = { isLocal, basis: bases.get(session) };
   setWhatIf(session, whatIf);
   try {
-    const { resource, body } = (whatIf.change = await change);
+    const { method, resource, body } = (whatIf.change = await change);
+    const field = method === "PUT" ? "document" : "patch";
     const request = {
-      body: `{"${resource === "consent" ? "consent" : "patch"}": ${body}}`,
+      body: `{"${resource === "consent" ? "consent" : field}": ${body}}`,
       ...LARGE_REQUEST,
     };
     const query = `local=${isLocal}&disclose=${isDisclosing}&timeout=${SEARCH_TIMEOUT_S}`;
