@@ -203,3 +203,14 @@ def test_mirror_with_one_damaged_row_is_restored(scenario, fault):
             cause_fault()
             scenario.restore_mirror()
             assert scenario.read_state() == scenario.expected, description
+
+
+@pytest.mark.parametrize("disk", ["store", "mirror"])
+def test_database_that_a_flipped_bit_makes_read_only_is_replaced(scenario, disk):
+    scenario.reset_disks()
+    (path,) = (each for each in scenario.disks[disk].iterdir() if each.suffix in (".sqlite", ".mirror"))
+    content = path.read_bytes()
+    write_file(path, content[:18] + bytes([content[18] ^ 0x80]) + content[19:])
+    scenario.start_agent()
+    scenario.alder.stop_agent()
+    assert path.read_bytes()[18] == content[18] and scenario.read_state() == scenario.expected

@@ -46,6 +46,7 @@ MAX_PRELOADED_PAGE_COUNT = 128
 """A larger store is read faster with a query for each table."""
 
 _TOMBSTONE_VALUE = b"\xc0"  # A backup's rows must be valid MessagePack.
+_WRITE_VERSION_OFFSET = 18
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
 
 # Most commits are one INSERT into the view `changes`. `sqlite3` releases the GIL for each statement and each
@@ -97,6 +98,15 @@ def is_damage(error: sqlite3.Error) -> bool:
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
     damage_codes = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
     return code & 0xFF in damage_codes or code == sqlite3.SQLITE_IOERR_READ
+
+
+def has_writable_format(path: Path) -> bool:
+    """SQLite only reads a database whose header names an unknown format. No check of its own reports that.
+
+    No connection of this process may have `path` open, because closing a file drops all its POSIX locks.
+    """
+    with path.open("rb") as file:
+        return file.read(_WRITE_VERSION_OFFSET + 1)[_WRITE_VERSION_OFFSET:] in (b"\1", b"\2")
 
 
 def _get_prefix_end(prefix: bytes) -> bytes:

@@ -21,7 +21,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec import Struct, msgpack
 
 from chanmesh.agent.recovery_key import derive_key_id
-from chanmesh.agent.store import StorageError, is_damage, open_existing
+from chanmesh.agent.store import StorageError, has_writable_format, is_damage, open_existing
 from chanmesh.agent.store_checksum import has_valid_checksum
 from chanmesh.files import find_unused_path, sync_path
 
@@ -110,6 +110,7 @@ class MirrorFile:
             return None
         with self.path.open("rb") as file:  # The page cache would hide the damage.
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        is_writable = has_writable_format(self.path)
         with self._connect() as connection:
             connection.execute("BEGIN")
             if not connection.execute("SELECT 1 FROM sqlite_master").fetchall():
@@ -117,7 +118,7 @@ class MirrorFile:
             (first, is_first_intact), (second, is_second_intact) = (
                 self._read_table(connection, table) for table in _TABLES
             )
-            is_intact = is_first_intact and _passes_integrity_check(connection)
+            is_intact = is_writable and is_first_intact and _passes_integrity_check(connection)
         # The union has a row that either table has lost. A row that went back is in only one of them.
         candidates = [second | first, first | second, first, second] if is_first_intact or second else []
         if (content := next(filter(None, map(_build_content, candidates)), None)) is None:

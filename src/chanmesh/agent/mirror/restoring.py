@@ -35,7 +35,14 @@ from chanmesh.agent.mirror.file import (
 from chanmesh.agent.mirror.sync import Mirror
 from chanmesh.agent.mirror.writer import MirrorWriter, select_repairs
 from chanmesh.agent.recovery_key import decode_key, load_key_file
-from chanmesh.agent.store import DamagedStoreError, StorageError, Store, lock_directory, open_existing
+from chanmesh.agent.store import (
+    DamagedStoreError,
+    StorageError,
+    Store,
+    has_writable_format,
+    lock_directory,
+    open_existing,
+)
 from chanmesh.agent.store_copy import StoreCopy
 from chanmesh.agent.store_setup import find_stored_key, open_store
 from chanmesh.core.agent.storage.revisions import IDENTIFIER_PREFIX
@@ -118,6 +125,8 @@ def _read_store(directory: OperatorDirectory, operator: str) -> StoreCopy | str:
     try:
         with checks.report_damage("the store"), open_existing(path) as connection:
             store = StoreCopy.read_from(connection, path)
+        if not has_writable_format(path):
+            raise DamagedStoreError("its header makes it read-only")
         store.check_owner(operator, find_cooperative_id(read_credential_files(directory)))
     except DamagedStoreError as error:
         return f"the store is damaged: {error}"
