@@ -40,3 +40,18 @@ def test_restored_store_can_be_backed_up(tmp_path):
     directory = create_directory(tmp_path / "a", dict(cooperative.agents["a"].store.scan("")))
     for command in (["backup"], ["restore", "--force"], ["backup"]):
         assert run_command(*command, tmp_path / "a.backup", "--data-dir", directory).exit_code == 0
+
+
+def test_backup_that_differs_only_in_derived_consent_is_replaced(tmp_path):
+    """The conversion of a store of 0.2.0 adds consent to an existing revision."""
+    cooperative = Cooperative({"operator": "a", "cells": {"x": {"channels": [1], "shared_with": ["birch"]}}})
+    rows = dict(cooperative.agents["a"].store.scan(""))
+    directory, backup_path = create_directory(tmp_path / "a", rows), tmp_path / "a.backup"
+    assert run_command("backup", backup_path, "--data-dir", directory).exit_code == 0
+    remove_checksum(backup_path)
+    key = max(key for key in rows if key.startswith("document/"))
+    earlier = rows[key].replace(*map(msgspec.msgpack.encode, (["birch"], [])))
+    assert earlier != rows[key]
+    with contextlib.closing(sqlite3.connect(backup_path, isolation_level=None)) as backup:
+        backup.execute("UPDATE entries SET value = ? WHERE key = ?", (earlier, key.encode()))
+    assert run_command("backup", backup_path, "--data-dir", directory).exit_code == 0

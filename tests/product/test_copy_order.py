@@ -263,3 +263,21 @@ def test_restore_as_root_leaves_the_files_to_the_directorys_owner(alder, tmp_pat
     os.chown(directory, 12345, 12345)
     alder.run_command("restore alder.backup --data-dir elsewhere")
     assert {path.stat().st_uid for path in directory.iterdir()} == {12345}
+
+
+def test_refresh_without_a_change_writes_nothing(alder, monkeypatch):
+    monkeypatch.setattr("chanmesh.agent.mirror.sync.REFRESH_INTERVAL_S", 0.01)
+    alder.stop_agent()
+    alder.start_agent()
+
+    def is_refresh_idle():
+        content, copy = get_mirror_path(alder).read_bytes(), alder.read_json("status")["second_copy"]
+        for _ in range(3):
+            last_time = copy["time"] if copy else 0
+            poll_until(
+                lambda at=last_time: (alder.read_json("status")["second_copy"] or {}).get("time", 0) > at
+            )
+            copy = alder.read_json("status")["second_copy"]
+        return get_mirror_path(alder).read_bytes() == content
+
+    poll_until(is_refresh_idle)
