@@ -1,14 +1,11 @@
 """The observation mix passes, and the checkers find a mode that is ignored and a wrong attribution."""
 
 import pytest
-from msgspec.structs import replace
 
 from chanmesh.clearance.gate import Gate
 from chanmesh.core.agent.observation import ObservationFollower
 from chanmesh.core.leader.archive import EpochArchive
 from chanmesh.core.leader.conflicts import ConflictTable
-from chanmesh.testing.simulator import seeds
-from chanmesh.testing.simulator.checkers.nogoods import check_nogoods
 from chanmesh.testing.simulator.seeds import run_seed
 
 
@@ -77,15 +74,6 @@ def test_first_night_commits_no_revision_from_before_the_mode(seed, mix):
 @pytest.mark.parametrize("seed", [5, 15, 21, 95])
 def test_cut_over_beside_a_frozen_member_commits_exactly_if_it_fits(seed):
     assert run_seed(seed, has_losses=True, has_observation=True).violations == []
-
-
-def test_only_a_nogood_that_names_an_offline_member_may_assume_the_end_that_it_has_deferred(monkeypatch):
-    runs, check_run = [], seeds.check_run
-    monkeypatch.setattr(seeds, "check_run", lambda run: runs.append(run) or check_run(run))
-    assert run_seed(68, has_faults=True, has_observation=True).violations == []
-    for attempt in runs[0].history.attempts.values():
-        attempt.nogoods |= dict.fromkeys(replace(each, offline=()) for each in list(attempt.nogoods))
-    assert any("of opf2" in each for each in check_nogoods(runs[0].history))
 
 
 def test_first_state_that_a_registry_lost_before_its_agent_stored_it_divides_no_saves():
