@@ -3,9 +3,12 @@
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from click.testing import CliRunner
+from selenium.webdriver.common.by import By
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
+from chanmesh.cli.main import main
 from tests.support.browser import (
     answer_dialog,
     find_clipped_texts,
@@ -17,7 +20,7 @@ from tests.support.browser import (
 )
 from tests.support.cooperative import create_separation
 from tests.support.hook_radios import read_cell, wait_for_state
-from tests.support.live import poll_until
+from tests.support.live import WITHOUT_NINE, poll_until
 from tests.support.pages import open_operator_page
 
 
@@ -138,3 +141,73 @@ def test_frozen_agent_offers_no_confirmation_and_then_asks_for_one(browser, oper
     wait_for_text(browser, "#radios", "y 3 unknown unknown")
     press_button(browser, "radios", "Confirm 3")
     wait_for_state(birch, "y", "on_air", on_air=3)
+
+
+def enter_other_channel(browser, text):
+    press_button(browser, "radios", "Other channel")
+    WebDriverWait(browser, 30, 0.05).until(alert_is_present()).send_keys(text)
+    answer_dialog(browser)
+
+
+@pytest.mark.parametrize(("query", "shown_count"), [("near", 2), ("", 100)])
+def test_confirm_all_takes_only_the_rows_that_are_shown(browser, live, query, shown_count):
+    names = ["near1", "near2", *(f"far{index}" for index in range(101))]
+    alder = live.add_operator("alder", cells={name: {"channels": [1]} for name in names})
+    open_operator_page(browser, alder)
+    wait_for_text(browser, "#radios", "far0")
+    type_text(browser, "#search", query)
+    poll_until(lambda: ("far0" in read_text(browser, "#radios")) != bool(query))
+    browser.find_element(By.XPATH, "//button[starts-with(., 'Confirm all')]").send_keys("\n")
+    answer_dialog(browser)
+    wait_for_text(browser, "#notices", "recorded")
+    confirmed = [name for name, cell in alder.read_json("get")["cells"].items() if cell["on_air"]]
+    assert len(confirmed) == shown_count and all(query in name for name in confirmed)
+
+
+@pytest.mark.parametrize(("text", "channel", "state"), [("2", 2, "waiting"), ("off", None, "retune_due")])
+def test_wrong_confirmation_is_corrected_on_the_page(browser, operators, text, channel, state):
+    alder, birch = operators
+    open_operator_page(browser, birch)
+    press_button(browser, "radios", "Confirm 3")
+    wait_for_text(browser, "#radios", "y 3 3 on_air yes")
+    wait_for_state(alder, "x", "retune_due")
+    enter_other_channel(browser, text)
+    poll_until(lambda: read_cell(birch, "y").on_air == channel)
+    wait_for_state(alder, "x", state)
+
+
+def test_confirmation_of_an_uncleared_channel_warns_as_the_command_does(browser, operators):
+    alder, birch = operators
+    open_operator_page(browser, birch)
+    enter_other_channel(browser, "2")
+    wait_for_text(browser, "#notices .success", "recorded")
+    open_operator_page(browser, alder)
+    enter_other_channel(browser, "2")
+    wait_for_text(browser, "#notices .failure", "not cleared, so another cell may be disturbed: x on 2.")
+    assert read_cell(alder, "x").on_air == 2
+
+
+def test_withdrawn_channel_can_be_confirmed(browser, live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 9]}})
+    live.publish_plan(WITHOUT_NINE)
+    poll_until(lambda: alder.read_json("status").get("band_plan"))
+    open_operator_page(browser, alder)
+    enter_other_channel(browser, "9")
+    wait_for_text(browser, "#notices", "recorded")
+    assert read_cell(alder, "x").on_air == 9
+
+
+def test_conflict_stays_listed_without_a_coordinator(browser, live):
+    client = live.cooperative.client
+    arguments = ["cooperative", "mode", "observe", "--yes", f"--url={client.url}", f"--token={client.token}"]
+    assert CliRunner().invoke(main, arguments).exit_code == 0
+    cell = {"channels": [1, 2], "current": 1}
+    live.add_operator("birch", cells={"y": cell | {"shared_with": ["alder"]}})
+    alder = live.add_operator("alder")
+    alder.apply_document(
+        exit_code=5, cells={"x": cell}, constraints={"ridge": create_separation("x", "birch/y")}
+    )
+    live.stop_coordinator()
+    open_operator_page(browser, alder)
+    wait_for_text(browser, "#summary", "is the last known")
+    assert "ridge" in read_text(browser, "#conflicts")

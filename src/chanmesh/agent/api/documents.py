@@ -207,14 +207,16 @@ async def run_what_if(request: web.Request, operator: str, service: Backend) -> 
 async def convert_channels(request: web.Request, operator: str, service: Backend) -> web.Response:
     from chanmesh.model.notation import NumberFormat, parse_channels  # On demand, to save an agent's memory.
 
-    numbers = NumberFormat(service.get_band_plan())
+    plan = service.get_band_plan()
 
     def parse_text(data: object) -> list[int]:
         fields = require_object(data, "the body")
-        check_fields(fields, ("text",))
+        check_fields(fields, ("text", "allows_withdrawn"))
         if not isinstance(text := fields.get("text"), str):
             raise InputError(f"text is {format_value(text)}; expected a string such as '1-5, 9'")
-        return parse_channels(text, numbers)
+        if not isinstance(allows_withdrawn := fields.get("allows_withdrawn", False), bool):
+            raise InputError(f"allows_withdrawn is {format_value(allows_withdrawn)}; expected true or false")
+        return parse_channels(text, NumberFormat(plan, allows_withdrawn=allows_withdrawn))
 
     return create_json_response(
         {"channels": await (await read_write_request(request)).parse_body(parse_text)}

@@ -165,9 +165,8 @@ def _describe_what_if(timeout: Json) -> Json:
 
 
 def _describe_conversion() -> Json:
-    body = _describe_body(
-        {"type": "object", "properties": {"text": {"type": "string"}}, "required": ["text"]}
-    )
+    properties = {"text": {"type": "string"}, "allows_withdrawn": {"type": "boolean"}}
+    body = _describe_body({"type": "object", "properties": properties, "required": ["text"]})
     channels = {"channels": {"type": "array", "items": _COUNTER}}
     answer = _describe_response("The channel numbers.", {"type": "object", "properties": channels})
     return _describe_operation(

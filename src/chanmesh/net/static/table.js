@@ -19,22 +19,20 @@ export function filterItems(items, getNames) {
   return query ? items.filter((item) => foldText(getNames(item).join("\n")).includes(query)) : items;
 }
 
+// Return the items that `createTable` shows with these options.
+export function selectShownItems(items, { header, getKey, getNames = getKey, maxRowCount = DEFAULT_MAX_ROW_COUNT }) {
+  const matches = getNames ? filterItems(items, getNames) : items;
+  return expandedTables.has(header.join()) ? matches : matches.slice(0, maxRowCount);
+}
+
 // `getKey(item)` returns a JSON value that identifies the row, and `buildRow(item)` one value for each column.
 // `getNames(item)` returns the names that the search matches, and defaults to the key. With null, every row stays.
 export function createTable(items, options) {
-  const {
-    header,
-    getKey,
-    getNames = getKey,
-    buildRow,
-    emptyText,
-    maxRowCount = DEFAULT_MAX_ROW_COUNT,
-  } = options;
+  const { header, getKey, getNames = getKey, buildRow, emptyText } = options;
   const matches = getNames ? filterItems(items, getNames) : items;
   if (!matches.length) return createNote(items.length ? "No row matches the search." : emptyText);
 
-  const tableKey = header.join();
-  const shown = expandedTables.has(tableKey) ? matches : matches.slice(0, maxRowCount);
+  const shown = selectShownItems(items, options);
   const body = createElement("tbody");
   for (const item of shown) {
     const row = body.appendChild(createElement("tr"));
@@ -45,7 +43,7 @@ export function createTable(items, options) {
   }
   const headerRow = createElement("tr", "", ...header.map((label) => createElement("th", "", label)));
   const expandTable = () => {
-    expandedTables.add(tableKey);
+    expandedTables.add(header.join());
     requestRender();
   };
   return createElement(

@@ -4,7 +4,8 @@ import { createChannel } from "./cells.js";
 import { createButton, createElement, createNote, createText, renderSection } from "./common/dom.js";
 import { compareNames, formatChannel, formatCount, formatNames, formatTime } from "./common/format.js";
 import { CELL_STATES, CLEARANCE_MODES } from "./common/glossary.js";
-import { createTable } from "./common/table.js";
+import { showNotice } from "./common/notices.js";
+import { createTable, selectShownItems } from "./common/table.js";
 
 const MAX_ROW_COUNT = 100;
 const STATE_CLASSES = { on_air: "success", failed: "failure", unknown: "failure" };
@@ -16,6 +17,9 @@ const BLOCKER_TEXTS = {
   no_room: ({ operator, constraint }) => `room for ${constraint}, to which ${operator} has consented`,
   removal: () => "its removal to come into force",
   saved_entry: ({ constraint }) => `${constraint} to come into force`,
+  saved_cell: () => "the verdict on its saved channels",
+  no_coordinator: ({ operator }) => `an answer of a coordinator or of ${operator}`,
+  held_removal: ({ cell }) => `the removal of ${cell} to come into force`,
   own_cell: ({ cell }) => `your cell ${cell}`,
   band_plan: () => "a target inside the band plan",
   observation: () => "the cooperative's cut-over or a corrected `current`",
@@ -47,22 +51,39 @@ export function listRadioWarnings(radios) {
 const postBody = (client, resource, body) =>
   client.sendRequest("POST", resource, { body: JSON.stringify(body) });
 
-// The request names the channels that the page shows, so it cannot confirm a later target.
-function confirmChannels(session, description, channels) {
-  session.runWrite(description, async (client) => {
-    await postBody(client, "confirm", { channels });
-    return "recorded";
-  });
+// The same rule as that of `chanmesh confirm`. An unknown cell has no clearance to compare with.
+const isCleared = (cell, channel) =>
+  [null, cell.on_air, ...cell.cleared].includes(channel) ||
+  cell.state === "unknown" ||
+  (channel === cell.target && cell.may_transmit);
+
+// Resolve to the message of `runWrite`. A confirmation states a fact, so an uncleared channel is recorded too.
+async function sendConfirmation(client, description, channels, plan) {
+  const cells = new Map(Object.entries((await client.readResource("cells")).cells));
+  await postBody(client, "confirm", { channels });
+  const uncleared = Object.entries(channels)
+    .filter(([name, channel]) => cells.has(name) && !isCleared(cells.get(name), channel))
+    .map(([name, channel]) => `${name} on ${formatChannel(channel, plan)}`);
+  if (!uncleared.length) return "recorded";
+  const warning = `Warning: not cleared, so another cell may be disturbed: ${formatNames(uncleared)}.`;
+  showNotice(`${description}: recorded. ${warning}`, true);
+  return null;
 }
 
-function confirmOtherChannel(session, name) {
-  const text = prompt(`Which channel or frequency does ${name} transmit on now?`)?.trim();
+// The request names the channels that the page shows, so it cannot confirm a later target.
+function confirmChannels(session, description, channels, plan) {
+  session.runWrite(description, (client) => sendConfirmation(client, description, channels, plan));
+}
+
+function confirmOtherChannel(session, name, plan) {
+  const text = prompt(`Which channel or frequency does ${name} transmit on now? Enter "off" for none.`)?.trim();
   if (!text) return;
-  session.runWrite(`Confirming ${name} on ${text}`, async (client) => {
-    const { channels } = (await postBody(client, "channels", { text })).body;
+  if (text.toLowerCase() === "off") return confirmChannels(session, `Confirming ${name} off`, { [name]: null }, plan);
+  const description = `Confirming ${name} on ${text}`;
+  session.runWrite(description, async (client) => {
+    const { channels } = (await postBody(client, "channels", { text, allows_withdrawn: true })).body;
     if (channels.length !== 1) throw Object.assign(new Error("expected one channel"), { isRefusal: true });
-    await postBody(client, "confirm", { channels: { [name]: channels[0] } });
-    return "recorded";
+    return sendConfirmation(client, description, { [name]: channels[0] }, plan);
   });
 }
 
@@ -103,17 +124,19 @@ function createState(cell) {
 function createPermission(cell, plan) {
   if (cell.must_stop) return createText("no: switch it off", "failure");
   if (cell.may_transmit) return createText("yes", "success value");
-  const hasOldChannel = cell.on_air !== null && cell.on_air !== cell.target;
-  return createText(hasOldChannel ? `only on ${formatChannel(cell.on_air, plan)}` : "no", "warning");
+  if (cell.state === "unknown") return createText("only where it is", "warning");
+  return createText(cell.on_air === null ? "no" : `only on ${formatChannel(cell.on_air, plan)}`, "warning");
 }
 
 function createActions(name, cell, { radios, plan, status }, session) {
   if (status.is_frozen) return "";
   // The command of a confirming `watch` is retuning this cell, and its outcome is not known yet.
-  if (cell.state === "on_air" || (cell.state === "retune_due" && radios.watcher === "confirming")) return "";
+  if (cell.state === "retune_due" && radios.watcher === "confirming") return "";
+  const otherChannel = createButton("Other channel", () => confirmOtherChannel(session, name, plan));
+  if (cell.state === "on_air") return createElement("div", "buttons wrapping", otherChannel);
   const createConfirmation = (channel) => {
     const position = formatPosition(channel, plan);
-    const handleClick = () => confirmChannels(session, `Confirming ${name} ${position}`, { [name]: channel });
+    const handleClick = () => confirmChannels(session, `Confirming ${name} ${position}`, { [name]: channel }, plan);
     return createButton(`Confirm ${position}`, handleClick);
   };
   const isUnknown = cell.state === "unknown";
@@ -123,19 +146,21 @@ function createActions(name, cell, { radios, plan, status }, session) {
     (isDue(cell) || (isUnknown && cell.target !== null)) && createConfirmation(cell.target),
     (cell.must_stop || isUnknown || (!isDue(cell) && cell.claims.length > 0 && cell.on_air !== null)) &&
       createConfirmation(null),
-    createButton("Other channel", () => confirmOtherChannel(session, name)),
+    otherChannel,
     !cell.must_stop &&
       describeWait(cell) !== "" &&
+      cell.waiting_for.every(({ cause }) => cause !== "band_plan") &&
       createButton("Clear by force", () => forceClearance(session, name, cell)),
   );
 }
 
-function createFooter({ radios }, session) {
-  const due = radios.watcher === "confirming" ? [] : listNames(radios, isDue);
+// `shown` has the entries of the table's rows. No other cell is confirmed.
+function createFooter({ radios, plan }, shown, session) {
+  const due = shown.filter(([, cell]) => isDue(cell) && radios.watcher !== "confirming").map(([name]) => name);
   const confirmDue = () => {
     const channels = Object.fromEntries(due.map((name) => [name, radios.cells[name].target]));
     if (confirm(`Are these cells on the targets that the table shows: ${formatNames(due)}?`)) {
-      confirmChannels(session, `Confirming ${formatCount(due.length, "cell")}`, channels);
+      confirmChannels(session, `Confirming ${formatCount(due.length, "cell")}`, channels, plan);
     }
   };
   const requestInstructions = () =>
@@ -179,6 +204,7 @@ export function renderRadios(state, session) {
     ],
     maxRowCount: MAX_ROW_COUNT,
   };
-  const content = entries.length > 0 && [createTable(entries, options), ...createFooter(state, session)];
+  const shown = selectShownItems(entries, options);
+  const content = entries.length > 0 && [createTable(entries, options), ...createFooter(state, shown, session)];
   renderSection("radios", "On the air", content);
 }

@@ -32,6 +32,9 @@ async function loadChannels(client, attemptNumber = 1) {
   return attemptNumber < MAX_READ_ATTEMPT_COUNT ? loadChannels(client, attemptNumber + 1) : [result, null];
 }
 
+// Resolve to those of the agent's last epoch, which needs no coordinator, or to null if it has none.
+const readConflicts = async (client) => (await client.readOptional("conflicts", LARGE_REQUEST))?.conflicts ?? null;
+
 // Resolve to the new state, or to `previous` if nothing has changed.
 export async function loadState(client, previous) {
   // This read comes first, because it brings the status up to the latest epoch.
@@ -39,13 +42,12 @@ export async function loadState(client, previous) {
   const status = await client.readResource("status");
   const isDocumentCurrent = previous?.saved.revision === status.saved_revision;
   const hasRefutation = result?.refuted_count || result?.status === "unsatisfiable";
-  const [saved, listings, explanation, conflictList] = await Promise.all([
+  const [saved, listings, explanation, conflicts] = await Promise.all([
     isDocumentCurrent ? previous.saved : client.sendRequest("GET", "document", LARGE_REQUEST),
     loadListings(client, status, previous?.listings),
     hasRefutation ? client.readOptional("explanation", LARGE_REQUEST) : null,
-    result?.conflicts ? client.readOptional("conflicts", LARGE_REQUEST) : null,
+    !result || result.conflicts ? readConflicts(client) : [],
   ]);
-  const conflicts = conflictList?.conflicts ?? [];
   const key = JSON.stringify([result, radios, { ...status, counters: null }, explanation, conflicts]);
   const isUnchanged = previous?.key === key && previous.saved === saved && previous.listings === listings;
   return isUnchanged
