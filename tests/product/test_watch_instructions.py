@@ -64,7 +64,7 @@ def test_statement_in_the_observation_mode_instructs_no_radio(live, alder, state
         wait_for_state(alder, "x", "on_air", target=2)
         live.publish_plan([{"first": 1, "last": 9}])
         poll_until(lambda: "frequencies_hz" in read_events()[-1], TIMEOUT_S)
-    assert list_changes(read_events()) == []
+    assert list_changes(read_events()) == [] and read_events()[-1]["transmit"] == {"y": 5}
 
 
 @pytest.mark.parametrize("target", [1, 3])
@@ -223,3 +223,19 @@ def test_state_file_passes_a_result_that_retunes_nothing(alder):
     alder.save_patch({"cells": {"x": {"retune_cost": 5}}})
     lock_cell(alder, "x", 2)
     assert 2 in (read_channel() for _ in range(2))
+
+
+def test_run_has_no_more_groups_than_free_hooks(live):
+    birch = live.add_operator("birch", cells={f"c{index}": {"channels": [7]} for index in range(17)})
+    birch.run_command("get instructions")
+    birch.run_command("confirm --all --off")
+    with run_watch(
+        birch, "cat >> events.jsonl; until [ -e resume ]; do sleep 0.1; done", "--confirm --per-cell"
+    ):
+        try:
+            poll_until(lambda: len(read_events()) == 16, TIMEOUT_S)
+            claims = [read_cell(birch, f"c{index}").claims for index in range(17)]
+        finally:
+            Path("resume").touch()
+        poll_until(lambda: len(read_events()) == 17, TIMEOUT_S)
+    assert claims.count((7,)) == 16

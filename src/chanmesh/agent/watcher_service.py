@@ -214,16 +214,9 @@ class WatcherService:
             self._find_result(),
             self._get_band_plan(),
             removal_reason=standing.removal_reason,
+            kept_channels=self._responder.select_kept_channels(clearance, status, request, standing),
             queue=dispatch.queue,
         )
-        if (request.hooks is not None or request.is_notifier) and standing == Standing():
-            kept, stopped = (
-                clearance.select_kept_channels(status),
-                request.hooks and request.hooks.unstored_stops,
-            )
-            reply = replace(
-                reply, kept_channels={cell: kept[cell] for cell in kept if cell not in (stopped or ())}
-            )
         if request.is_notifier:
             has_hook = reply.status.watcher == "confirming"
             reply = replace(

@@ -17,12 +17,18 @@ class KeptChannels:
         self._cells = cells
         self._neighbours = neighbours
 
-    def select_channels(self, statuses: Mapping[str, CellStatus]) -> dict[str, int]:
-        """A radio that may have left its confirmed channel returns to it only if that starts no conflict."""
+    def select_channels(
+        self, statuses: Mapping[str, CellStatus], told_channels: Mapping[str, int]
+    ) -> dict[str, int]:
+        """A radio that may have left its confirmed channel returns to it only if that starts no conflict.
+
+        A stated channel that was never cleared does not replace the one of `told_channels`.
+        """
         channels = {
             cell: each.on_air
             for cell, each in sorted(statuses.items())
             if each.on_air is not None and not each.must_stop
+            if told_channels.get(cell) in (None, each.on_air) or not self._is_uncleared(cell)
         }
         uncertain = {
             cell: channels[cell]
@@ -33,6 +39,10 @@ class KeptChannels:
             del channels[cell]
         return channels
 
+    def _is_uncleared(self, cell: str) -> bool:
+        entry = self._cells.state.document.cells.get(cell)
+        return self._cells.get_row(cell).is_unplanned or (entry is not None and entry.observed is not None)
+
     def find_conflicting_cells(self, channels: Mapping[str, int], needs_reports: bool) -> set[str]:
         """Return the cells whose channel is outside the plan, or conflicts with another cell's claims.
 
@@ -41,9 +51,12 @@ class KeptChannels:
         if not channels:
             return set()
         found = {cell for cell, channel in channels.items() if self._view.is_outside_band_plan(channel)}
-        peers = {peer for cell in channels for peer in self._cells.state.peers_by_cell.get(cell, ())}
-        for peer in peers:
-            if (link := self._view.get_link(peer)) is None:
+        for peer in {peer for cell in channels for peer in self._view.list_declared_peers(cell)}:
+            link = self._view.get_link(peer)
+            if needs_reports:
+                found.update(channels.keys() & self._view.list_unlinked_cells(peer))
+                found.update(channels.keys() & link.own_cells if link and not link.is_verified else ())
+            if link is None:
                 continue
             constraints: list[BoundConstraint | Tombstone] = [*link.constraints]
             for bound in constraints + list(self._neighbours.get_tombstones(peer)):

@@ -215,9 +215,11 @@ class Clearance:
             self._cells.witness_sequence(last_sequence)
             self._schedule_step()
 
-    def select_kept_channels(self, status: ClearanceStatus) -> dict[str, int]:
+    def select_kept_channels(
+        self, status: ClearanceStatus, told_channels: Mapping[str, int]
+    ) -> dict[str, int]:
         """`status` is the result of `get_status`. See `Instructions.kept_channels`."""
-        return self._kept_channels.select_channels(status.cells)
+        return self._kept_channels.select_channels(status.cells, told_channels)
 
     def split_cells(self, cells: Collection[str]) -> tuple[tuple[str, ...], ...]:
         """Partition `cells` into the sets that can retune independently. Call `get_status` first."""

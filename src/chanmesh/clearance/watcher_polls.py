@@ -74,6 +74,16 @@ class PollResponder:
             return Dispatch(None, HookQueue(hooks.untold_cells))
         return self._unstored.issue_run(stops, clearance.get_status(), hooks, request.last_sequence, now)
 
+    def select_kept_channels(
+        self, clearance: Clearance, status: ClearanceStatus, request: InstructionRequest, standing: Standing
+    ) -> dict[str, int]:
+        """Return `Instructions.kept_channels`."""
+        if (request.hooks is None and not request.is_notifier) or standing != Standing():
+            return {}
+        hooks = request.hooks or HookStatus(0)
+        kept = clearance.select_kept_channels(status, hooks.told_channels)
+        return {cell: channel for cell, channel in kept.items() if cell not in hooks.unstored_stops}
+
     def clear_for_person(self, clearance: Clearance, is_hook_absent: bool, is_paused: bool) -> Run | None:
         """Only with `is_hook_absent` are the runs in progress taken for lost."""
         running = () if is_hook_absent else clearance.list_running_sequences()

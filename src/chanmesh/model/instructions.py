@@ -70,7 +70,7 @@ class HookStatus(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     untold_cells: tuple[str, ...] | None = ()
     """The cells that the hook must be told even if they are on their targets. None stands for all."""
     told_channels: dict[str, Channel] = {}
-    """The last channel that each cell was told. They only name the cells to stop if the store lacks them."""
+    """The last channel that each cell was told. They can make the agent stop or omit a cell, and no more."""
     unstored_stops: dict[str, bool] = {}
     """The cells of the runs without `is_stored`, each with whether its hook has succeeded."""
     last_unstored_sequence: Counter = 0
