@@ -323,6 +323,7 @@ def test_confirmation_starts_and_ends_a_conflict(client):
     assert_conflict_on_channel_2(cooperative)
     confirm_channel(cooperative, 3)
     assert (cooperative.read_statuses(), read_verdict(cooperative)) == ({"solved"}, ("solved", 0))
+    cooperative.set_client("a", client, applies_transmit=False)  # The stated channel becomes a valid target.
     set_mode(cooperative, "enforce")
     assert (read_channels(cooperative), cooperative.get_cell("a").state) == ({"a": 3, "b": 2}, "on_air")
     assert cooperative.get_air() == {"a": 1, "b": 2}  # The test has moved no radio, and neither has a hook.

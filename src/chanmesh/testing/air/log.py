@@ -46,6 +46,8 @@ class Tuning(Struct, frozen=True, tag="tuning", gc=False):
     """The epoch that the channel was taken from. 0 for a cell's `current`."""
     is_cleared: bool
     """The agent said that the cell may transmit."""
+    is_repeated: bool = False
+    """A hook took the channel from the `transmit` of an event whose `changes` lacks the cell."""
 
 
 class Completion(Struct, frozen=True, tag="completion", gc=False):

@@ -21,7 +21,8 @@ _HOOKS: tuple[Client, ...] = ("per_cell", "per_cell", "serial")
 def draw_behaviour(random: Random, has_faults: bool, operator: str) -> Behaviour:
     clients: tuple[Client, ...] = (*_HOOKS, *_HOOKS, "person", "careless", "absent")
     failure, crash = (random.choice([0.0, 0.1, 0.3]) * has_faults for _ in range(2))
-    return Behaviour(random.choice(clients), random.choice([0.0, 0.3, 3.0, 20.0]), failure, crash / 2)
+    client, delay_s = random.choice(clients), random.choice([0.0, 0.3, 3.0, 20.0])
+    return Behaviour(client, delay_s, failure, crash / 2, has_state_file=delay_s in (0.0, 3.0))
 
 
 class Fleet:

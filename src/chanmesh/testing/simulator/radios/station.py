@@ -7,10 +7,12 @@ from random import Random
 from typing import Literal
 
 from chanmesh.errors import ChanmeshError
-from chanmesh.model.clearance import ClearanceStatus, Run, RunOutcome
+from chanmesh.hooks.timeouts import Hook
+from chanmesh.model.clearance import ClearanceStatus, RunOutcome
 from chanmesh.testing.air.log import AirLog, Completion, Confirmation, Order, Tuning
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.cluster import Cluster
+from chanmesh.testing.simulator.radios.watch import SimulatedWatch
 
 POLL_INTERVAL_S = 2.0
 _SECONDS_PER_DAY = 86_400
@@ -29,6 +31,10 @@ class Behaviour:
     """Both apply before each radio and before the confirmation. After a crash, the agent hears nothing."""
     is_confirming: bool = True
     """False crashes after the last radio of every run."""
+    has_state_file: bool = True
+    """Without one, each start of `watch` is a first start."""
+    applies_transmit: bool = True
+    """The hook tunes every radio of an event's `transmit`, and not only those of its `changes`."""
 
 
 def _is_closed(window: str | None, time: float) -> bool:
@@ -59,18 +65,16 @@ class Station:
         self._log = log
         self._random = random
         self._add_radios = add_radios
-        self._running: dict[int, int] = {}
-        """Sequence to the number of its parts that are not finished. A person's work has the sequence 0."""
-        self._last_sequence = 0
+        self._watch: SimulatedWatch | None = None
+        self._is_person_busy = False
         self._followed: object = None
         self._request: object = None
         """The agent whose reply is awaited."""
         self._version = -1
-        self._is_announced = False
 
     @property
     def is_idle(self) -> bool:
-        return not self._running
+        return not (self._is_person_busy or (self._watch is not None and self._watch.scheduler.hooks))
 
     def add_radio(self, cell: str, current: int | None) -> None:
         if cell in self.air:
@@ -83,10 +87,12 @@ class Station:
         self.tune_radio(cell, channel, epoch, is_cleared=False)
         self.misstated_cells.add(cell)
 
-    def tune_radio(self, cell: str, channel: int | None, epoch: int, is_cleared: bool) -> None:
+    def tune_radio(
+        self, cell: str, channel: int | None, epoch: int, is_cleared: bool, is_repeated: bool = False
+    ) -> None:
         if self.air.get(cell) != channel:
             self._log.events.append(
-                Tuning(self._scheduler.now, (self._operator, cell), channel, epoch, is_cleared)
+                Tuning(self._scheduler.now, (self._operator, cell), channel, epoch, is_cleared, is_repeated)
             )
             self._cluster.counters["radio.stop_count" if channel is None else "radio.start_count"] += 1
         self.air[cell] = channel
@@ -107,19 +113,23 @@ class Station:
 
     def poll_agent(self) -> None:
         client, driver = self.behaviour.client, self._get_driver()
-        if driver is None or client == "absent" or self._request is driver.clearance or 0 in self._running:
+        if driver is None or client == "absent" or self._request is driver.clearance or self._is_person_busy:
             return
         if self._followed is not driver.clearance:
             self._followed = driver.clearance
             driver.call_after_steps(partial(self._follow_steps, driver))
         self._add_radios()
-        if self.is_idle and self._state_channels(driver):
+        if (
+            self.is_idle
+            and not (self._watch and self._watch.scheduler.reports)
+            and self._state_channels(driver)
+        ):
             return
-        if client == "per_cell" or (client == "serial" and not self._running):
-            self._take_run(driver)
-        elif client == "serial":
-            self._version = driver.clearance.version
+        if client in ("per_cell", "serial"):
+            self._poll_as_watch(driver)
         elif self.is_idle:
+            if self._watch is not None:
+                self._watch.stop()
             driver.clearance.set_manual_mode()
             self._follow_status(driver, driver.clearance.get_status(), is_careful=client == "person")
 
@@ -171,32 +181,61 @@ class Station:
 
     # A hook
 
-    def _take_run(self, driver: AgentDriver) -> None:
-        mode = "per_cell"
-        if not self._is_announced:
-            self._is_announced = True
+    def _poll_as_watch(self, driver: AgentDriver) -> None:
+        if self._watch is None:
             self._log.events.append(
-                Order(self._scheduler.now, self._operator, mode, driver.agent.applied_epoch, {})
+                Order(self._scheduler.now, self._operator, "per_cell", driver.agent.applied_epoch, {})
             )
-        run = driver.clearance.issue_run(self._running.keys(), self._last_sequence, is_confirming=True)
+            self._watch = SimulatedWatch(self._operator)
+        watch, now = self._watch, self._scheduler.now
+        watch.restart_if_due(self.behaviour.client == "per_cell", self.behaviour.has_state_file)
+        watch.scheduler.take_overdue_hooks(now)
+        poll = watch.send_poll(driver, now)
         self._version = driver.clearance.version
-        if run is not None:
+        if poll is None:
+            return
+        if (run := poll.reply.run) is not None:
             channels = {cell: channel for cell, (_, channel) in run.changes.items()}
             closed = self._list_closed_cells(driver)
-            order = Order(self._scheduler.now, self._operator, mode, run.epoch, channels, closed)
-            self._log.events.append(order)
-            self._await_reply(driver, partial(self._start_run, run, channels))
+            self._log.events.append(Order(now, self._operator, "per_cell", run.epoch, channels, closed))
+        epoch = driver.agent.applied_epoch
+        self._log.statements += self._list_confirmations(poll.confirmed, epoch)
 
-    def _start_run(self, run: Run, channels: dict[str, int | None]) -> None:
-        self._last_sequence = run.sequence
-        is_whole = self.behaviour.client == "serial" and self._random.random() < 0.7
-        groups = [tuple(channels)] if is_whole else run.groups
-        self._running[run.sequence] = len(groups)
-        for group in groups:
-            part = {cell: channels[cell] for cell in group}
-            finish = partial(self._finish_part, run, part)
-            self._tune_radios(self._random.sample(list(part.items()), len(part)), run.epoch, True, finish)
-        self.poll_agent()
+        def receive_reply() -> None:
+            if poll.reply.is_stored:
+                self._log_confirmations(poll.confirmed, epoch)
+            for hook in watch.receive_reply(poll, self._scheduler.now):
+                self._start_hook(watch, hook)
+            if poll.needs_sync:
+                self.poll_agent()
+
+        if poll.needs_sync:
+            self._await_reply(driver, receive_reply)
+        else:
+            receive_reply()
+
+    def _start_hook(self, watch: SimulatedWatch, hook: Hook) -> None:
+        event = hook.event
+        channels = [
+            (cell, channel)
+            for cell, channel in event.transmit.items()
+            if cell in event.changes
+            or (
+                self.behaviour.applies_transmit
+                and self.air.get(cell) != channel
+                and cell not in self.misstated_cells
+            )
+        ]
+
+        def finish_hook(outcome: RunOutcome | None) -> None:
+            if outcome == "done" and event.run is not None:
+                cells = tuple(event.changes)
+                self._log.events.append(Completion(self._scheduler.now, self._operator, cells, event.epoch))
+            watch.finish_hook(hook, outcome, self._scheduler.now)
+            if outcome is not None:
+                self._scheduler.call_later(0.0, self.poll_agent)
+
+        self._tune_radios(self._random.sample(channels, len(channels)), event.epoch, True, finish_hook, hook)
 
     def _tune_radios(
         self,
@@ -204,14 +243,20 @@ class Station:
         epoch: int,
         is_cleared: bool,
         on_end: Callable[[RunOutcome | None], None],
+        hook: Hook | None = None,
     ) -> None:
         """`on_end` gets None after a crash."""
         behaviour, draw = self.behaviour, self._random.random()
 
         def tune_next() -> None:
             self._add_radios()
-            self.tune_radio(*remaining[0], epoch, is_cleared)
-            self._tune_radios(remaining[1:], epoch, is_cleared, on_end)
+            if hook is not None and hook.is_killed:
+                self._cluster.counters["radio.killed_hook_count"] += 1
+                on_end("failed")
+                return
+            is_repeated = hook is not None and remaining[0][0] not in hook.event.changes
+            self.tune_radio(*remaining[0], epoch, is_cleared, is_repeated)
+            self._tune_radios(remaining[1:], epoch, is_cleared, on_end, hook)
 
         if draw < behaviour.failure_probability + behaviour.crash_probability:
             has_failed = draw < behaviour.failure_probability
@@ -221,18 +266,6 @@ class Station:
             self._scheduler.call_later(behaviour.max_delay_s * self._random.random() ** 3, tune_next)
         else:
             on_end("done" if behaviour.is_confirming else None)
-
-    def _finish_part(self, run: Run, part: dict[str, int | None], outcome: RunOutcome | None) -> None:
-        if outcome == "done":
-            self._log.events.append(Completion(self._scheduler.now, self._operator, tuple(part), run.epoch))
-        if outcome is not None and (driver := self._get_driver()) is not None:
-            driver.clearance.finish_run(run.sequence, outcome, part)
-            if outcome == "done":
-                self._log.statements += self._list_confirmations(part, driver.agent.applied_epoch)
-                driver.call_when_durable(partial(self._log_confirmations, part, driver.agent.applied_epoch))
-        self._running[run.sequence] -= 1
-        if not self._running[run.sequence]:
-            del self._running[run.sequence]
 
     # A person
 
@@ -252,7 +285,7 @@ class Station:
             )
 
         def finish_work(outcome: RunOutcome | None) -> None:
-            del self._running[0]
+            self._is_person_busy = False
             if outcome == "done" and is_careful:
                 self._log.events.append(
                     Completion(self._scheduler.now, self._operator, tuple(channels), status.epoch)
@@ -261,7 +294,7 @@ class Station:
                 self._confirm_channels(current, channels)
 
         def start_work() -> None:
-            self._running[0] = 1
+            self._is_person_busy = True
             self._tune_radios(list(channels.items()), status.epoch, is_careful, finish_work)
 
         self._await_reply(driver, start_work)
