@@ -1,17 +1,20 @@
 """Times retunings from their epoch until they are on the air, with instant radios under the reference WAN.
 
-    python -m benchmarks.clearance [--pairs N] [--rounds N]
+    python -m benchmarks.clearance [--pairs N] [--rounds N] [--watch]
 
 Each pair of operators shares one constraint, and one of them keeps taking the other's channel. In a *chain*
 the neighbour moves to a free channel, and in a *swap* it takes the initiator's. The clock starts when the
 leader decides the epoch, and stops when a hook receives its run. A change that retunes nothing is timed from
 its request to its verdict, without hooks and with them. Prints one JSON object, with times in seconds.
+With --watch, each radio is a process of `chanmesh watch`, and the clock stops once its hook has run.
 """
 
 import argparse
 import asyncio
 import json
+import os
 import random
+import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -62,6 +65,39 @@ class InstantRadio:
                     self.starts.put_nowait(received_at)
 
 
+class WatchedRadio(InstantRadio):
+    async def follow_agent(self) -> None:
+        client = self.client
+        endpoint = {
+            "CHANMESH_URL": client.url,
+            "CHANMESH_OPERATOR": client.operator,
+            "CHANMESH_TOKEN": client._token,
+        }
+        with tempfile.TemporaryDirectory() as directory:
+            watch = await asyncio.create_subprocess_exec(
+                *(
+                    sys.executable,
+                    "-m",
+                    "chanmesh",
+                    "watch",
+                    "--confirm",
+                    "--exec=cat",
+                    f"--state={directory}/state",
+                ),
+                env=os.environ | endpoint,
+                stdout=asyncio.subprocess.PIPE,
+            )
+            try:
+                async for line in watch.stdout:
+                    changes = json.loads(line)["changes"] if line.startswith(b"{") else {}
+                    if (channel := changes.get("x", (None, None))[1]) not in (None, self.channel):
+                        self.channel = channel
+                        self.starts.put_nowait(time.monotonic())
+            finally:
+                watch.kill()
+                await watch.wait()
+
+
 async def save_change(client: AgentClient, patch: dict[str, object]) -> int:
     """Return the epoch that covers `patch`."""
     revision = await client.patch_document(patch)
@@ -97,12 +133,15 @@ async def time_retunings(
 
 
 async def measure_cluster(
-    cluster: ChaosCluster, pairs: list[tuple[Document, Document]], round_count: int
+    cluster: ChaosCluster,
+    pairs: list[tuple[Document, Document]],
+    round_count: int,
+    radio_type: type[InstantRadio],
 ) -> dict[str, list[float]]:
     await cluster.driver.solve("cold")
     radios = [
         [
-            InstantRadio(cluster.driver.get_agent_client(each.operator), channel)
+            radio_type(cluster.driver.get_agent_client(each.operator), channel)
             for channel, each in enumerate(pair, 1)
         ]
         for pair in pairs
@@ -126,6 +165,7 @@ async def measure_cluster(
     )
     for hook in hooks:
         hook.cancel()
+    await asyncio.gather(*hooks, return_exceptions=True)
     decisions = list(cluster.read_decisions())
     for index, (document, _) in enumerate(pairs):
         kind, times = (
@@ -140,7 +180,9 @@ async def measure_cluster(
     return samples
 
 
-async def measure_pairs(pair_count: int, round_count: int) -> dict[str, list[float]]:
+async def measure_pairs(
+    pair_count: int, round_count: int, radio_type: type[InstantRadio]
+) -> dict[str, list[float]]:
     pairs = [create_pair(index) for index in range(pair_count)]
     documents, options = (
         [each for pair in pairs for each in pair],
@@ -148,15 +190,17 @@ async def measure_pairs(pair_count: int, round_count: int) -> dict[str, list[flo
     )
     with tempfile.TemporaryDirectory() as directory:
         async with ChaosCluster(documents, Path(directory), options) as cluster:
-            return await cluster.supervise(measure_cluster(cluster, pairs, round_count))
+            return await cluster.supervise(measure_cluster(cluster, pairs, round_count, radio_type))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--pairs", type=int, default=20)
     parser.add_argument("--rounds", type=int, default=20)
+    parser.add_argument("--watch", action="store_true")
     arguments = parser.parse_args()
-    samples = asyncio.run(measure_pairs(arguments.pairs, arguments.rounds))
+    radio_type = WatchedRadio if arguments.watch else InstantRadio
+    samples = asyncio.run(measure_pairs(arguments.pairs, arguments.rounds, radio_type))
     print(json.dumps({name: summarize_distribution(values) for name, values in samples.items()}))
 
 
