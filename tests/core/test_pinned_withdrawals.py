@@ -98,7 +98,6 @@ def test_dropped_constraint_that_a_neighbour_mirrors_later_moves_no_cell():
     assert cooperative.agents["b"].agent.get_status().waiting_for == ("a",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an unbound constraint pins its cell")
 def test_edited_constraint_moves_no_cell_for_a_neighbour_that_mirrors_its_old_terms():
     cooperative = Cooperative(create_document("a", [1, 3], differs_from="b"), create_document("b", [2], "a"))
     cooperative.patch_document("a", {"constraints": {"b": {"distance": 9}}})
@@ -108,3 +107,17 @@ def test_edited_constraint_moves_no_cell_for_a_neighbour_that_mirrors_its_old_te
     cooperative.patch_document("b", {"cells": {"x": cell}, "constraints": {"k": mirror}})
     cooperative.run_for(10)
     assert cooperative.read_latest("a").channels["x"] == channel
+
+
+def test_edited_request_pins_no_cell_for_a_neighbour_that_does_not_mirror_it():
+    """The request `k` is unbound, and `b` has standing consent on a/x."""
+    a = create_document("a", [1, 2], "b", differs_from="b")
+    a["cells"]["x"]["current"] = 1
+    cooperative = Cooperative(a, create_document("b", [3]))
+    cooperative.patch_document("a", CONTRADICTION | {"constraints": {"b": {"distance": 2}}})
+    cooperative.run_for(5)
+    constraint = create_separation("y", "a/x")
+    cooperative.patch_document("b", {"cells": {"y": {"channels": [1]}}, "constraints": {"k": constraint}})
+    assert cooperative.wait_for_commit("b", 10)
+    assert cooperative.read_latest("a").channels["x"] == 2
+    cooperative.check_promises()

@@ -241,7 +241,7 @@ class Ping(Struct, frozen=True, array_like=True, tag=7, gc=False):
 
 
 class Refusal(Struct, frozen=True, array_like=True, tag=16, gc=False):
-    """Answers a frame of a batch. The sender has no revision in force, and is no member of that batch."""
+    """In a batch: the sender has no revision in force, and is no member. Otherwise: it retracts its vote."""
 
     attempt: AttemptId
 

@@ -14,6 +14,7 @@ from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.disclosure import BudgetStamp, DisclosureLog
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
+from chanmesh.core.consent.grants import GrantKey
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import AgentOptions
 from chanmesh.core.recovery.stamps import StampLog
@@ -51,6 +52,8 @@ class AgentContext:
         self.pending_saves = PendingSaves(transaction, self.revisions, self.committed)
         self.history = History(operator, transaction, options.history_length)
         self.rows = AttemptRows(transaction)
+        self.requested_withdrawals: dict[str, tuple[int, list[GrantKey]]] = {}
+        """By peer: a saved revision, and the consent that it withdraws from that peer's last attempt."""
         self.peers = PeerDirectory()
         self.load = LoadMeter(options.max_frame_rate)
         self.searches = SearchPool(operator, options, self.counters, random_bytes, self.load)

@@ -12,7 +12,7 @@ from itertools import filterfalse
 from msgspec import Struct
 from msgspec.msgpack import encode
 
-from chanmesh.core.agent.attempt.pins import find_pins
+from chanmesh.core.agent.attempt.pins import find_pins, may_get_pins
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end, map_values
@@ -69,7 +69,11 @@ class LinkOverlay:
         self._postpones_links = False
         self.changed: dict[str, None] = {}
         """The peers at which either end of the link may have changed. The attempt empties it."""
-        self.pins = find_pins(context, attempt, index)
+        self.update_pins()
+
+    def update_pins(self) -> None:
+        proposed = ((peer, end) for peer, link in self.links.items() if (end := link.handshake.declaration))
+        self.pins = find_pins(self.context, self.attempt, self.index, proposed)
 
     def open_changed_links(self, is_new_revision: bool = False) -> None:
         """Add the links that the initiator's document changes, and those that it has to verify."""
@@ -182,6 +186,8 @@ class LinkOverlay:
             elif handshake.is_full:
                 raise PeerProtocolError(f"{peer!r} sent a full handshake without a declaration")
             link.handshake, link.received_values = handshake, None
+            if may_get_pins(self.context, self.attempt, self.index, [peer]):
+                self.update_pins()
         if values is not None:
             link.received_values = values
         if is_first or handshake is not None or values is not None:
@@ -229,7 +235,7 @@ class LinkOverlay:
     def rebase_state(self, index: DeclarationIndex) -> None:
         """The own committed state has changed. `set_values` then supplies values for `index`."""
         previous, self.index, self.values = self.index, index, None
-        self.pins = find_pins(self.context, self.attempt, index)
+        self.update_pins()
         changed = [peer for peer in index.find_changed_peers(previous) if peer in self.links]
         self.update_links([*changed, *index.find_changed_peers(self._committed.index)])
 

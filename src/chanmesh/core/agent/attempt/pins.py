@@ -5,43 +5,63 @@ A pin is an assumption of the search, like the channel of an offline neighbour, 
 A change that needs the cell to move is therefore blocked, and never refuted.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.agent.storage.committed import CommittedState
-from chanmesh.core.consent.binding import find_unbound
 from chanmesh.core.consent.declarations import DeclarationIndex
-from chanmesh.model.terms import have_same_terms
+from chanmesh.core.consent.grants import GrantKey, diff_ends
+from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.fields import PIN_SUFFIX
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
 
-def _iterate_dropped_requests(
-    committed: CommittedState, peer: str, index: DeclarationIndex, saved: DeclarationIndex
-) -> Iterator[str]:
-    """Yield the cells of the unbound constraints that `saved` lacks. A change of `peer` can mirror them."""
-    link, kept = committed.links.get(peer), dict(saved.get_declaration(peer).constraints)
-    other = (link.peer if link else UNKNOWN_END).declaration
-    for name, terms in find_unbound(index.get_declaration(peer), other):
-        if not have_same_terms(kept.get(name), terms):
-            yield terms.cells[0]
+def _find_saved_index(
+    context: AgentContext, attempt: AttemptId, index: DeclarationIndex
+) -> DeclarationIndex | None:
+    """Return the index of the saved revision, if that can withdraw consent that `index` gives."""
+    committed, saved = context.committed, context.revisions.saved
+    is_unsaved = context.operator in attempt.initiators and attempt.kind is AttemptKind.WHAT_IF
+    if is_unsaved or not committed.is_in_force or saved == committed.header.in_force:
+        return None
+    saved_index = committed.get_index(saved)
+    return None if index is saved_index else saved_index
 
 
-def find_pins(context: AgentContext, attempt: AttemptId, index: DeclarationIndex) -> dict[str, int]:
+def may_get_pins(
+    context: AgentContext, attempt: AttemptId, index: DeclarationIndex, peers: Iterable[str]
+) -> bool:
+    """Return whether one of `peers` can mirror a constraint of `index` that the saved revision changes."""
+    saved = _find_saved_index(context, attempt, index)
+    return saved is not None and any(
+        index.get_declaration(peer).constraints not in ((), saved.get_declaration(peer).constraints)
+        for peer in filter(index.declarations.__contains__, peers)
+    )
+
+
+def find_pins(
+    context: AgentContext,
+    attempt: AttemptId,
+    index: DeclarationIndex,
+    proposed: Iterable[tuple[str, Declaration]],
+) -> dict[str, int]:
     """Return the channel in force of each cell on which `index` gives consent that the saved revision lacks.
 
-    The operator's own attempt still moves a cell that its list or the band plan forces to move.
+    `proposed` has the ends that peers have sent in this attempt. The operator's own attempt still moves a
+    cell that its list or the band plan forces to move.
     """
-    committed, saved = context.committed, context.revisions.saved
+    if (saved := _find_saved_index(context, attempt, index)) is None:
+        return {}
+    requested_cells: list[str] = []
+    for peer, end in proposed:
+        if may_get_pins(context, attempt, index, [peer]):
+            diff = diff_ends([(peer, index.get_declaration(peer), saved.get_declaration(peer), end)])
+            keys = [grant.key for grant in diff.list_withdrawals() if grant.kind in ("bound", "superseded")]
+            requested_cells += (cell for _, cell, _ in keys)
+            if attempt.kind is not AttemptKind.WHAT_IF:
+                context.requested_withdrawals[peer] = (context.revisions.saved.number, keys)
     is_initiator = context.operator in attempt.initiators
-    is_unsaved = is_initiator and attempt.kind is AttemptKind.WHAT_IF
-    if is_unsaved or not committed.is_in_force or saved == committed.header.in_force:
-        return {}
-    saved_index = committed.get_index(saved)
-    if index is saved_index:
-        return {}
-    return find_withdrawn_channels(committed, index, saved_index, is_initiator, attempt.initiators)
+    return find_withdrawn_channels(context.committed, index, saved, is_initiator, requested_cells)
 
 
 def find_withdrawn_channels(
@@ -49,16 +69,41 @@ def find_withdrawn_channels(
     index: DeclarationIndex,
     saved_index: DeclarationIndex,
     is_initiator: bool,
-    initiators: Iterable[str] = (),
+    requested_cells: Iterable[str] = (),
 ) -> dict[str, int]:
     """Return the result of `find_pins` if the saved revision has `saved_index`. A preview uses it too."""
     values, cells = committed.header.values, index.document.cells
-    withdrawn = committed.withdrawals.collect_cells(index, saved_index)
-    for peer in filter(index.declarations.__contains__, initiators):
-        withdrawn.update(_iterate_dropped_requests(committed, peer, index, saved_index))
+    withdrawn = committed.withdrawals.collect_cells(index, saved_index).union(requested_cells)
     pins = {cell: values[cell] for cell in sorted(withdrawn) if values.get(cell) in cells[cell].domain}
     outside = committed.restrictions.find_withdrawn(pins) if is_initiator else {}
     return {cell: channel for cell, channel in pins.items() if cell not in outside}
+
+
+def list_requested_withdrawals(context: AgentContext) -> list[GrantKey]:
+    """Return the neighbours' pending constraints to which only the revision in force consents."""
+    saved = context.revisions.saved
+    if saved == context.committed.header.in_force:
+        return []
+    rows = context.requested_withdrawals.values()
+    return sorted(key for number, keys in rows if number == saved.number for key in keys)
+
+
+def list_unconfirmed_pins(context: AgentContext) -> list[str]:
+    """Return the cells that a stored vote moves under consent that is withdrawn. A read settles that."""
+    committed, revisions = context.committed, context.revisions
+    saved, values, cells = committed.get_index(revisions.saved), committed.header.values, set[str]()
+    for vote in committed.candidates.values():
+        moved = {cell for cell, each in (vote.values or {}).items() if values.get(cell, each) != each}
+        if moved and vote.revision.number < revisions.saved.number and revisions.find_document(vote.revision):
+            index = committed.get_index(vote.revision)
+            ends = {peer: link.peer for peer, link in vote.links.items() if link and link.peer}
+            diff = diff_ends(
+                (peer, index.get_declaration(peer), saved.get_declaration(peer), end.declaration)
+                for peer, end in ends.items()
+            )
+            withdrawn = committed.withdrawals.collect_cells(index, saved)
+            cells |= moved & withdrawn.union(grant.cell for grant in diff.list_withdrawals())
+    return sorted(cells)
 
 
 def has_moved_pin(pins: Mapping[str, int], values: Mapping[str, int] | None) -> bool:

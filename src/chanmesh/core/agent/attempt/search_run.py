@@ -9,6 +9,7 @@ from msgspec.msgpack import encode
 
 from chanmesh.core.agent.attempt.free_cells import add_free_cells
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
+from chanmesh.core.agent.attempt.pins import may_get_pins
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.band_plan_moves import find_private_moves, is_plan_check_due
 from chanmesh.core.agent.link.state import map_values
@@ -62,8 +63,11 @@ class SearchRun:
         is_asked = self._attempt.kind is AttemptKind.WHAT_IF and not self._overlay.is_initiator
         self._asker = self._attempt.initiators[0] if is_asked else None
         self._ties: tuple[Document, TieIndex] | None = None
-        has_pins = self._overlay.pins and self._attempt.kind is not AttemptKind.RELAXED
-        self._pin_names = [self._context.operator + PIN_SUFFIX] if has_pins else []
+        pins, index = self._overlay.pins, self._overlay.index
+        has_pins = pins or may_get_pins(self._context, self._attempt, index, self._attempt.initiators)
+        is_relaxed = self._attempt.kind is AttemptKind.RELAXED
+        self._installed_pins: dict[str, int] = {}
+        self._pin_names = [self._context.operator + PIN_SUFFIX] if has_pins and not is_relaxed else []
         """The pseudo-peer of the pins. A search cannot add a fixed peer after its start."""
 
     def start(self, now: float, may_resume: bool) -> None:
@@ -119,6 +123,7 @@ class SearchRun:
         return self._own_values[1]
 
     def _install_pins(self) -> None:
+        self._installed_pins = self._overlay.pins
         for name in self._pin_names:
             self._adapter.set_pins(name, self._overlay.pins)
 
@@ -178,6 +183,8 @@ class SearchRun:
 
     def step(self, now: float) -> SearchOutput | None:
         """Return None if neither the output nor the new values may be sent."""
+        if self._pin_names and not self._overlay.pins.items() <= self._installed_pins.items():
+            self._install_pins()
         output = self.search.step(now)
         self.wake_at = inf if output.wake_at is None else output.wake_at
         self.tick_at = inf if output.tick_at is None else output.tick_at
