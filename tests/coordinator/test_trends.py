@@ -27,3 +27,13 @@ def test_search_is_stalled_if_its_conflicts_neither_fall_nor_double(get_count, s
     assert len(trend.conflict_counts) <= MAX_SAMPLE_COUNT and 0 not in trend.conflict_counts
     table.add_samples([])
     assert table.list_trends(attempts) == {}
+
+
+def test_peak_never_falls_when_samples_are_thinned_or_missed():
+    def list_attempts(age_s, count):
+        return [AttemptStatus("a", "cold", (), age_s, 0, 0, (), 0, (), 0, count)]
+
+    table = TrendTable()
+    for age_s in range(1, 100):
+        table.add_samples(list_attempts(age_s, 8 if age_s == 2 else 7))
+    assert [table.list_trends(list_attempts(100, count))["a"].peak_count for count in (7, 9, 7)] == [8, 9, 9]

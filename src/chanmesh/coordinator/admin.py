@@ -163,6 +163,8 @@ class SearchTrend(Struct, frozen=True):
     """An attempt's `conflict_count` at equal intervals, since the first conflict was reported."""
     stalled_s: float
     """The time without fewer conflicts, if that is long enough to call the search stalled. Otherwise 0."""
+    peak_count: int = 0
+    """The highest `conflict_count` that was sampled or reported."""
 
 
 class AuthorityStatus(Struct, frozen=True):

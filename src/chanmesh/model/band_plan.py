@@ -29,8 +29,14 @@ from chanmesh.model.frequencies import (
     format_frequency,
     parse_frequency,
 )
-from chanmesh.model.input_errors import ErrorCollector
-from chanmesh.model.parsing import check_fields, load_data, prefix_errors, require_object
+from chanmesh.model.input_errors import ErrorCollector, list_errors
+from chanmesh.model.parsing import (
+    UnlistedChannelError,
+    check_fields,
+    load_data,
+    prefix_errors,
+    require_object,
+)
 from chanmesh.model.rules import Allowed, Forbidden, Rule
 from chanmesh.ranges import find_uncovered, intersect_ranges
 
@@ -286,6 +292,20 @@ def parse_band_plan(data: object, source: str = "") -> BandPlan:
 def load_band_plan(path: Path) -> BandPlan:
     """Read a band plan from a JSON or TOML file."""
     return parse_band_plan(load_data(path), str(path))
+
+
+def describe_channel(channel: int, plan: BandPlan | None) -> str:
+    """Return text such as "36280 (453.5 MHz)"."""
+    return str(channel) if plan is None else f"{channel} ({plan.format_channel(channel)})"
+
+
+def add_frequencies(error: InputError, plan: BandPlan | None) -> InputError:
+    """Add the frequency to each message of `error` that was written without the plan, and return `error`."""
+    for each in list_errors(error):
+        if plan and isinstance(each, UnlistedChannelError) and 0 <= each.channel <= limits.MAX_CHANNEL:
+            number = f" {each.channel}, which"
+            each.args = (str(each).replace(number, f" {describe_channel(each.channel, plan)}, which"),)
+    return error
 
 
 def check_channel(plan: BandPlan, channel: int) -> None:

@@ -106,7 +106,9 @@ class NumberFormat:
 
     def is_kept(self, channel: int) -> bool:
         """Return whether `channel` is valid even if `plan` lacks it."""
-        return channel in self.saved_channels or (self.allows_withdrawn and channel >= 0)
+        return channel in self.saved_channels or (
+            self.allows_withdrawn and 0 <= channel <= limits.MAX_CHANNEL
+        )
 
     def list_channels(self, first: int, last: int) -> Iterable[int]:
         """Return the valid channels from `first` to `last`, in ascending order."""
@@ -219,6 +221,8 @@ def _convert_channel(number: str, unit: FrequencyUnit | None, numbers: NumberFor
     if unit is not None:
         return _convert_frequency(convert_to_hertz(Fraction(number), unit), numbers)
     channel, plan = _parse_unitless(number), numbers.plan
+    if plan is None and channel > limits.MAX_CHANNEL:
+        raise InputError(f"channel {channel} is outside 0 to {limits.MAX_CHANNEL}")
     if plan is not None and not numbers.is_plan_assumed:
         if not numbers.is_kept(channel):
             check_channel(plan, channel)

@@ -191,16 +191,24 @@ def convert_struct(data: dict[str, Any], cls: type[StructT]) -> StructT:
         raise InputError(f"{path.rstrip('`')} is {format_value(value)}: {message}") from None
 
 
+class UnlistedChannelError(InputError):
+    """A cell's field names a `channel` that its list lacks."""
+
+    def __init__(self, subject: str, channel: int) -> None:
+        super().__init__(f"{subject} {format_value(channel)}, which channels does not list")
+        self.channel = channel
+
+
 def _check_retuning_fields(cell: Cell) -> None:
     """`current` may be outside `channels`: the cell then has to move."""
     if cell.current is not None and not 0 <= cell.current <= limits.MAX_CHANNEL:
         raise InputError(f"current is {format_value(cell.current)}; expected 0 to {limits.MAX_CHANNEL}")
     if cell.locked is not None and cell.locked not in cell.channels:
-        raise InputError(f"locked is {format_value(cell.locked)}, which channels does not list")
+        raise UnlistedChannelError("locked is", cell.locked)
     if not 1 <= cell.retune_cost <= MAX_RETUNE_COST:
         raise InputError(f"retune_cost is {format_value(cell.retune_cost)}; expected 1 to {MAX_RETUNE_COST}")
     if cell.preferred and (unknown := set(cell.preferred).difference(cell.channels)):
-        raise InputError(f"preferred lists {format_value(min(unknown))}, which channels does not list")
+        raise UnlistedChannelError("preferred lists", min(unknown))
 
 
 def parse_cell(name: str, data: object, operator: str) -> Cell:

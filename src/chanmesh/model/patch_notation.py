@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from chanmesh.errors import InputError
-from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.band_plan import BandPlan, add_frequencies
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Document
 from chanmesh.model.input_errors import ErrorCollector
@@ -90,7 +90,10 @@ class TextPatch:
                 except InputError as error:
                     errors.add_error(error)
         errors.raise_errors()
-        return apply_patch(document, patch | converted)
+        try:
+            return apply_patch(document, patch | converted)
+        except InputError as error:
+            raise add_frequencies(error, self._plan) from None
 
     def _convert_entry(self, document: Document, section: str, name: str, fields: object) -> object:
         if not isinstance(fields, dict):

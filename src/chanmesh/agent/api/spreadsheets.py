@@ -5,13 +5,14 @@ import asyncio
 from aiohttp import web
 
 from chanmesh.agent.api.backend import Backend
-from chanmesh.agent.api.requests import check_query, read_write_request
+from chanmesh.agent.api.requests import check_query, parse_timeout, read_write_request
 from chanmesh.agent.memory import require_channel_memory, require_memory, translate_memory_error
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.frequencies import UNIT_EXPONENTS
 from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
 from chanmesh.model.parsing import convert_struct, require_object
+from chanmesh.model.result import Result
 from chanmesh.model.upload import Upload
 from chanmesh.net.responses import create_json_response
 
@@ -36,15 +37,26 @@ async def convert_tables(request: web.Request, operator: str, service: Backend) 
         return create_json_response(await asyncio.to_thread(convert_upload, *arguments))
 
 
+async def _read_last_known(service: Backend, timeout_s: float | None) -> Result:
+    """Return the latest result or, if that cannot be established, the channels that the agent has."""
+    try:
+        return await service.read_assignment(epoch=None, after=None, revision=None, timeout_s=timeout_s)
+    except UndecidedError:
+        status = service.get_status()
+        if status.is_restored or (known := status.last_known) is None:
+            raise
+        return Result(status.operator, status.epoch, known.revision, "unconfirmed", in_force=known)
+
+
 async def export_channels(request: web.Request, operator: str, service: Backend) -> web.Response:
     from chanmesh.model.cell_texts import has_same_targets
     from chanmesh.model.tables.export import format_export
 
-    check_query(request, ("unit",))
+    check_query(request, ("unit", "timeout"))
     if (unit := request.query.get("unit")) not in (None, *UNIT_EXPONENTS):
         raise InputError(f"unit is {format_value(unit)}; expected one of {', '.join(UNIT_EXPONENTS)}")
     for _ in range(MAX_READ_ATTEMPT_COUNT):  # A commit between the two reads repeats them.
-        result = await service.read_assignment(epoch=None, after=None, revision=None, timeout_s=None)
+        result = await _read_last_known(service, parse_timeout(request))
         if result.channels is None:
             raise ConflictError("no channels are in force, so there is nothing to export")
         if has_same_targets(radios := await service.radios.read_status(), result):

@@ -154,7 +154,9 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
     elif is_json:
         output.print_json(get_section(document, resource))
     elif resource == "cells":
-        output.print_cells(document.cells, plan)
+        output.print_cells(
+            document.cells, plan, [*document.constraints.values(), *document.accepted.values()]
+        )
         radios = await radio_output.try_read_radios(client)
         radio_output.print_local_zone(radios, [cell.window for cell in document.cells.values()])
         radio_output.print_cell_table(radios, plan)

@@ -31,6 +31,7 @@ from chanmesh.cli.operator.radio_output import (
 from chanmesh.cli.operator.verdicts import (
     WHAT_IF_EXIT_CODES,
     ContradictionError,
+    check_distances,
     describe_contradiction,
     print_what_if,
 )
@@ -44,6 +45,7 @@ from chanmesh.errors import (
     RevisionMismatchError,
     UndecidedError,
 )
+from chanmesh.model.band_plan import add_frequencies
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, describe_recovery
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
@@ -298,11 +300,11 @@ async def _save_change(
         if (await read_settled_status(client) if status.is_restored else status).needs_replacement:
             print_line(describe_recovery(change.new), is_error=True)
     may_contradict = any(any(change.patch.get(section, {}).values()) for section in ("cells", "rules"))
-    reason = describe_contradiction(change.new) if may_contradict and not options.is_forced else None
-    # An earlier contradiction is held by itself. A lock is most needed while the saved revision is refuted.
-    if reason and (earlier := describe_contradiction(change.old)):
-        is_independent = earlier == reason and not change.is_replacement
-        reason = None if is_independent or _is_only_locking(change) else reason
+    saved = None if change.is_replacement else change.old
+    reason = describe_contradiction(change.new, saved) if may_contradict and not options.is_forced else None
+    # A lock is most needed while the saved revision is refuted.
+    if reason and _is_only_locking(change) and describe_contradiction(change.old):
+        reason = None
     if reason and not _ask_to_save(f"The document contradicts itself: {reason}."):
         raise ContradictionError(f"the document contradicts itself: {reason}; pass --force to save it anyway")
     shown: set[ConsentChange] = set()
@@ -382,7 +384,8 @@ async def submit_change(
             raise RevisionMismatchError(f"the saved revision is {revision}, not {if_revision}")
         try:
             new = edit(old)
-        except InputError:
+        except InputError as error:
+            add_frequencies(error, await client.get_band_plan())
             if may_withdraw and (await client.get_status()).pending_withdrawals:
                 await print_pending_protections(client)
             raise
@@ -396,6 +399,9 @@ async def submit_change(
             reverted_to,
             defers_offline,
         )
+        if not (options.is_forced or reverted_to) and (names := change.patch.get("constraints")):
+            changed = {name: entry for name, entry in new.constraints.items() if name in names}
+            check_distances(changed, await client.get_band_plan())
         if options.is_dry_run:
             return await _try_change(client, change, options)
         is_saving = is_replacement or bool(change.patch)

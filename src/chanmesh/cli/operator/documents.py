@@ -24,33 +24,19 @@ from chanmesh.cli.operator.files import (
     load_input,
 )
 from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line
-from chanmesh.cli.operator.verdicts import ContradictionError, describe_contradiction
+from chanmesh.cli.operator.verdicts import ContradictionError, check_distances, describe_contradiction
 from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ConflictError, ExitCode, InputError
-from chanmesh.model.band_plan import BandPlan, load_band_plan
+from chanmesh.model.band_plan import load_band_plan
 from chanmesh.model.consent import ChangeKind, keep_consent
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
-from chanmesh.model.input_errors import ErrorCollector
 from chanmesh.model.notation import NumberFormat
 from chanmesh.model.parsing import prefix_errors, validate_operator_name
 from chanmesh.model.patch_notation import apply_text_patch
-from chanmesh.model.rules import Offset, Separation
 from chanmesh.model.tables import merge_tables
 from chanmesh.model.tables.conversion import build_replacement
-
-
-def _check_distances(document: Document, plan: BandPlan) -> None:
-    width = plan.last_channel - plan.bands[0].first
-    ErrorCollector(
-        InputError(
-            f"constraint {name!r}: the distance is {entry.distance} channels, but no two channels of the "
-            f"band plan are more than {width} apart"
-        )
-        for name, entry in document.constraints.items()
-        if isinstance(entry, Separation | Offset) and entry.distance > width
-    ).raise_errors()
 
 
 @click.command("validate")
@@ -70,8 +56,7 @@ def validate_command(files: InputFiles, operator: str | None, plan_path: Path | 
     document, checkable, notes = build_document(files, validate_operator_name(operator or "unnamed"), plan)
     if document.cells and (reason := describe_contradiction(checkable)):
         raise ContradictionError(f"the document contradicts itself: {reason}")
-    if plan is not None:
-        _check_distances(document, plan)
+    check_distances(document.constraints, plan)
     if moved := [name for name, cell in document.cells.items() if cell.current not in (None, *cell.domain)]:
         notes.append(
             f"The first save retunes these cells, whose `current` is not allowed: {format_names(moved)}."

@@ -11,7 +11,7 @@ import msgspec
 from chanmesh import limits
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, IncomingConstraint
-from chanmesh.model.document import Cell
+from chanmesh.model.document import Cell, split_reference
 from chanmesh.model.entries import split_entry_key
 from chanmesh.model.glossary import (
     CONSENT_STATES,
@@ -197,8 +197,14 @@ def print_channel_changes(changes: ChannelChanges, plan: BandPlan | None) -> Non
         print_table(("cell", "from", "to"), rows)
 
 
-def print_cells(cells: Mapping[str, Cell], plan: BandPlan | None) -> None:
-    """A column of retuning control appears only if some cell sets it."""
+def print_cells(cells: Mapping[str, Cell], plan: BandPlan | None, constraints: Iterable[Rule] = ()) -> None:
+    """A column of retuning control appears only if some cell sets it.
+
+    `constraints` are the declared and accepted ones, which show a cell to their neighbours too.
+    """
+    audiences = {name: dict.fromkeys(cell.shared_with) for name, cell in cells.items()}
+    for cell_name, reference in (each.cells for each in constraints):
+        audiences[cell_name][split_reference(reference)[0]] = None
     optional: dict[str, list[object]] = {
         "initial channel": [format_channel(cell.current, plan) for cell in cells.values()],
         "locked": [format_channel(cell.locked, plan) for cell in cells.values()],
@@ -209,7 +215,7 @@ def print_cells(cells: Mapping[str, Cell], plan: BandPlan | None) -> None:
     columns: dict[str, Sequence[object]] = {
         "cell": list(cells),
         "channels": [format_channels(cell.channels, plan) for cell in cells.values()],
-        "shared with": [format_names(cell.shared_with) for cell in cells.values()],
+        "shared with": [format_names(list(names)) for names in audiences.values()],
         **{name: values for name, values in optional.items() if any(value is not None for value in values)},
     }
     print_table(list(columns), zip(*columns.values(), strict=True))

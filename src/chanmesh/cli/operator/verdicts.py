@@ -1,15 +1,18 @@
 """The text of explanations, what-ifs and contradictions within one document."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import click
 
 from chanmesh.cli.operator import output
-from chanmesh.errors import ChanmeshError, ExitCode
+from chanmesh.errors import ChanmeshError, ExitCode, InputError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.feasibility import Contradiction, solve_document
+from chanmesh.model.frequencies import format_frequency
+from chanmesh.model.input_errors import ErrorCollector
+from chanmesh.model.rules import Constraint, Offset, Separation
 from chanmesh.model.what_if import WhatIfResult
 
 WHAT_IF_EXIT_CODES = {
@@ -32,9 +35,38 @@ class ContradictionError(ChanmeshError):
     exit_code = ExitCode.UNSATISFIABLE
 
 
-def describe_contradiction(document: Document) -> str | None:
-    """Return the entries of `document` that contradict each other, or None if none were found."""
+def _is_saved_contradiction(contradiction: Contradiction, document: Document, saved: Document) -> bool:
+    rules = {name: document.rules[name] for name in contradiction.rules}
+    if not rules or any(saved.rules.get(name) != rule for name, rule in rules.items()):
+        return False
+    cells = {cell: saved.cells[cell] for rule in rules.values() for cell in rule.cells}
+    return isinstance(solve_document(Document(saved.operator, cells, rules), {}), Contradiction)
+
+
+def check_distances(constraints: Mapping[str, Constraint], plan: BandPlan | None) -> None:
+    """Refuse a constraint that no two channels of `plan` satisfy."""
+    if plan is None:
+        return
+    width = plan.last_channel - plan.bands[0].first
+    ErrorCollector(
+        InputError(
+            f"constraint {name!r}: the distance is {format_frequency(entry.distance * plan.unit_hz)}, but no "
+            f"two channels of the band plan are more than {format_frequency(width * plan.unit_hz)} apart"
+        )
+        for name, entry in constraints.items()
+        if isinstance(entry, Separation | Offset) and entry.distance > width
+    ).raise_errors()
+
+
+def describe_contradiction(document: Document, saved: Document | None = None) -> str | None:
+    """Return the entries of `document` that contradict each other, or None if none were found.
+
+    A contradiction that `saved` has too is held by itself, so the search goes on without its rules.
+    """
     outcome = solve_document(document, {})
+    while saved and isinstance(outcome, Contradiction) and _is_saved_contradiction(outcome, document, saved):
+        others = {name: rule for name, rule in document.rules.items() if name not in outcome.rules}
+        outcome = solve_document(document := Document(document.operator, document.cells, others), {})
     if outcome is None:
         output.print_line("The rules are too hard to check for a contradiction here.", is_error=True)
     if not isinstance(outcome, Contradiction):

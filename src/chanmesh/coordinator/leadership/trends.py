@@ -20,8 +20,10 @@ class _Series:
     lowest_count: int = 0
     """The fewest conflicts since then."""
     improved_s: float = 0.0
+    peak_count: int = 0
 
     def add_sample(self, age_s: float, count: int) -> None:
+        self.peak_count = max(self.peak_count, count)
         if count > 2 * self.spread_count:
             self.spread_count, self.lowest_count, self.improved_s = count, count, age_s
         elif count < self.lowest_count:
@@ -50,7 +52,10 @@ class TrendTable:
         for attempt in attempts:
             if (series := self._series.get(attempt.id)) is not None:
                 stalled_s = attempt.age_s - series.improved_s
+                series.peak_count = max(series.peak_count, attempt.conflict_count)
                 trends[attempt.id] = SearchTrend(
-                    tuple(series.samples), stalled_s if stalled_s >= STALL_TIMEOUT_S else 0.0
+                    tuple(series.samples),
+                    stalled_s if stalled_s >= STALL_TIMEOUT_S else 0.0,
+                    series.peak_count,
                 )
         return trends

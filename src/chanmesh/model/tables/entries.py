@@ -10,7 +10,7 @@ import msgspec
 
 from chanmesh.errors import InputError
 from chanmesh.model import notation
-from chanmesh.model.band_plan import InexactFrequencyError
+from chanmesh.model.band_plan import InexactFrequencyError, add_frequencies
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.frequencies import FrequencyUnit
@@ -322,7 +322,7 @@ def merge_tables(
                     constraints[row.name] = _parse_constraint_row(row, document, names, row_numbers)
             except InputError as error:
                 _raise_plan_error(error, numbers, source := f"{row.source} ({format_value(row.name)})")
-                errors.add_error(error, source)
+                errors.add_error(add_frequencies(error, numbers.plan), source)
                 continue
             if section == "cells":
                 check_channel_count(channel_count := channel_count + len(cells[row.name].channels))

@@ -25,6 +25,9 @@ export function formatNames(names, totalCount = 0) {
 export const formatWaitingFor = (names) =>
   formatNames(names) + (names.length >= MAX_WAITING_FOR_COUNT ? ", at least" : "");
 
+// `phrases` has [pattern, replacement] pairs, which apply in order.
+export const replacePhrases = (text, phrases) => phrases.reduce((result, pair) => result.replace(...pair), text);
+
 export function formatDuration(seconds) {
   if (seconds < 120) return `${seconds.toFixed(seconds < 10 ? 2 : 0)} s`;
   return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;

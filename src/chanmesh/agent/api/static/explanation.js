@@ -50,9 +50,12 @@ export function renderExplanation({ result, explanation, plan }, session) {
   const isOwner = result?.status === "unsatisfiable";
   const isInvolved =
     result && explanation && listRows(explanation, plan).length + explanation.neighbours.length > 0;
+  const isAcceptor = Boolean(result?.held) && explanation?.is_own;
   const title = isOwner
     ? `Why revision ${result.revision} is unsatisfiable`
-    : "Your part in another operator's unsatisfiable change";
+    : isAcceptor
+      ? "Why there is no room for what you accepted"
+      : "Your part in another operator's unsatisfiable change";
   const parts = (explanation?.contradictions ?? []).filter((part) => part.is_own === explanation.is_own);
   const shown = parts.length > 0 && parts.length <= MAX_SEPARATE_COUNT ? parts : [explanation];
   const isShown = Boolean(isOwner || isInvolved);

@@ -2,7 +2,7 @@
 
 import { buildPatchChange } from "./changes.js";
 import { createElement, createNote, createText, findElement, renderContent } from "./common/dom.js";
-import { formatCount, formatNames } from "./common/format.js";
+import { formatCount, formatNames, replacePhrases } from "./common/format.js";
 import { SECTION_NOUNS } from "./common/glossary.js";
 import { showNotice } from "./common/notices.js";
 import { createTable, requestRender } from "./common/table.js";
@@ -10,6 +10,7 @@ import { describeCellFields, describeRelation, getEntry } from "./entries.js";
 import { LARGE_REQUEST } from "./state.js";
 import { discardWhatIf, tryChange } from "./what-if.js";
 
+const EPOCH_TIMEOUT_S = 2;
 const SKIPPED = "(skip)";
 const FREQUENCY_COLUMNS = ["channels", "channels_to", "current", "locked", "preferred", "distance", "tuples"];
 const COLUMN_CHOICES = [
@@ -17,6 +18,23 @@ const COLUMN_CHOICES = [
   ...["neighbour", "neighbour_cell", "direction", "count", "transmitters", "receivers", "distance (channels)"],
   ...FREQUENCY_COLUMNS.flatMap((name) => [name, ...["GHz", "MHz", "kHz", "Hz"].map((unit) => `${name} (${unit})`)]),
 ];
+
+// The agent's messages name the options of the commands, and the page has a field for each.
+const PAGE_PHRASES = [
+  [/ --column(?: HEADER=COLUMN| '[^']*')?/g, " the list “Read …”"],
+  [/(?: pass)? --ignore-column\b/g, " choose “(skip)”"],
+  [/ --ignore-other-columns\b/g, " “Skip unknown columns”"],
+  [/ --sheet\b/g, " “Only this sheet”"],
+  [/pass its encoding, such as --encoding/g, "fill in “Encoding of CSV files”, such as"],
+  [/ --encoding\b/g, " “Encoding of CSV files”"],
+  [/ --comma\b/g, " “A comma between digits is”"],
+  [/pass --cell NAME/g, "fill in --cell"],
+  [/ --cell\b/g, " “The file only lists the channels of the cell”"],
+  [/pass it, as in --unit MHz/g, "choose it in --unit"],
+  [/ --unit\b/g, " “Unit of that list”"],
+  [/ --replace\b/g, " “Remove the entries that the files do not list”"],
+];
+const translateMessage = (text) => replacePhrases(` ${text}`, PAGE_PHRASES).slice(1);
 
 // The latest upload of each session: { conversion, error }, each absent until it is known.
 const uploads = new WeakMap();
@@ -136,8 +154,7 @@ function createMessages({ conversion, error }) {
   const { errors, notices, patch } = conversion;
   return [
     errors.length > 0 && createNote(`The files have ${formatCount(errors.length, "error")}. Nothing is saved.`, "failure"),
-    errors.length > 0 && createElement("ul", "", ...errors.map((text) => createElement("li", "", text))),
-    errors.some((text) => text.includes(" --")) && createNote("The fields above stand for the command's options."),
+    errors.length > 0 && createElement("ul", "", ...errors.map((text) => createElement("li", "", translateMessage(text)))),
     ...notices.map((text) => createNote(`${text}.`, "warning")),
     patch && !Object.keys(patch).length && createNote("The saved document has these entries already.", "success"),
   ];
@@ -145,7 +162,7 @@ function createMessages({ conversion, error }) {
 
 async function downloadChannels(session, operator) {
   try {
-    const text = await session.client.readResource("export", LARGE_REQUEST);
+    const text = await session.client.readResource(`export?timeout=${EPOCH_TIMEOUT_S}`, LARGE_REQUEST);
     // Excel needs the byte order mark to read a file as UTF-8.
     const href = URL.createObjectURL(new Blob(["\ufeff", text], { type: "text/csv" }));
     Object.assign(createElement("a"), { href, download: `${operator}-channels.csv` }).click();

@@ -10,9 +10,10 @@ import {
 } from "./common/format.js";
 import { createTable, requestRender } from "./common/table.js";
 
-function describeState({ state, is_partly_in_force: isPartlyInForce, declarers }) {
+function createState({ state, is_partly_in_force: isPartlyInForce, declarers }) {
   const cause = `: no room for the constraints that it accepted from ${formatWaitingFor(declarers)}`;
-  return `${state}${isPartlyInForce ? ", partly in force" : ""}${declarers.length ? cause : ""}`;
+  const details = `${isPartlyInForce ? ", partly in force" : ""}${declarers.length ? cause : ""}`;
+  return createElement("span", `${state} phrase`, createText(state, "value"), details);
 }
 
 export function renderChanges({ changes }) {
@@ -25,7 +26,7 @@ export function renderChanges({ changes }) {
       buildRow: (change) => [
         change.operator,
         createText(change.revision, "value"),
-        createText(describeState(change), `${change.state} value`),
+        createState(change),
         createText(formatDuration(change.age_s), "value"),
         formatWaitingFor(change.waiting_for),
       ],
@@ -64,7 +65,7 @@ function createConflicts({ conflict_count: count }, trend) {
   return createElement(
     "div",
     "",
-    createText(`${formatNumber(count)}, peak ${formatNumber(Math.max(...counts))}`, "value"),
+    createText(`${formatNumber(count)}, peak ${formatNumber(trend.peak_count)}`, "value"),
     counts.length > 1 && drawTrend(counts),
     trend.stalled_s > 0 && createText(`stalled for ${formatDuration(trend.stalled_s)}`, "warning value"),
   );

@@ -2,6 +2,7 @@
 
 import { createFigures, createNote, renderContent } from "./common/dom.js";
 import { describeBandPlan, formatCount, formatNames, formatNumber, formatTime } from "./common/format.js";
+import { describeWithdrawal } from "./withdrawal.js";
 
 const REGISTRY_ADVICE = {
   unconfirmed: "If the registry was not rolled back, run `chanmesh cooperative confirm-registry`.",
@@ -24,6 +25,7 @@ function listWarnings(status) {
       `This epoch is no solution of everything that is saved. It leaves out the unsatisfiable changes of ` +
         `${formatCount(refuted.length, "operator")}: ${formatNames(refuted)}.`,
     status.conflict_count && `The channels on the air violate ${formatCount(status.conflict_count, "constraint")}.`,
+    ...describeWithdrawal(status.band_plan_schedule),
     audit &&
       `Audit of epoch ${audit.epoch}: ${audit.state}${audit.failed_at ? ` at ${audit.failed_at}` : ""}.`,
     awaited &&
