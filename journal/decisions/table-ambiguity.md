@@ -31,7 +31,7 @@ The reader already knew the units of four languages, and each report had added a
 | A band in a header | The channel must be in the plan's band that is nearest to the name | Rejected. Under a plan with only 5745 to 5825 MHz, that band is also the nearest to 6 GHz. |
 | | From 3% below the name to 20% above it | Chosen. It passes 5925 to 7125 MHz, 880 to 960 MHz and 3550 to 3700 MHz under their names. It refuses the uplink of "1800 MHz", whose header must then be renamed. |
 | `27,55` | Refuse every pair of two-digit numbers | Rejected: `36,40` is a documented list. |
-| | Refuse pairs that end in 5, from 26 MHz | Chosen. `27,56` and `27,50` are still lists without a band plan. |
+| | Refuse pairs that end in 5, from 26 MHz | Chosen at first. It left `27,56` and `27,50` as lists, so [a stricter rule](table-kinds.md) replaced it. |
 
 ## Cost
 

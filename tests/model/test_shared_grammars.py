@@ -31,10 +31,12 @@ def test_numeric_flag_is_no_channel(flag):
         merge_texts(f"cell;channels;current;locked\na;0-6;6;{flag}")
 
 
-@pytest.mark.parametrize("text", ["NA", "NULL", "NaN", "N.A.", "nil", "FALSCH", "0", "1.0", "birch, n/a"])
+@pytest.mark.parametrize(
+    "text", ["NA", "NULL", "NaN", "N.A.", "nil", "FALSCH", "f", "0", "1.0", "birch, n/a"]
+)
 def test_placeholder_or_flag_names_no_operator(text):
-    with pytest.raises(InputError, match="shared_with is"):
-        merge_texts(f"cell;channels;shared_with\na;1;{text}")
+    with pytest.raises(InputError, match=r"shared_with is .*write \["):
+        merge_texts(f"cell;shared_with;channels\na;{text};1")
     assert merge_texts("cell;channels;shared_with\na;1;[nil]").cells["a"].shared_with == ("nil",)
 
 

@@ -129,6 +129,13 @@ def test_escapes_of_a_string_are_decoded_once(tmp_path, stored, expected):
     assert list(read_cells(write_workbook(tmp_path / "a.xlsx", ROWS, [(b"pier", stored)]))) == [expected]
 
 
+def test_name_that_was_typed_after_an_apostrophe_is_read(tmp_path):
+    rows = [("cell", "channels"), ("02-Jan", 21), ("pier", 24)]
+    assert read_edited_sheet(tmp_path, set_style("A2", quotePrefix=True), rows).channels == (24,)
+    with pytest.raises(InputError, match="write '02-Jan for that name"):
+        read_edited_sheet(tmp_path, lambda _: None, rows)
+
+
 def test_name_in_a_built_in_chinese_date_format_is_refused(tmp_path):
     rows = [("cell", "channels"), (46024, 21)]
     path = write_workbook(tmp_path / "a.xlsx", rows, [(b'<xf numFmtId="0"', b'<xf numFmtId="58"')])

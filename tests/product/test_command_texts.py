@@ -50,6 +50,8 @@ def test_options_read_operators_as_the_column_does(live):
     for line in ("add cell f --channels 1 --share-with all", "share a all", "share a NULL"):
         assert "list the operators" in alder.run_command(line, 2)
     assert not any("shared_with" in cell for cell in alder.read_json("get cells").values())
+    alder.run_command("share a y [all]")
+    assert set(alder.read_json("get cells")["a"]["shared_with"]) == {"y", "all"}
 
 
 def test_document_is_printed_in_utf8_in_any_locale(live):
@@ -58,6 +60,14 @@ def test_document_is_printed_in_utf8_in_any_locale(live):
         alder, "get", "document", environment={"PYTHONIOENCODING": "gbk"}, capture_output=True
     )
     assert list(json.loads(result.stdout.decode())["cells"]) == ["一楼"]
+
+
+def test_name_that_the_locale_lacks_is_printed_as_an_escape(live):
+    alder = live.add_operator("alder", cells={"一楼": {"channels": [1]}})
+    result = run_process(
+        alder, "get", "cells", environment={"PYTHONIOENCODING": "latin-1"}, capture_output=True
+    )
+    assert rb"\u4e00\u697c" in result.stdout
 
 
 def test_export_goes_only_where_it_was_asked_to_go(live):
@@ -105,7 +115,7 @@ def test_apply_refuses_the_distance_that_validate_refuses(planned_operator):
     Path("k.csv").write_text(
         "constraint,type,cell,neighbour_cell,distance\nk,separation,a,birch/x,2500 kHz\n"
     )
-    message = "the distance is 2.5 MHz, but no two channels of the band plan are more than 500 kHz apart"
+    message = "(2.5 MHz), but no two channels of the band plan are more than 20 (500 kHz) apart"
     Path("plan.json").write_text(json.dumps(planned_operator.read_json("get band-plan")))
     assert message in run_validate("k.csv --band-plan plan.json", 2).output
     assert message in planned_operator.run_command("apply k.csv", 2)

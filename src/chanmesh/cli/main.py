@@ -1,6 +1,8 @@
 """The `chanmesh` command group. Subcommands load on demand, which keeps an agent's memory small."""
 
+import io
 import os
+import sys
 from importlib import import_module
 
 import click
@@ -98,5 +100,7 @@ class LazyGroup(click.Group):
 @click.version_option(package_name="chanmesh")
 def main() -> None:
     """Assign radio channels across operators that keep their cells and rules secret."""
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
+        sys.stdout.reconfigure(errors="backslashreplace")  # The locale may lack the characters of a name.
     # Importing NumPy would start a BLAS thread for each core, and the local search uses none.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

@@ -12,8 +12,8 @@ NOBODY_WORDS = ("no", "false", "none", "nobody", "n/a", "-", "否", "无")
 
 _PLACEHOLDER = re.compile(r"[<(]?(?:NA|N[./]A\.?|n[./]a\.?|NULL|[Nn]ull|NaN|nan|None|undefined|\\N)[>)]?")
 _RESERVED_WORDS = {
-    *TRUE_WORDS,
-    *FALSE_WORDS,
+    "yes",
+    "true",
     *NOBODY_WORDS,
     *("all", "any", "anyone", "anybody", "everyone", "everybody", "public", "private", "no-one", "noone"),
     *("not", "never", "except", "excluding", "but", "without", "and", "or", "only"),
@@ -35,9 +35,11 @@ _RESERVED_WORDS = {
     # The booleans of localized spreadsheets and of databases, and answers in other languages.
     *("wahr", "falsch", "vrai", "faux", "verdadero", "verdadeiro", "vero", "falso", "waar", "onwaar"),
     *("sant", "sann", "sand", "usann", "falskt", "falsk", "prawda", "pravda", "nepravda", "tosi", "igaz"),
-    *("hamis", "t", "f", "ja", "nein", "nee", "nej", "nei", "nie", "oui", "non", "si", "sim", "nao"),
+    *("hamis", "ja", "nein", "nee", "nej", "nei", "nie", "oui", "non", "si", "sim", "nao"),
     *("alle", "keine", "keiner", "niemand", "tous", "aucun", "todos", "ninguno", "nadie", "tutti", "nessuno"),
 }
+TICK_MARKS = ("x", "y", "n", "t", "f")
+"""By itself in a table's field, each may be a flag."""
 _NUMERIC_FLAG = re.compile(r"0*([01])(?:[.,]0*)?")
 
 
@@ -52,7 +54,9 @@ def parse_numeric_flag(text: str) -> bool | None:
     return match[1] == "1" if match else None
 
 
-def parse_operators(field: str, text: str, saved_names: Container[str] = ()) -> list[str]:
+def parse_operators(
+    field: str, text: str, saved_names: Container[str] = (), tick_marks: Container[str] = ()
+) -> list[str]:
     """Return the operators that `text` lists. A reserved word is one only in brackets or `saved_names`."""
     text = convert_full_width(text).strip()
     if text.casefold() in NOBODY_WORDS:
@@ -62,7 +66,7 @@ def parse_operators(field: str, text: str, saved_names: Container[str] = ()) -> 
     names = split_operator_names(text)
     for name in names:
         is_reserved = name.casefold() in _RESERVED_WORDS or parse_numeric_flag(name) is not None
-        if is_reserved and name not in saved_names:
+        if (is_reserved or text.casefold() in tick_marks) and name not in saved_names:
             raise InputError(
                 f"{field} is {text!r}; list the operators, write none for nobody, "
                 f"or write [{name}] for an operator of that name"

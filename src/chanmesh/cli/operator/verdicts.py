@@ -50,8 +50,9 @@ def check_distances(constraints: Mapping[str, Constraint], plan: BandPlan | None
     width = plan.last_channel - plan.bands[0].first
     ErrorCollector(
         InputError(
-            f"constraint {name!r}: the distance is {format_frequency(entry.distance * plan.unit_hz)}, but no "
-            f"two channels of the band plan are more than {format_frequency(width * plan.unit_hz)} apart"
+            f"constraint {name!r}: the distance is {entry.distance} channels "
+            f"({format_frequency(entry.distance * plan.unit_hz)}), but no two channels of the band plan are "
+            f"more than {width} ({format_frequency(width * plan.unit_hz)}) apart"
         )
         for name, entry in constraints.items()
         if isinstance(entry, Separation | Offset) and entry.distance > width

@@ -15,7 +15,14 @@ from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.frequencies import FrequencyUnit
 from chanmesh.model.input_errors import ErrorCollector, add_prefix, list_errors
-from chanmesh.model.keywords import FALSE_WORDS, NOBODY_WORDS, TRUE_WORDS, parse_numeric_flag, parse_operators
+from chanmesh.model.keywords import (
+    FALSE_WORDS,
+    NOBODY_WORDS,
+    TICK_MARKS,
+    TRUE_WORDS,
+    parse_numeric_flag,
+    parse_operators,
+)
 from chanmesh.model.notation import CHANNEL_NUMBERS, BandPlanRequiredError, NumberFormat
 from chanmesh.model.parsing import (
     RULE_TYPES,
@@ -93,7 +100,7 @@ def build_cell(
         text, column = texts[name], replace(numbers, unit=units.get(name, units.get("channels")))
         with errors.catch_errors():
             if name == "shared_with":
-                fields[name] = parse_operators(name, text, saved.shared_with if saved else ())
+                fields[name] = parse_operators(name, text, saved.shared_with if saved else (), TICK_MARKS)
             elif name == "retune_cost":
                 fields[name] = notation.parse_integer(name, text)
             elif name == "window":

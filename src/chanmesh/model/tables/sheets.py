@@ -18,7 +18,7 @@ from openpyxl.xml.functions import iterparse
 
 from chanmesh import limits
 from chanmesh.errors import InputError
-from chanmesh.model.tables.csv_files import Record, StyledText, unescape_text
+from chanmesh.model.tables.csv_files import EscapedText, Record, StyledText, unescape_text
 from chanmesh.model.tables.number_formats import find_format_color, format_number, format_text
 from chanmesh.model.tables.text_styles import BLACK, WHITE, Style, Stylesheet, is_true
 
@@ -185,7 +185,8 @@ class SheetReader:
             return value
         if type(value) not in (int, float):
             text = "".join(text for text, _ in value) if isinstance(value, tuple) else str(value)
-            return format_text(unescape_text(text), number_format)
+            text = unescape_text(text)
+            return format_text(EscapedText(text) if style.has_apostrophe else text, number_format)
         if not _is_date_format(number_format):
             return format_number(value, number_format, self._shows_zeros)
         try:

@@ -38,6 +38,8 @@ class Style(NamedTuple):
     color: Color | None = None
     background: tuple[Color, ...] | None = None
     """Each colour of the fill."""
+    has_apostrophe: bool | None = None
+    """Whether the text was typed after an apostrophe, which the workbook stores as a style."""
 
     def override(self, other: "Style") -> "Style":
         return self._replace(**{name: value for name, value in other._asdict().items() if value is not None})
@@ -102,7 +104,9 @@ class Stylesheet:
         fonts = list(map(self.parse_font, root.iterfind("{*}fonts/*")))
         fills = [self._parse_fill(fill, False) for fill in root.iterfind("{*}fills/*")]
         self._cell_styles = [
-            Style(formats.get(int(entry.get("numFmtId", 0))))
+            Style(
+                formats.get(int(entry.get("numFmtId", 0))), has_apostrophe=is_true(entry.get("quotePrefix"))
+            )
             .override(_get_item(fonts, entry.get("fontId", 0)))
             .override(_get_item(fills, entry.get("fillId", 0)))
             for entry in root.iterfind("{*}cellXfs/*")
