@@ -39,8 +39,8 @@ cells took 0.12 to 0.16 s before, and 0.16 to 0.19 s after.
 ## Cost
 
 A list such as `27,30` needs a space without a band plan. A list under `--cell` that wraps over several lines, a hidden column that is read, and a
-new name such as `NA` or `#south` are refused, each with its remedy. A spreadsheet's date in a language outside the list, with Latin letters, still
-passes as a name.
+new name such as `NA` or `#south` are refused, each with its remedy. A date in a language outside the list is noticed only by its
+leading zero or its script, beside the saved name that it came from.
 
 ## No bug
 

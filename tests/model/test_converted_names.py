@@ -37,6 +37,11 @@ def test_ordinary_name_is_read(name):
     assert list(merge_rows((name, "2")).cells) == [name]
 
 
+@pytest.mark.parametrize("name", ["2-1", "1-top", "1-3", "01-03", "46025"])
+def test_similar_name_is_added_beside_a_saved_one(name):
+    assert list(merge_rows((name, "2"), saved=["1-2"]).cells) == ["1-2", name]
+
+
 def test_saved_name_needs_no_escape():
     assert merge_rows(("NA", "2"), saved=["NA"]).cells == {"NA": Cell((2,))}
 
@@ -49,6 +54,10 @@ def test_saved_name_needs_no_escape():
         ("12", "12.0"),
         ("1E2", "100"),
         ("true", "TRUE"),
+        ("1-2", "02-Ion"),
+        ("1-2", "02.01"),
+        ("1-2-3", "01-02-03"),
+        ("1-2", "46024"),
         ("1-2", "2-ม.ค."),
         ("Łany", "?any"),
         ("金海", "金海".encode().decode("gbk")),

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from datetime import date, timedelta
+from datetime import timedelta
 from functools import partial
 
 import msgspec
@@ -35,7 +35,7 @@ from chanmesh.model.parsing import (
 )
 from chanmesh.model.rules import Constraint, Offset, Rule
 from chanmesh.model.tables.misreadings import check_note_after_cells
-from chanmesh.model.tables.names import NameChecker
+from chanmesh.model.tables.names import SERIAL_DATE_ORIGIN, NameChecker
 from chanmesh.model.tables.reading import Row, Table, iterate_row_errors
 from chanmesh.model.tables.unit_checks import check_bands, check_units
 from chanmesh.model.window import parse_window
@@ -43,7 +43,6 @@ from chanmesh.model.window import parse_window
 _ANY_TIME_WORDS = ("any", "any time", "anytime", "always")
 _SINGLE_NUMBER = re.compile(r"([0-9]{5})([.,]00?)?")
 _DECIMAL_COMMA = re.compile(r"[^,.]*[0-9],[0-9][^,.]*")
-_SERIAL_DATE_ORIGIN = date(1899, 12, 30)
 
 
 def _check_serial_date(text: str) -> None:
@@ -53,7 +52,7 @@ def _check_serial_date(text: str) -> None:
     """
     if (match := _SINGLE_NUMBER.fullmatch(text)) is None:
         return
-    stored = _SERIAL_DATE_ORIGIN + timedelta(days=int(match[1]))
+    stored = SERIAL_DATE_ORIGIN + timedelta(days=int(match[1]))
     year, month, day = stored.year % 100, stored.month, stored.day
     is_ascending_list = month < day < year or day < month < year or year < month < day
     if 1930 <= stored.year < 2050 and (stored.year >= 2020 or day == 1 or is_ascending_list):

@@ -3,12 +3,16 @@
 import contextlib
 import re
 from collections.abc import Callable, Collection, Container, Iterable, Iterator
+from datetime import date, timedelta
 from functools import cached_property
 from unicodedata import normalize
 
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.keywords import is_placeholder
+
+SERIAL_DATE_ORIGIN = date(1899, 12, 30)
+"""A spreadsheet stores a date as the number of days since then."""
 
 _MONTH_NAMES = """
     january february march april may june july august september october november december
@@ -88,7 +92,9 @@ def _iterate_converted_keys(name: str) -> Iterator[str]:
     """Yield the keys of what the saved `name` can become."""
     yield _fold_name(name)
     if match := _SHORT_DATE.fullmatch(name):
-        yield from (f"\0day {int(number)}" for number in match.groups() if number)
+        numbers = list(filter(None, match.groups()))
+        yield from (f"\0day {number}" for number in numbers)
+        yield f"\0date {sorted(numbers)}"
     for encoding in _LEGACY_ENCODINGS if not name.isascii() else ():
         yield _fold_name(name.encode().decode(encoding, "replace"))
         encoded = name.encode(encoding, "replace")
@@ -96,11 +102,18 @@ def _iterate_converted_keys(name: str) -> Iterator[str]:
 
 
 def _iterate_keys(name: str) -> Iterator[str]:
+    """Yield the keys of the names that `name` can be a form of."""
     yield _fold_name(name)
-    match = _DAY_AND_WORD.fullmatch(name) or _WORD_AND_YEAR.fullmatch(name)
-    # `_MONTHS` has the Latin, Cyrillic and Greek names, and a word of another script may be one too.
-    if match and any(character > "\u052f" and not "\u2e80" <= character <= "\ud7ff" for character in name):
-        yield f"\0day {int(match['day'])}"
+    if match := _DAY_AND_WORD.fullmatch(name) or _WORD_AND_YEAR.fullmatch(name):
+        # `_MONTHS` has only some languages, and no script after Cyrillic. East Asian months are numbers.
+        is_other_script = any(each > "\u052f" and not "\u2e80" <= each <= "\ud7ff" for each in name)
+        if is_other_script or match["day"].startswith("0"):
+            yield f"\0day {int(match['day'])}"
+    elif (match := _SHORT_DATE.fullmatch(name.removesuffix("."))) and re.search(r"\b0|\.$", name):
+        yield f"\0date {sorted(str(int(number)) for number in match.groups() if number)}"
+    elif re.fullmatch("4[0-9]{4}", name):
+        stored = SERIAL_DATE_ORIGIN + timedelta(days=int(name))
+        yield f"\0date {sorted((str(stored.month), str(stored.day)))}"
 
 
 class NameChecker:
