@@ -85,7 +85,7 @@ def is_unit_text(text: str) -> bool:
     if len(text) > _MAX_UNIT_LENGTH:
         return False
     text = _normalize_title(text).strip("()[] .").removeprefix("in ")
-    return bool(_UNIT.fullmatch(text) or _UNCONVERTED_UNIT.fullmatch(text) or text in ("kc", "mc"))
+    return bool(_UNIT.fullmatch(text) or _UNCONVERTED_UNIT.fullmatch(text) or re.fullmatch("[km]c", text))
 
 
 def _normalize_title(title: str) -> str:
