@@ -177,18 +177,24 @@ def test_what_if_lists_the_own_conflicts_in_the_observation_mode(live, operators
     assert answer.conflicts == ("cells.west", "rules.apart")
 
 
-def test_frozen_agent_names_no_conflict_from_its_old_links(operators, tmp_path):
+def test_frozen_agent_names_no_conflict_from_its_old_channels(operators, tmp_path):
+    """north has left its `current`, and fits. Only the lock of east conflicts with hill."""
     alder, birch = operators
+    save_patch(alder, {"cells": {"east": {"channels": [1, 5], "shared_with": ["birch"]}}})
     alder.run_command(f"backup {tmp_path / 'backup'}")
-    save_patch(birch, {"cells": {"hill": {"channels": [4]}}})
-    save_patch(alder, {"cells": {"north": {"channels": [3], "current": 3}}})
+    constraints = {"vale": create_separation("hill", "alder/east")}
+    save_patch(birch, {"cells": {"hill": {"channels": [1]}}, "constraints": constraints})
+    assert save_patch(alder, {"cells": {"north": {"retune_cost": 2}}}).channels["north"] == 2
     document = alder.read_json("get document")
+    document["cells"]["north"]["current"] = document["cells"]["east"]["locked"] = 1
     alder.stop_agent()
     alder.run_command(f"restore {tmp_path / 'backup'} --force")
     alder.start_frozen_agent()
+    links = alder.host.runners["alder"].core.links
+    poll_until(lambda: "birch" in links and links["birch"].peer.values == (1,))
     answer = alder.call_client(lambda client: client.run_what_if(document=document))
     assert (answer.status, answer.declarers) == ("undecided", {})
-    assert "does not fit" not in answer.reason
+    assert "frozen" in answer.reason
 
 
 def draw_patch(random, document, channels, number):
