@@ -295,6 +295,17 @@ class Region:
         self._has_entered_wave = True
         self.boundary.enter_wave(self.plan)
 
+    def _count_shared_members(self) -> tuple[int, int]:
+        """Return the members with a constraint, and their edges. A parent could subtract those from all."""
+        shared = [each for each in self.lanes.cells.values() if each.cell.arcs]
+        edge_count = sum(len(each.edges) - len(each.frozen_edges) for each in shared)
+        if len(shared) < len(self.cells):
+            private = [(self._scope.operator, cell.name) for cell in self.cells if not cell.arcs]
+            for each in shared:
+                indices = {index for name in private for index in each.edge_indices.get(name, ())}
+                edge_count -= len(indices - each.frozen_edges)
+        return len(shared), edge_count
+
     def _take_echo(self) -> Echo:
         plan, assignment, links = self.plan, self._scope.assignment, self._wave.links
         conflict_count = 2 * sum(cell in self.cells for cell in assignment.unchecked_cells)
@@ -307,8 +318,7 @@ class Region:
             *self.lanes.take_totals(plan.phase is Phase.COUNT),
             self.lanes.compute_max_lane_count(),
             encode_spaces(self.spaces.find_stable_spaces()),
-            len(self.cells),
-            sum(len(each.edges) - len(each.frozen_edges) for each in self.lanes.cells.values()),
+            *self._count_shared_members(),
             conflict_count,
             self.is_contested or conflict_count > 0,
             self._is_changing,
