@@ -21,6 +21,16 @@ def test_runs_with_and_without_private_cells_send_the_same_messages(seed):
     assert find_difference(seed) is None
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_plans_do_not_test_the_private_cells_of_a_blocked_member(seed):
+    assert find_difference(seed, ["block_owner", "publish_plan", "publish_plan", "announce_plan"]) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a private move needs a second save")
+def test_plan_just_before_the_observation_mode_tests_no_private_cell():
+    assert not any(find_difference(seed, ["toggle_mode_before_plan_check_is_applied"]) for seed in range(4))
+
+
 def date_every_row(put_row, cells, *arguments):
     put_row(cells, *arguments)
     cells.header.version = cells._read_clock_ms()

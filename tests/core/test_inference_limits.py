@@ -1,6 +1,7 @@
 """What a neighbour, another member or the coordinator can still infer, and what it can forge."""
 
 from contextlib import nullcontext
+from random import Random
 
 import pytest
 from msgspec import msgpack
@@ -13,7 +14,8 @@ from chanmesh.model.rules import Separation
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.peer import CopyReply
-from tests.support.cooperative import Cooperative, create_document, create_separation, create_star
+from tests.support.band_plans import publish_band_plan
+from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation, create_star
 from tests.support.correlation import Observer
 from tests.support.search_network import SearchNetwork
 from tests.support.search_scenarios import build_mycielski_graph
@@ -31,7 +33,7 @@ CROWDED_LISTS = {
 """Eight cells barely fit these lists at distance 2 from each other."""
 
 
-def has_late_disclosure(channel):
+def has_late_disclosure(channel, replaces_leader=False):
     """Return whether a blocked change with a cell on `channel` shows new channels in its minutes 2 to 6."""
     names = "".join(CROWDED_LISTS)
     documents = [
@@ -55,7 +57,11 @@ def has_late_disclosure(channel):
     if cooperative.agents["a"].agent.get_status().state != "blocked":
         return False
     first_count = count_shown_channels()
-    for _ in range(5):
+    for minute in range(5):
+        if replaces_leader:
+            random = Random(minute)
+            cooperative.network.delays_s = {name: random.uniform(0.005, 0.05) for name in names}
+            cooperative.replace_leader()
         cooperative.run_for(60)
         if count_shown_channels() > first_count:
             return True
@@ -65,6 +71,26 @@ def has_late_disclosure(channel):
 @pytest.mark.slow
 def test_blocked_change_shows_no_new_channels_after_its_first_minute():
     assert not any(map(has_late_disclosure, range(1, 20)))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new leader lacks the relaxed solution")
+def test_hard_relaxed_search_shows_no_new_channels_after_a_change_of_leader():
+    assert not any(has_late_disclosure(channel, replaces_leader=True) for channel in range(1, 20))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the save is refuted, which is an epoch")
+def test_band_plan_does_not_test_a_private_cell_that_is_not_in_force_yet():
+    def list_refuted(channel):
+        cooperative = Cooperative(create_document("a", [5]))
+        hold = cooperative.hold_messages("a", LEADER)
+        cooperative.patch_document("a", {"cells": {"private": {"channels": [channel]}}})
+        publish_band_plan(cooperative, 8)
+        hold.release()
+        cooperative.run_for(20)
+        return cooperative.list_refuted()
+
+    assert list_refuted(9) == list_refuted(7)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved changes have no disclosure budget")

@@ -7,7 +7,7 @@ from msgspec.structs import asdict
 
 from chanmesh.testing.simulator.administrator import Administrator
 from chanmesh.testing.simulator.recorder import decode_message
-from tests.support.cooperative import create_separation
+from tests.support.cooperative import LEADER, create_separation
 from tests.support.radios import RadioCooperative, create_cell_document
 
 OWNER = "a"
@@ -140,6 +140,20 @@ class PairedRun:
         if len(cells) == len(document["cells"]):
             cells["y"] = {"channels": self._draw_channels(), "shared_with": ["b"]}
         self._save_document(document | {"cells": cells})
+
+    def block_owner(self):
+        channel = self.cooperative.agents["b"].agent.in_force.assignment["x"]
+        self.cooperative.stop_agent("b")
+        document = self.cooperative.documents[OWNER]
+        cell = {"channels": [channel], "shared_with": ["b", "c"]}
+        self._save_document(document | {"cells": document["cells"] | {"x": cell}})
+
+    def toggle_mode_before_plan_check_is_applied(self):
+        hold = self.cooperative.hold_messages(LEADER, OWNER)
+        for take_step in (self.publish_plan, self.toggle_mode):
+            take_step()
+            self.cooperative.run_for(2)
+        hold.release()
 
     def run_steps(self, kinds):
         """Return what each member and the coordinator have received."""
