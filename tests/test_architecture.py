@@ -36,7 +36,7 @@ ALLOWED_IMPORTS = {
     | {"checkers.dead_end_step"},
     "core.leader": UTILITIES
     | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
-    "clearance": CORE | {"core.agent.committed_view"},
+    "clearance": CORE | {"core.agent.committed_view", "hooks.run_selection", "hooks.unstored_stops"},
     "migration": CORE
     | {
         "core.agent",
@@ -65,6 +65,7 @@ ALLOWED_IMPORTS = {
     "agent": CORE
     | {
         "clearance",
+        "hooks.run_selection",
         "core.agent",
         "core.consent",
         "core.recovery",

@@ -12,10 +12,10 @@ def set_radio(cell: str, channel: int | None) -> None:
         print(cell, "off" if channel is None else channel, file=log)
 
 
-def apply_changes(changes: dict[str, list[int | None]]) -> None:
+def apply_changes(changes: dict[str, list[int | None]], unchanged: list[str]) -> None:
     """Switch the changing cells off first, because one may take the old channel of another."""
     for cell, (old_channel, channel) in changes.items():
-        if old_channel is not None or channel is None:
+        if cell not in unchanged and (old_channel is not None or channel is None):
             set_radio(cell, None)
     for cell, (_, channel) in changes.items():
         if channel is not None:
@@ -23,4 +23,5 @@ def apply_changes(changes: dict[str, list[int | None]]) -> None:
 
 
 if __name__ == "__main__":
-    apply_changes(json.load(sys.stdin)["changes"])
+    event = json.load(sys.stdin)
+    apply_changes(event["changes"], event.get("unchanged", []))

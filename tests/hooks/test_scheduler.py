@@ -3,10 +3,11 @@
 import pytest
 
 from chanmesh.hooks.events import Verdict
+from chanmesh.hooks.run_selection import RunSelector
 from chanmesh.hooks.scheduler import HookScheduler, HookSettings
 from chanmesh.hooks.state import WatchState
 from chanmesh.model.clearance import CellStatus, Run
-from chanmesh.model.instructions import HookQueue, Instructions, RadioStatus
+from chanmesh.model.instructions import HookQueue, HookStatus, Instructions, RadioStatus
 
 SOLVED = Verdict("solved", ())
 CELLS = {name: CellStatus("retune_due", 2, 1, False, claims=(1,)) for name in ("slow", "other")}
@@ -60,11 +61,28 @@ def test_hook_that_delays_a_stop_is_killed_early(is_per_cell, stopped, longest_h
     assert find_kill_time(scheduler) == expected_s
 
 
-@pytest.mark.parametrize(("names", "expected_s"), [(["slow"], 60), (["slow", "other"], 5)])
-def test_stop_that_hangs_is_killed_early_only_beside_another_cell(names, expected_s):
+def test_hook_with_several_stops_has_its_whole_timeout():
     scheduler = create_scheduler()
-    scheduler.receive_reply(create_reply(dict.fromkeys(names, (1, None))), SOLVED, 0)
-    assert find_kill_time(scheduler) == expected_s
+    scheduler.receive_reply(create_reply(dict.fromkeys(CELLS, (1, None))), SOLVED, 0)
+    assert find_kill_time(scheduler) == 60
+
+
+def test_slow_stops_that_wait_for_each_other_get_twice_as_long_until_one_succeeds():
+    scheduler, durations_s = create_scheduler(), []
+    for _ in range(3):
+        (hook,) = scheduler.receive_reply(
+            create_reply({"slow": (1, None)}, waiting_stops=("other",)), SOLVED, 0
+        )
+        durations_s.append(find_kill_time(scheduler))
+        scheduler.finish_hook(hook, False, 0)
+    assert durations_s == [5, 10, 20]
+
+
+def test_stop_shares_no_hook_with_a_start():
+    selection = RunSelector().select_groups(
+        [("a",), ("b",), ("c",)], {"a": 1, "b": None, "c": None}, HookStatus(1)
+    )
+    assert selection == ((("b",), ("c",)), ["a"])
 
 
 def test_timeout_doubles_until_a_success_and_only_while_no_cell_waits():

@@ -1,6 +1,7 @@
 """A confirming hook starts, moves or stops a cell only in a run of the agent."""
 
 import json
+import sys
 import time
 from pathlib import Path
 
@@ -49,7 +50,22 @@ def test_first_event_is_a_run_with_the_confirmed_channels(alder):
     run_once(alder)
     (event,) = read_events()
     assert (event["changes"], event["sequence"]) == ({"x": [1, 1], "y": [5, 5]}, 1)
-    assert read_cell(alder, "x").state == "on_air"
+    assert (read_cell(alder, "x").state, event["unchanged"]) == ("on_air", ["x", "y"])
+
+
+def test_example_hook_switches_no_radio_off_at_the_first_start(alder):
+    hook = Path(__file__).parents[2] / "examples" / "radios" / "retune.py"
+    alder.run_command(f"watch --exec '{sys.executable} {hook}' --confirm --count 1")
+    assert Path("radios.log").read_text() == "x 1\ny 5\n"
+
+
+def test_failed_first_run_is_repeated_without_the_report_of_an_offline_neighbour(live, alder):
+    birch = live.add_operator("birch", cells={"z": {"channels": [9], "shared_with": ["alder"]}})
+    alder.run_command("add constraint k x birch/z --distance 1 --wait")
+    birch.stop_agent()
+    run_once(alder, is_failing=True)
+    with run_watch(alder):
+        wait_for_state(alder, "x", "on_air")
 
 
 @pytest.mark.parametrize("statement", ["confirm x --channel 2", "set x --current 2"])
@@ -145,6 +161,46 @@ def test_notifier_announces_what_is_cleared_for_a_person_in_the_mode_per_cell(al
         lock_cell(alder, "x", 2)
         wait_for_event(changes={"x": [1, 2]})
         assert read_cell(alder, "x").claims == (1, 2)
+
+
+def test_notifier_announces_a_later_retuning_that_equals_its_last_notice(alder):
+    with run_watch(alder, options="--no-confirm"):
+        lock_cell(alder, "x", 2)
+        wait_for_event(changes={"x": [1, 2]})
+        alder.run_command("confirm x --channel 2")
+        alder.run_command("confirm x --channel 1")
+        poll_until(lambda: list_changes(read_events()) == [[1, 2], [1, 2]], TIMEOUT_S)
+
+
+@pytest.mark.parametrize("options", ["--no-confirm", "--no-confirm --per-cell"])
+def test_notice_that_fails_delays_no_other(alder, radios, options):
+    radios.set_fault("alder/x", "broken")
+    with radios.run_watch(alder, options):
+        lock_cell(alder, "x", 2)
+        radios.wait_for_event(alder, changes={"x": [1, 2]})
+        lock_cell(alder, "y", 6)
+        poll_until(
+            lambda: {"y": [5, 6]} in [each["changes"] for each in radios.read_events(alder)], TIMEOUT_S
+        )
+
+
+@pytest.mark.parametrize("options", ["--confirm", "--confirm --per-cell"])
+def test_revocation_is_completed_after_the_agent_has_stopped(live, radios, options):
+    names = [f"c{index:02}" for index in range(18)]
+    birch = live.add_operator("birch", cells={name: {"channels": [1], "current": 1} for name in names})
+    with radios.run_watch(birch, options):
+        radios.wait_for_channels({f"birch/{name}": 1 for name in names})
+        radios.set_fault("birch/c00", "broken")
+        for name in names:
+            radios.set_fault(f"birch/{name}", "slow")
+        leave_cooperative(birch)
+        radios.wait_for_event(birch, status="revoked")
+        birch.stop_agent()
+        for name in names:
+            radios.set_fault(f"birch/{name}", "slow", False)
+        radios.wait_for_channels({f"birch/{name}": None for name in names[1:]})
+        radios.set_fault("birch/c00", "broken", False)
+        radios.wait_for_channels({"birch/c00": None})
 
 
 def test_cells_of_a_failed_run_are_cleared_again_before_each_retry(alder, radios):

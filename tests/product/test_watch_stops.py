@@ -1,6 +1,9 @@
 """The stop at a deadline reaches the hook beside a failing disk or a radio that hangs."""
 
+import contextlib
+import os
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -29,8 +32,8 @@ def withdraw_nine(live):
     assert result.exit_code == 0, result.output
 
 
-@pytest.mark.parametrize("fault", ["full", "hung"])
-def test_stop_needs_no_disk_and_is_recorded_later(live, alder, radios, monkeypatch, fault):
+@contextlib.contextmanager
+def break_disk(alder, monkeypatch, fault):
     commit, is_repaired = Store.commit, threading.Event()
 
     def commit_to_broken_disk(store):
@@ -40,15 +43,62 @@ def test_stop_needs_no_disk_and_is_recorded_later(live, alder, radios, monkeypat
             is_repaired.wait(60)
         commit(store)
 
+    monkeypatch.setattr(Store, "commit", commit_to_broken_disk)
+    try:
+        yield
+    finally:
+        is_repaired.set()
+
+
+@pytest.mark.parametrize("fault", ["full", "hung"])
+def test_notifier_announces_a_stop_without_a_disk(live, alder, radios, monkeypatch, fault):
+    with radios.run_watch(alder, "--no-confirm"):
+        radios.wait_for_event(alder, changes={})
+        with break_disk(alder, monkeypatch, fault):
+            withdraw_nine(live)
+            radios.wait_for_channels({"alder/x": None})
+
+
+def test_revocation_needs_no_sync(live, alder, radios, monkeypatch):
+    fsync, is_repaired = os.fsync, threading.Event()
+
+    def sync_to_hung_disk(descriptor):
+        if Path(f"/proc/self/fd/{descriptor}").readlink().is_relative_to(alder.directory):
+            is_repaired.wait(60)
+        fsync(descriptor)
+
+    with radios.run_watch(alder):
+        radios.wait_for_channels(CHANNELS)
+        monkeypatch.setattr(os, "fsync", sync_to_hung_disk)
+        timer = threading.Timer(TIMEOUT_S, is_repaired.set)
+        timer.start()
+        try:
+            live.run_coroutine(live.cooperative.client.revoke_member("alder"))
+            radios.wait_for_channels(dict.fromkeys(CHANNELS))
+            assert not is_repaired.is_set()
+        finally:
+            timer.cancel()
+            is_repaired.set()
+
+
+def test_run_waits_for_a_slow_disk(alder, radios, monkeypatch):
+    commit = Store.commit
+    monkeypatch.setattr("chanmesh.agent.watcher_service.STORE_TIMEOUT_S", 0.05)
+    with radios.run_watch(alder):
+        radios.wait_for_channels(CHANNELS)
+        monkeypatch.setattr(Store, "commit", lambda store: time.sleep(0.3) or commit(store))
+        alder.save_patch({"cells": {"broken": {"locked": 2}}})
+        radios.wait_for_channels({"alder/broken": 2})
+
+
+@pytest.mark.parametrize("fault", ["full", "hung"])
+def test_stop_needs_no_disk_and_is_recorded_later(live, alder, radios, monkeypatch, fault):
     with radios.run_watch(alder):
         radios.wait_for_channels(CHANNELS)
         wait_for_state(alder, "x", "on_air")
-        monkeypatch.setattr(Store, "commit", commit_to_broken_disk)
-        try:
+        with break_disk(alder, monkeypatch, fault):
             withdraw_nine(live)
             radios.wait_for_channels({"alder/x": None})
-        finally:
-            is_repaired.set()
         poll_until(lambda: alder.read_json("status", None)["state"] != "unavailable", TIMEOUT_S)
         wait_for_state(alder, "x", "off")
     assert radios.read_channels() == {"alder/broken": 1, "alder/x": None}

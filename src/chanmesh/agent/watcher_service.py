@@ -15,9 +15,9 @@ from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.store import StorageError
 from chanmesh.agent.watchers import Lease, WatcherLeases
 from chanmesh.clearance import Clearance
-from chanmesh.clearance.runs import Dispatch
 from chanmesh.clearance.watcher_polls import PollResponder, Standing
 from chanmesh.errors import InputError, UndecidedError
+from chanmesh.hooks.run_selection import Dispatch
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.clearance import ClearanceStatus
 from chanmesh.model.connectivity import Connectivity
@@ -42,13 +42,16 @@ _MAX_UNSTORED_RUN_COUNT = 10**6
 _NO_DISPATCH = Dispatch(None, HookQueue())
 
 
+def _compute_digest(value: object) -> str:
+    return hashlib.blake2b(msgspec.json.encode(value), digest_size=12).hexdigest()
+
+
 def _compute_version(status: ClearanceStatus, *others: object) -> str:
     cells = [
         (name, cell.state, cell.target, cell.on_air, cell.claims, cell.may_transmit, cell.must_stop)
         for name, cell in sorted(status.cells.items())
     ]
-    encoded = msgspec.json.encode((status.sequence, cells, status.withdrawals, others))
-    return hashlib.blake2b(encoded, digest_size=12).hexdigest()
+    return _compute_digest((status.sequence, cells, status.withdrawals, others))
 
 
 class WatcherService:
@@ -109,18 +112,29 @@ class WatcherService:
                     await read_cells(self._runner)
             self._check_sequences(request)
             reply = await self._wait_for_reply(request, lease, deadline)
-            if request.hooks is None:
+            if request.hooks is None and not request.is_notifier:
                 await self._runner.wait_until_stored()
                 return reply
+            return await self._wait_for_store(request) or reply
+
+    async def _wait_for_store(self, request: InstructionRequest) -> Instructions | None:
+        """Return None once the store is on disk, or else a reply that needs no disk.
+
+        A slow disk replaces the reply only for a stop, because each replaced run costs another sync.
+        """
+        while True:
             try:
                 async with asyncio.timeout(STORE_TIMEOUT_S):
                     await self._runner.wait_until_stored()
+                return None
             except TimeoutError:
-                return self._build_unstored_reply(request)
+                reply = self._build_unstored_reply(request)
+                is_news = reply.version != request.version and (reply.notices or reply.removal_reason)
+                if reply.run is not None or reply.queue.waiting_stops or is_news:
+                    return reply
             except StorageError:
                 await asyncio.sleep(RECHECK_INTERVAL_S)  # The watcher polls again at once.
                 return self._build_unstored_reply(request)
-            return reply
 
     def _check_sequences(self, request: InstructionRequest) -> None:
         hooks = request.hooks
@@ -239,7 +253,10 @@ class WatcherService:
             for name, cell in reply.status.cells.items()
         }
         status = replace(reply.status, epoch=epoch, cells=cells)
-        return replace(reply, status=status, version="unstored", result=None, is_stored=False)
+        stops = ({cell: each for cell, each in group.items() if each[1] is None} for group in reply.notices)
+        notices = tuple(filter(None, stops))
+        version = f"unstored {_compute_digest((notices, standing.removal_reason))}"
+        return replace(reply, status=status, version=version, result=None, is_stored=False, notices=notices)
 
     def _find_result(self) -> Result | None:
         try:

@@ -1,23 +1,17 @@
 """Forms the runs of instructions. Each is cleared when a client takes it, and none is ever repeated."""
 
-from collections.abc import Collection, Mapping
-from typing import NamedTuple
+from collections.abc import Collection, Iterable, Mapping
 
 from chanmesh.clearance.gate import Gate
 from chanmesh.clearance.kept_channels import KeptChannels
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.rows import Instruction, Stage
-from chanmesh.clearance.run_selection import Group, RunSelector, collect_busy_channels
 from chanmesh.core.agent.committed_view import CommittedView
+from chanmesh.hooks.run_selection import Dispatch, Group, RunSelector, collect_busy_channels
 from chanmesh.model.clearance import Run, RunOutcome
 from chanmesh.model.instructions import HookQueue, HookStatus
 
 _STAGES = {"delivered": Stage.DELIVERED, "failed": Stage.FAILED, "split": Stage.LOST}
-
-
-class Dispatch(NamedTuple):
-    run: Run | None
-    queue: HookQueue
 
 
 class RunScheduler:
@@ -101,16 +95,26 @@ class RunScheduler:
                 cleared |= gate.get_group(cell)
         return sorted(cleared)
 
-    def _select_untold_cells(self, names: Collection[str] | None, stops: Collection[str]) -> dict[str, int]:
-        """Return the targets of those cells that are on them. Each other cell gets a run when it is clear."""
+    def _list_failed_repetitions(self, now: float) -> list[str]:
+        """Return the due cells whose only unconfirmed run has told them the target that they were on."""
+        cells = self._cells
+        return [
+            cell
+            for cell, row in cells.rows.items()
+            if len(row.instructions) == 1 and row.instructions[0].first_sequence and row.confirmed is not None
+            if row.collect_claims() == {row.last_channel} == {cells.get_target(cell)}
+            if self._is_due(cell, row.confirmed, now)
+        ]
+
+    def _select_repeated_targets(self, names: Iterable[str], stops: Collection[str]) -> dict[str, int]:
+        """Return the targets that `names` are confirmed on, and may be told again without any report."""
         cells = self._cells
         if self._view.is_observing:
             return {}
         targets = {
             cell: cells.state.targets[cell]
-            for cell in (cells.state.targets if names is None else names)
-            if cell in cells.state.targets and cell not in cells.rows
-            if cells.state.document.cells[cell].observed is None
+            for cell in names
+            if cell in cells.state.targets and cells.state.document.cells[cell].observed is None
         }
         excluded = self._kept_channels.find_conflicting_cells(targets, needs_reports=False).union(stops)
         return {cell: target for cell, target in targets.items() if cell not in excluded}
@@ -129,8 +133,12 @@ class RunScheduler:
         untold = hooks.untold_cells if hooks else ()
         channels: dict[str, int | None] = {}
         if may_start:
-            channels |= self._select_untold_cells(untold, stops) if untold != () else {}
-            untold = tuple(channels)
+            # Each other untold cell gets a run when it is clear.
+            settled = [
+                each for each in (cells.state.targets if untold is None else untold) if each not in cells.rows
+            ]
+            channels |= self._select_repeated_targets((*settled, *self._list_failed_repetitions(now)), stops)
+            untold = tuple(cell for cell in settled if cell in channels)
             channels |= {cell: cells.get_target(cell) for cell in self._list_cleared_cells(now)}
         repeated = (cell for cell, row in cells.rows.items() if row.is_unknown and row.instructions)
         channels |= {cell: None for cell in (*stops, *repeated) if self._is_due(cell, None, now)}
@@ -148,5 +156,10 @@ class RunScheduler:
         if not selected:
             return Dispatch(None, queue)
         changes = {cell: (cells.get_row(cell).confirmed, channel) for cell, channel in selected.items()}
+        unchanged = tuple(
+            cell
+            for cell, (old, new) in changes.items()
+            if old == new and cells.get_row(cell).collect_claims() == {new}
+        )
         sequence = cells.issue_instructions(selected)
-        return Dispatch(Run(sequence, changes, groups, self._view.applied_epoch), queue)
+        return Dispatch(Run(sequence, changes, groups, self._view.applied_epoch, unchanged=unchanged), queue)

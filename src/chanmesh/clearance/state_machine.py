@@ -26,12 +26,13 @@ from chanmesh.clearance.overdue import Overdue, find_overdue
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.positions import Positions
 from chanmesh.clearance.rows import PREFIX, Stage
-from chanmesh.clearance.runs import Dispatch, RunScheduler
+from chanmesh.clearance.runs import RunScheduler
 from chanmesh.clearance.withdrawals import WithdrawalTracker
 from chanmesh.core.agent.committed_view import CommittedView, LinkView
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError, InputError
+from chanmesh.hooks.run_selection import Dispatch
 from chanmesh.model.clearance import (
     CellStatus,
     ClearanceStatus,

@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from chanmesh.clearance.runs import Dispatch
 from chanmesh.clearance.state_machine import Clearance
-from chanmesh.clearance.unstored_stops import UnstoredStops
+from chanmesh.hooks.run_selection import Dispatch
+from chanmesh.hooks.unstored_stops import UnstoredStops
 from chanmesh.model.clearance import CellStatus, ClearanceStatus, Run
 from chanmesh.model.instructions import HookQueue, HookStatus, InstructionRequest
 
@@ -63,8 +63,9 @@ class PollResponder:
         now: float,
         is_writable: bool,
     ) -> Dispatch:
-        """Return the stops that no stored run can carry. `request` must have `hooks`."""
-        hooks = request.hooks or HookStatus(0)
+        """Return the stops that no stored run can carry. A notifier gets none."""
+        if (hooks := request.hooks) is None:
+            return Dispatch(None, HookQueue())
         stops: Collection[str] = ()
         if standing.removal_reason is not None:
             stops = {*clearance.get_status().cells, *standing.removed_cells, *hooks.told_channels}

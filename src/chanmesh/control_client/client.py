@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import threading
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
@@ -28,7 +29,7 @@ from chanmesh.net import pki
 from chanmesh.net.connection import Connection, describe_error
 from chanmesh.net.preface import VersionMismatchError
 from chanmesh.net.relay.client import Relay
-from chanmesh.net.removal_marker import is_certificate_removed, save_removal_marker
+from chanmesh.net.removal_marker import is_certificate_removed, save_removal_marker, sync_removal_marker
 from chanmesh.net.silence import SilenceDetector
 from chanmesh.versions import Build, get_build
 from chanmesh.wire.control import AgentMessage, LeaderMessage
@@ -530,7 +531,11 @@ class ControlClient:
             return
         self.rejections[operator] = rejection.reason
         if rejection.kind == "revoked":
-            save_removal_marker(self.files.credentials[operator])
+            credentials = self.files.credentials[operator]
+            save_removal_marker(
+                credentials, is_durable=False
+            )  # A hung disk must not delay the radios' stops.
+            threading.Thread(target=sync_removal_marker, args=(credentials,), daemon=True).start()
         elif rejection.kind == "replaced":
             self._listener.on_key_replaced(operator)
         if operator == self.identity.credentials.operator and self._connection is not None:

@@ -58,12 +58,14 @@ class Event(NamedTuple):
 
     def build_body(self, operator: str, is_per_cell: bool) -> dict[str, object]:
         verdict = self.verdict
+        unchanged = sorted(self.changes.keys() & (self.run.unchanged if self.run else ()))
         body = {
             "operator": operator,
             "epoch": self.epoch,
             "assignment": None if is_per_cell else self.assignment,
             "transmit": self.transmit,
             "changes": self.changes,
+            "unchanged": unchanged or None,
             "status": verdict.status,
             "is_enforced": verdict.status == "solved",
             "unenforced": verdict.unenforced,

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from chanmesh.backoff import Backoff
 from chanmesh.hooks.events import Event, Verdict, build_event, compute_frequencies
+from chanmesh.hooks.run_selection import RunSelector
 from chanmesh.hooks.state import WatchState
 from chanmesh.hooks.timeouts import Hook, HookTimeouts
 from chanmesh.model.band_plan import BandPlan
@@ -56,7 +57,10 @@ class HookScheduler:
         self._has_reply = False
         self._report_failure_count = 0
         self._failed_verdict: Verdict | None = None
-        self.report_retry_at = -inf
+        self._report_retry_at = -inf
+        self._notices = RunSelector()
+        self._notice_times: dict[str, float] = {}
+        """`WatchState.notice_times` for the notices that execute."""
 
     def _count_free_slots(self) -> int:
         """A confirming hook may apply the channels of a report, so no run starts beside one."""
@@ -136,6 +140,7 @@ class HookScheduler:
                 cell: each for cell, each in state.unstored_stops.items() if cell not in recorded
             },
             notices=notices,
+            notice_times={cell: time for cell, time in state.notice_times.items() if cell in cells},
         )
         unsettled = {name for name, cell in cells.items() if cell.state != "on_air"}
         self.timeouts.retain_cells(unsettled | self.state.unstored_stops.keys())
@@ -152,29 +157,47 @@ class HookScheduler:
     def has_open_stops(self) -> bool:
         return bool(self._queue.waiting_stops) or not all(self.state.unstored_stops.values())
 
-    def _select_notices(self, reply: Instructions | None) -> ChannelChanges:
-        busy = self._collect_busy_cells()
-        changes: dict[str, tuple[int | None, int | None]] = {}
-        for group in reply.notices if reply and self._count_free_slots() else ():
-            due = {cell: each for cell, each in group.items() if self.state.notices.get(cell) != each}
-            if due and busy.isdisjoint(group):
-                changes |= due
-                if self._settings.is_per_cell:
-                    break
-        return changes
+    def _select_notices(self, reply: Instructions | None, now: float) -> ChannelChanges:
+        """Notices share a hook, and wait for a retry, as the groups of a run do."""
+        if reply is None or not (reply.notices and self._count_free_slots()):
+            return {}
+        state, busy, cells = self.state, self._collect_busy_cells(), reply.status.cells
 
-    def has_notices(self, reply: Instructions | None) -> bool:
-        return bool(self._select_notices(reply))
+        def is_announced(cell: str, change: tuple[int | None, int | None]) -> bool:
+            times = {state.notice_times.get(cell), cells[cell].since} - {None}
+            return state.notices.get(cell) == change and len(times) < 2
+
+        due = [
+            {cell: change for cell, change in group.items() if not is_announced(cell, change)}
+            for group in reply.notices
+            if busy.isdisjoint(group)
+        ]
+        changes = {cell: change for group in due for cell, change in group.items()}
+        channels = {cell: new for cell, (_, new) in changes.items()}
+        groups = [
+            tuple(each) for each in due if not all(self._notices.is_delayed(cell, now) for cell in each)
+        ]
+        selected, _ = self._notices.select_groups(groups, channels, HookStatus(1, self._settings.is_per_cell))
+        return {cell: changes[cell] for group in selected for cell in group}
+
+    def has_notices(self, reply: Instructions | None, now: float) -> bool:
+        return bool(self._select_notices(reply, now))
+
+    def get_retry_time(self, now: float) -> float:
+        """Return when a failed report or notice is next due."""
+        return min(
+            self._notices.get_retry_time(now), self._report_retry_at if self._report_retry_at > now else inf
+        )
 
     def is_report_due(self, verdict: Verdict, reply: Instructions | None, now: float) -> bool:
         """After a failure, the same verdict waits for its retry."""
         state = self.state
         if not (self.is_open and self._count_free_slots()):
             return False
-        if verdict._replace(epoch=0) == self._failed_verdict and now < self.report_retry_at:
-            return False
-        if self.has_notices(reply):
+        if self.has_notices(reply, now):
             return True
+        if verdict._replace(epoch=0) == self._failed_verdict and now < self._report_retry_at:
+            return False
         if any(hook.event.run is None or hook.event.verdict == verdict for hook in self.hooks):
             return False
         if verdict.status == "revoked":
@@ -192,10 +215,14 @@ class HookScheduler:
 
     def start_report(self, verdict: Verdict, reply: Instructions | None, now: float) -> Hook:
         """`reply` must have just arrived. Without one, the event names no channel."""
-        self.state = replace(self.state, is_report_due=True)
+        changes = self._select_notices(reply, now)
+        self.state = replace(self.state, is_report_due=self.state.is_report_due or not changes)
         if reply is None:
             return self._add_hook(Event(verdict, self.state.epoch, {}, {}, {}, None, None), 0, now)
-        changes, busy = self._select_notices(reply), self._collect_busy_cells()
+        busy, cells = self._collect_busy_cells(), reply.status.cells
+        for cell in changes:
+            self._notice_times.pop(cell, None)
+        self._notice_times |= {cell: since for cell in changes if (since := cells[cell].since) is not None}
         kept = {cell: channel for cell, channel in reply.kept_channels.items() if cell not in busy}
         if self._settings.is_per_cell and changes:
             kept = {}
@@ -226,12 +253,15 @@ class HookScheduler:
                 run.sequence, "done" if is_done else failure, tuple(event.changes), run.is_stored
             )
             self.reports += (report,)
+        elif event.changes:
+            for cell, (_, channel) in event.changes.items():
+                self._notices.record_outcome(cell, channel, "done" if is_done else "failed", now)
         elif is_done:
             self._report_failure_count, self._failed_verdict = 0, None
         else:
             self._report_failure_count += 1
             self._failed_verdict = event.verdict._replace(epoch=0)
-            self.report_retry_at = now + REPORT_BACKOFF.get_delay_s(self._report_failure_count)
+            self._report_retry_at = now + REPORT_BACKOFF.get_delay_s(self._report_failure_count)
         if is_done:
             self.timeouts.record_success(hook)
             self._record_success(event, now - hook.started_at)
@@ -261,5 +291,9 @@ class HookScheduler:
             is_report_due=state.is_report_due and is_partial and event.run is not None,
             unstored_stops=state.unstored_stops | dict.fromkeys(stopped, True),
             notices=state.notices if self._settings.is_confirming else {**state.notices, **event.changes},
+            notice_times={
+                cell: time for cell, time in state.notice_times.items() if cell not in event.changes
+            }
+            | {cell: self._notice_times[cell] for cell in self._notice_times.keys() & event.changes.keys()},
             longest_hook_s=max(state.longest_hook_s, round(duration_s)),
         )

@@ -37,6 +37,8 @@ class WatchState(Struct, frozen=True, forbid_unknown_fields=True):
     """Both are as in `HookStatus`."""
     notices: dict[str, tuple[int | None, int | None]] = {}
     """The last change of each cell that a notifier has announced."""
+    notice_times: dict[str, float] = {}
+    """`CellStatus.since` at each of those notices, which tells a later retuning from the announced one."""
     longest_hook_s: float = 0.0
     """The longest duration of a hook that has succeeded."""
 

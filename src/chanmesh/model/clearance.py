@@ -111,3 +111,5 @@ class Run(Struct, frozen=True):
     """The epoch that has all channels of `changes`."""
     is_stored: bool = True
     """False for stops that the store cannot record. Its `sequence` is no `last_sequence` then."""
+    unchanged: tuple[str, ...] = ()
+    """The cells of `changes` that can be on no other channel, so they need not go off first."""

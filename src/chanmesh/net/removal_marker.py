@@ -6,7 +6,7 @@ It is empty, so that a full disk has room for it. Its name has the generation of
 import logging
 from pathlib import Path
 
-from chanmesh.files import write_private_file
+from chanmesh.files import sync_path, write_private_file
 from chanmesh.net.pki import Credentials
 
 logger = logging.getLogger(__name__)
@@ -18,9 +18,16 @@ def _get_path(credentials: Credentials) -> Path:
     return credentials.directory / f"{_PREFIX}{credentials.identity.generation}"
 
 
-def save_removal_marker(credentials: Credentials) -> None:
+def save_removal_marker(credentials: Credentials, is_durable: bool = True) -> None:
     try:
-        write_private_file(_get_path(credentials), b"")
+        write_private_file(_get_path(credentials), b"", is_durable)
+    except OSError as error:
+        logger.error("cannot record the revocation", extra={"error": str(error)})
+
+
+def sync_removal_marker(credentials: Credentials) -> None:
+    try:
+        sync_path(credentials.directory)
     except OSError as error:
         logger.error("cannot record the revocation", extra={"error": str(error)})
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from chanmesh.client import POLL_TIMEOUT_S, RETRY_INTERVAL_S, TRANSIENT_ERRORS, AgentClient
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedError
+from chanmesh.hooks.unstored_stops import UnstoredStops
 from chanmesh.model.instructions import LEASE_TIMEOUT_S, InstructionRequest, Instructions, RunReport
 
 FLUSH_TIMEOUT_S = 2.0
@@ -37,6 +38,8 @@ class AgentConnection:
         self._request: InstructionRequest | None = None
         """That of `_poll`."""
         self._version: str | None = None
+        self._reply: Instructions | None = None
+        self._stops = UnstoredStops()
         self.unreported_channels: dict[str, int] = {}
         """`WatchState.assignment` while `WatchState.is_unreported`. The first poll reports them."""
 
@@ -95,7 +98,12 @@ class AgentConnection:
                     raise
             except TRANSIENT_ERRORS:
                 self._version = self._version and _OUTDATED_VERSION
+                if self._reply and (
+                    stops := self._stops.continue_removal(self._reply, request, time.monotonic())
+                ):
+                    self._reply = stops
+                    return stops
             else:
-                self._version = instructions.version
+                self._reply, self._version = instructions, instructions.version
                 return instructions
             await asyncio.sleep(RETRY_INTERVAL_S)

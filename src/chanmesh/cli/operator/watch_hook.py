@@ -142,7 +142,7 @@ class HookDriver:
     def _get_timeout_s(self) -> float | None:
         """The wall clock can jump, so a deadline is checked at least every `MAX_TIMER_INTERVAL_S`."""
         now = time.monotonic()
-        delays = [self._scheduler.report_retry_at - now, self._reply_deadline - now]
+        delays = [self._scheduler.get_retry_time(now) - now, self._reply_deadline - now]
         if self._options.stale_after_s:
             delays += [self._confirmed_at + self._options.stale_after_s - time.time(), MAX_TIMER_INTERVAL_S]
         if self._commands:
@@ -183,10 +183,12 @@ class HookDriver:
         # The feed reports a pending revision only after a delay, so an ordinary save causes no event.
         return Verdict.from_result(max(self._result, reply.result, key=lambda result: result.epoch))
 
-    def _is_verdict_reportable(self) -> bool:
+    def _is_verdict_reportable(self, now: float) -> bool:
         """A newcomer has lost nothing, and a mere delay between the feed and the poll is no news."""
         reply, loss, confirmed = self._reply, self._loss, self._result
-        if reply is not None and (reply.removal_reason is not None or self._scheduler.has_notices(reply)):
+        if reply is not None and (
+            reply.removal_reason is not None or self._scheduler.has_notices(reply, now)
+        ):
             return True
         if loss is not None or self._is_stale():
             return bool(self.state.assignment) and not (loss is not None and loss.is_removed)
@@ -198,7 +200,7 @@ class HookDriver:
     def _take_report(self, reply: Instructions | None, now: float) -> Hook | None:
         """`reply` has just arrived. Without one, a report that is due first asks the agent again."""
         scheduler, verdict = self._scheduler, self._find_verdict()
-        if not (self._is_verdict_reportable() and scheduler.is_report_due(verdict, self._reply, now)):
+        if not (self._is_verdict_reportable(now) and scheduler.is_report_due(verdict, self._reply, now)):
             self._reply_deadline = inf
             return None
         if reply is None and self._reply_deadline == inf:

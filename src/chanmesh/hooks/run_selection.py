@@ -5,8 +5,8 @@ from math import inf
 from typing import NamedTuple
 
 from chanmesh.backoff import Backoff
-from chanmesh.model.clearance import RunOutcome
-from chanmesh.model.instructions import HookStatus
+from chanmesh.model.clearance import Run, RunOutcome
+from chanmesh.model.instructions import HookQueue, HookStatus
 
 FAILURE_BACKOFF = Backoff(1.0, 60.0)
 
@@ -18,6 +18,11 @@ class _Failure(NamedTuple):
     failure_count: int
     """The consecutive failures in hooks that had no other group."""
     retry_at: float
+
+
+class Dispatch(NamedTuple):
+    run: Run | None
+    queue: HookQueue
 
 
 class Selection(NamedTuple):
@@ -59,18 +64,24 @@ class RunSelector:
     def select_groups(
         self, groups: Collection[Group], channels: Mapping[str, int | None], hooks: HookStatus | None
     ) -> Selection:
-        """Stops go first, and retries last. A group that has failed shares no hook with another."""
+        """Stops go first, and retries last.
+
+        A group that has failed shares no hook with another, and a stop shares none with a start.
+        """
         if hooks is None:
             return Selection(tuple(groups), [])
 
+        def has_start(group: Group) -> bool:
+            return any(channels[cell] is not None for cell in group)
+
         def compute_priority(group: Group) -> tuple[bool, bool, float]:
             times = (self._failures[cell].retry_at for cell in group if cell in self._failures)
-            has_stop = any(channels[cell] is None for cell in group)
-            return self._has_failed(group, channels), not has_stop, min(times, default=inf)
+            return self._has_failed(group, channels), has_start(group), min(times, default=inf)
 
         ordered = sorted(groups, key=compute_priority)
         selected = ordered[: hooks.free_slot_count if hooks.is_per_cell else min(hooks.free_slot_count, 1)]
         if selected and not hooks.is_per_cell and self._failures.keys().isdisjoint(selected[0]):
-            selected = [each for each in ordered if self._failures.keys().isdisjoint(each)]
+            similar = (each for each in ordered if has_start(each) == has_start(ordered[0]))
+            selected = [each for each in similar if self._failures.keys().isdisjoint(each)]
         others = (each for each in set(ordered).difference(selected) if not self._has_failed(each, channels))
         return Selection(tuple(sorted(selected)), sorted(cell for each in others for cell in each))

@@ -5,10 +5,11 @@ The watcher remembers these runs, and `RunScheduler.record_hooks` takes them ove
 
 from collections.abc import Collection, Mapping
 
-from chanmesh.clearance.run_selection import RunSelector, collect_busy_channels
-from chanmesh.clearance.runs import Dispatch
+from msgspec.structs import replace
+
+from chanmesh.hooks.run_selection import Dispatch, RunSelector, collect_busy_channels
 from chanmesh.model.clearance import ClearanceStatus, Run
-from chanmesh.model.instructions import HookQueue, HookStatus, RunReport
+from chanmesh.model.instructions import HookQueue, HookStatus, InstructionRequest, Instructions, RunReport
 
 
 class UnstoredStops:
@@ -50,6 +51,26 @@ class UnstoredStops:
             cell: (_find_channel(cell, status, hooks.told_channels), None) for (cell,) in groups
         }
         return Dispatch(Run(sequence, changes, groups, status.epoch, is_stored=False), queue)
+
+    def continue_removal(
+        self, reply: Instructions, request: InstructionRequest, now: float
+    ) -> Instructions | None:
+        """Return the next stops of the removal in `reply`, for a watcher whose agent has stopped since.
+
+        An agent that has left has no reason to be started again.
+        """
+        if reply.removal_reason is None or (hooks := request.hooks) is None:
+            return None
+        for report in hooks.reports:
+            self.finish_run(report, now)
+        status = ClearanceStatus(
+            reply.status.mode, reply.status.epoch, reply.status.sequence, reply.status.cells
+        )
+        stops = {*status.cells, *reply.queue.waiting_stops, *hooks.unstored_stops, *hooks.told_channels}
+        run, queue = self.issue_run(stops, status, hooks, request.last_sequence, now)
+        if run is None and queue.waiting_stops == reply.queue.waiting_stops:
+            return None
+        return replace(reply, run=run, queue=queue, is_stored=False)
 
 
 def _find_channel(cell: str, status: ClearanceStatus, told_channels: Mapping[str, int]) -> int | None:
