@@ -86,6 +86,8 @@ class StopChecker:
         self._reset_epochs: dict[Cell, int] = {}
         """The epoch of that confirmation or order."""
         self._confirmed: set[Cell] = set()
+        self._stopping: set[Cell] = set()
+        """The cells whose last order was a stop, and is unconfirmed. Its repetition is the same stop."""
         self._hook_epochs: dict[str, int] = {}
         """For each operator with a hook: the epoch in which the hook first asked for a run."""
 
@@ -96,6 +98,7 @@ class StopChecker:
                 yield from self._check_order(event)
             elif isinstance(event, Confirmation):
                 self._reset_cell(event.cell, event.channel, event.epoch)
+                self._stopping.discard(event.cell)
                 if _is_removal_confirmed(event, self._timeline):
                     self._confirmed.discard(event.cell)
             elif isinstance(event, Tuning) and not event.epoch:
@@ -111,10 +114,12 @@ class StopChecker:
             self._hook_epochs.setdefault(order.operator, order.epoch)
         cells = {(order.operator, name): channel for name, channel in order.channels.items()}
         for cell in (cell for cell, channel in cells.items() if channel is None):
-            if not self._is_stop_needed(cell, order):
+            if cell not in self._stopping and not self._is_stop_needed(cell, order):
                 yield f"off without a cycle: {'/'.join(cell)} at {order.time}"
+        self._stopping -= cells.keys()
         for cell, channel in cells.items():
             if channel is None:
+                self._stopping.add(cell)
                 self._reset_cell(
                     cell, None, self._timeline.epochs[self._timeline.get_index_at(order.time)].number
                 )
