@@ -68,8 +68,9 @@ def test_joint_relaxed_search_is_repeated_only_for_a_new_revision():
     cooperative.set_channels("b", [1])
 
     def add_cell(name, channel):
+        """Both saves change the cell x, so that neither commits without the other."""
         patch = {
-            "cells": {name: {"channels": [channel]}},
+            "cells": {name: {"channels": [channel]}, "x": {"retune_cost": channel + 1}},
             "constraints": {name: create_separation(name, "b/x")},
         }
         cooperative.patch_document("a", patch)
