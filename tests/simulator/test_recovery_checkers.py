@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.change import ChangeScheduler
+from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.leader import combinations, verdicts
 from chanmesh.model import restrictions
@@ -63,6 +64,7 @@ def block_every_change_beside_a_lost_member(monkeypatch):
 
 def never_refute_a_blocked_change(monkeypatch):
     monkeypatch.setattr(ChangeScheduler, "_start_relaxed_attempt", lambda *arguments: None)
+    monkeypatch.setattr(VariantSelector, "select_variant", lambda *arguments: None)
 
 
 def pin_other_channels(monkeypatch):
