@@ -64,9 +64,16 @@ class CommitRule:
             item for item in registry.logs.collect_last_epochs().items() if item[0] in self._floors
         )
         self._versions: dict[str, dict[str, int]] = {}
+        self._release_epochs: dict[str, int] = {}
+        """For each operator, the last epoch that has verified one of its links to an unreported member."""
 
     def is_stale(self, operator: str, vote: Vote) -> bool:
         if vote.applied_epoch < max(self._floors.get(operator, 0), self._registry.last_reset_epoch):
+            return True
+        # An unsealed update would make that link unverified again.
+        if vote.applied_epoch < self._release_epochs.get(operator, 0) and any(
+            link.sealed == UNSEALED_UPDATE for link in vote.links.values()
+        ):
             return True
         if not (versions := self._versions.get(operator)):
             return False
@@ -79,6 +86,9 @@ class CommitRule:
 
     def record_link_write(self, operator: str, peer: str, epoch: int) -> None:
         self._versions.setdefault(operator, {})[peer] = epoch
+
+    def record_release(self, operator: str, epoch: int) -> None:
+        self._release_epochs[operator] = epoch
 
     def record_state_write(self, operator: str, epoch: int) -> None:
         """Record that `epoch` writes all keys of `operator`."""

@@ -54,8 +54,12 @@ class ListingTable:
         listed = (*self._registry.get_record(operator).unreported, *self._changed.get(operator, ()))
         self.remove_listings(operator, listed)
 
-    def write_lists(self) -> None:
-        """Rewrite each list once in a step, since thousands of a hub's neighbours can report in one."""
+    def write_lists(self) -> list[str]:
+        """Rewrite each list once in a step, since thousands of a hub's neighbours can report in one.
+
+        Return the members whose lists of unreported names have lost one.
+        """
+        released = []
         registry, changed, self._changed = self._registry, self._changed, defaultdict(set)
         for operator in filter(registry.records.__contains__, changed):
             old = registry.get_record(operator).unreported
@@ -65,9 +69,11 @@ class ListingTable:
             if (names := tuple(sorted(listed))) != old:
                 registry.update_record(operator, unreported=names)
                 registry.open_entry(operator).unreported = names
+                released += [operator] * (not set(names).issuperset(old))
         for operator in filter(registry.records.__contains__, registry.take_outdated_deferrals()):
             deferrers = set(registry.list_members_deferring(operator))
             shared = deferrers and deferrers.intersection(registry.find_neighbours(operator) or ())
             if (names := tuple(sorted(shared))) != registry.get_record(operator).deferrers:
                 registry.update_record(operator, deferrers=names)
                 registry.open_entry(operator).deferrers = names
+        return released

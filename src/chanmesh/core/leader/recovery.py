@@ -229,7 +229,8 @@ class RegistryRecovery:
         return min(batch_at, answer_at if self._batch or self._due else inf)
 
     def finish_step(self) -> None:
-        self._listings.write_lists()
+        for operator in self._listings.write_lists():
+            self._rule.record_release(operator, self._registry.open_epoch().epoch)
 
     def _handle_sync(self, operator: str) -> bool:
         """Return whether the last sync of `operator` has a report that is accepted and not answered."""
