@@ -46,6 +46,12 @@ SHORT_POLL_TIMEOUT_S = 1.0
 RETRY_INTERVAL_S = 0.25
 
 
+def _has_blocked_entries(pending: Result, verdict: Result) -> bool:
+    """Return whether the epoch of both results holds entries that no refutation accounts for."""
+    is_refuted = verdict.status == "unsatisfiable" or (verdict.refuted_count and verdict.excluded)
+    return bool(verdict.held) and (pending.saved_revision == verdict.revision or not is_refuted)
+
+
 class AgentUnreachableError(ChanmeshError):
     """No response arrived. A write may or may not be saved: repeat it with the same idempotency key."""
 
@@ -244,7 +250,8 @@ class AgentClient:
                     is_covered = revision and result.revision >= revision and result.epoch >= minimum_epoch
                     if is_covered and result.status == "pending":  # Only a later revision is pending.
                         with contextlib.suppress(EpochUnavailableError):
-                            result = await self.get_assignment(epoch=result.epoch)
+                            verdict = await self.get_assignment(epoch=result.epoch)
+                            result = result if _has_blocked_entries(result, verdict) else verdict
             except (*TRANSIENT_ERRORS, TimeoutError) as error:
                 reason = str(error) or f"no response from the agent at {self.url}"
             else:

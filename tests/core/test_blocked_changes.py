@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
+from chanmesh.core.leader.combinations import CombinationFinder
+from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
-from chanmesh.wire.control import Vote
-from chanmesh.wire.peer import AttemptKind
+from chanmesh.wire.control import NO_REVISION, Vote
+from chanmesh.wire.peer import AttemptId, AttemptKind
 from tests.support.cooperative import (
     Cooperative,
     create_document,
@@ -200,3 +202,14 @@ def test_clock_jump_during_a_relaxed_attempt_delays_the_next_by_at_most_five_min
     frames.discard()
     assert cooperative.list_refuted() == "f"
     assert cooperative.run_until(lambda: cooperative.list_refuted() == "af", 360)
+
+
+def test_joint_attempt_that_a_frozen_member_outside_it_blocks_is_relaxed():
+    """a needs b, their joint attempt needs f, and the pending replacement of f waits for a."""
+    cooperative = fix_member("lost disk")
+    roles = {"a": (ProofRole.OWNER, NO_REVISION), "b": (ProofRole.PENDING_RELAXATION, NO_REVISION)}
+    finder = CombinationFinder([ProofRecord(AttemptId(0, 1, AttemptKind.CHANGE, ("a",)), 0, roles, {})])
+    scheduler = cooperative.cluster.leader.leader._joint
+    scheduler._blockers["a", "b"] = ("f",)
+    groups = scheduler._iterate_awaited(["a"], {"a": ["b", "f"], "b": ["a", "f"], "f": ["a"]}, finder)
+    assert list(groups) == [(AttemptKind.RELAXED, ("a", "b"))]

@@ -94,7 +94,6 @@ def test_save_commits_beside_a_held_save_and_a_blocked_one():
     assert cooperative.read_latest("a").channels == {"x": 1, "y": 7}
 
 
-@expect_failure("a deferred link is completed with the withdrawn channels in force")
 def test_deferred_link_without_a_channel_in_the_plan_is_refuted_beside_a_blocked_save():
     cooperative = Cooperative(create_document("b", [2], "ac"), create_document("c", [3, 4], differs_from="b"))
     cooperative.stop_agent("b")
@@ -112,7 +111,6 @@ def test_deferred_link_without_a_channel_in_the_plan_is_refuted_beside_a_blocked
     assert cooperative.read_latest("a").status == "unsatisfiable"
 
 
-@expect_failure("joint attempts use whole revisions")
 def test_swap_commits_beside_a_held_save():
     cooperative = create_pair()
     save_patches(cooperative, "a", CONTRADICTION, {"cells": {"x": {"channels": [2]}}})

@@ -291,7 +291,6 @@ def test_acceptor_lists_the_held_acceptance_of_a_refuted_declarer_without_a_link
     cooperative.check_promises()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the link shows the declarer's terms")
 def test_acceptor_lists_the_held_acceptance_before_its_link_to_the_declarer_commits():
     cooperative = Cooperative(create_document("a", [1], differs_from="b"))
     cooperative.add_member(create_document("b", [1]))

@@ -2,8 +2,18 @@
 
 import pytest
 
-from tests.support.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
-from tests.support.held_saves import save_patches
+from chanmesh.checkers.problem import merge_patch
+from chanmesh.model.band_plan import Band, BandPlan
+from chanmesh.model.parsing import parse_document
+from tests.support.cooperative import (
+    CONTRADICTION,
+    LEADER,
+    Cooperative,
+    create_document,
+    create_pair,
+    create_separation,
+)
+from tests.support.held_saves import NEW_CELL, save_patches
 
 MOVE = {"cells": {"x": {"channels": [1]}}}
 
@@ -166,4 +176,71 @@ def test_every_refutation_of_a_burst_of_saves_names_the_held_entries():
     ]
     assert len(results) > 30
     assert all("rules.typo" in each.held for each in results)
+    cooperative.check_promises()
+
+
+def block_move():
+    """a/x moves to the channel of b/x, which could give way if b were online."""
+    cooperative = Cooperative(create_document("a", [0], differs_from="b"), create_document("b", [1, 2], "a"))
+    cooperative.stop_agent("b")
+    save_patches(cooperative, "a", MOVE)
+    return cooperative
+
+
+def test_later_save_commits_beside_a_blocked_one_which_follows_when_its_blocker_returns():
+    cooperative = block_move()
+    result = save_patches(cooperative, "a", NEW_CELL)
+    assert (result.status, result.channels, result.held) == ("pending", {"x": 0, "y": 7}, {"cells.x": 1})
+    status = cooperative.agents["a"].agent.get_status()
+    assert (status.state, status.waiting_for) == ("blocked", ("b",))
+    cooperative.start_agent("b")
+    cooperative.run_for(5)
+    assert cooperative.read_latest("a").assignment == {"x": 1, "y": 7}
+    cooperative.check_promises()
+
+
+def test_preview_leaves_out_the_blocked_save_that_a_later_save_would():
+    cooperative = block_move()
+    document = parse_document(merge_patch(cooperative.documents["a"], NEW_CELL))
+    assert cooperative.agents["a"].agent.preview_save(document).held == ("cells.x",)
+
+
+def test_blocked_move_off_a_withdrawn_channel_delays_no_other_cell():
+    document = create_document("a", [1, 2], differs_from="b")
+    document["cells"] = {"x": {"channels": [1, 2], "current": 1}, "y": {"channels": [1, 6], "current": 1}}
+    document["constraints"]["c"] = create_separation("y", "c/x")
+    cooperative = Cooperative(document, create_document("b", [2, 3], "a"), create_document("c", [8], "a"))
+    cooperative.stop_agent("b")
+    cooperative.cluster.publish_band_plan(BandPlan(12_500, (Band(2, 99),)))
+    cooperative.run_for(5)
+    result = cooperative.read_latest("a")
+    assert (result.channels, result.outside_band_plan) == ({"x": 1, "y": 6}, ("x",))
+    cooperative.start_agent("b")
+    cooperative.run_for(5)
+    assert cooperative.read_latest("a").assignment == {"x": 2, "y": 6}
+    cooperative.check_promises()
+
+
+def test_later_save_commits_while_a_held_one_waits_for_the_blocked_save_of_a_neighbour():
+    cooperative = Cooperative(
+        create_document("a", [0], differs_from="b"),
+        create_document("b", [1], "a", differs_from="c"),
+        create_document("c", [2, 3], "b"),
+    )
+    assert save_patches(cooperative, "a", MOVE).status == "unsatisfiable"
+    cooperative.stop_agent("c")
+    assert save_patches(cooperative, "b", {"cells": {"x": {"channels": [2]}}}).status == "pending"
+    assert save_patches(cooperative, "a", NEW_CELL).channels == {"x": 0, "y": 7}
+    cooperative.start_agent("c")
+    cooperative.run_for(10)
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+def test_swap_whose_half_is_tied_to_a_contradiction_starts_no_joint_attempts():
+    cooperative = create_pair()
+    save_patches(cooperative, "a", merge_patch(CONTRADICTION, {"cells": {"x": {"channels": [2]}}}))
+    cooperative.set_channels("b", [1])
+    cooperative.run_for(300)
+    assert (cooperative.list_refuted(), cooperative.sum_counters()["joint_attempt_count"]) == ("ab", 0)
     cooperative.check_promises()

@@ -7,6 +7,7 @@ from click.testing import CliRunner
 
 from chanmesh.cli.main import main
 from chanmesh.cli.operator.connection import find_endpoint
+from chanmesh.errors import UndecidedError
 from tests.support.browser import answer_dialog, press_button, wait_for_text
 from tests.support.cooperative import CONTRADICTION, create_separation
 from tests.support.live import poll_until
@@ -232,3 +233,18 @@ def test_explanation_separates_the_own_contradiction_from_that_of_a_neighbour(li
     own, other = alder.read_json("explain")["contradictions"]
     assert (own["is_own"], list(own["cells"])) == (True, ["p", "q"])
     assert (other["is_own"], list(other["constraints"])) == (False, ["k"])
+
+
+def test_wait_for_a_blocked_save_outlasts_the_commit_of_a_later_one(operators):
+    alder, birch = operators
+    birch.run_command("add cell y --channels 2,3 --replace --wait")
+    birch.stop_agent()
+    alder.run_command("add cell x --channels 2 --replace --force")
+    revision = alder.read_json("status", exit_code=None)["saved_revision"]
+    alder.run_command("add cell z --channels 7")
+    poll_until(lambda: alder.get_result().channels == {"x": 1, "z": 7})
+    with pytest.raises(UndecidedError):
+        alder.call_client(lambda client: client.wait_for_assignment(revision=revision, timeout_s=2))
+    assert "Held, so not in force as saved: cell x." in alder.run_command("get", exit_code=4)
+    birch.start_agent()
+    assert alder.read_json("get --wait")["assignment"] == {"x": 2, "z": 7}

@@ -22,7 +22,6 @@ def test_cut_over_without_a_solution_is_refuted_beside_two_frozen_members():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader tries the subsets one by one")
 def test_cut_over_of_many_members_without_a_joint_solution_gets_its_verdicts():
     outcome = run_seed(71011425, has_faults=True, has_observation=True, has_losses=True)
     assert outcome.violations == []

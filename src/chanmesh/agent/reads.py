@@ -114,7 +114,9 @@ async def _find_result(
             return None
 
     def is_covered(core: Agent) -> bool:
-        if not revision or core.applied_epoch <= (after or 0) or core.is_searching_variant:
+        if not revision or core.applied_epoch <= (after or 0):
+            return False
+        if core.is_searching_variant(revision) or core.has_blocked_entries:
             return False
         result = core.history.find_result(core.applied_epoch)
         return result is not None and result.revision >= revision
@@ -163,7 +165,7 @@ async def _poll_result(
 def _find_verdict(core: Agent, revision: int) -> Result | None:
     """Return the latest result if it covers `revision`, awaits no new verdict, and no variant is searched."""
     result = core.get_result()
-    if core.is_searching_variant or core.is_reopened:
+    if core.is_searching_variant(revision or core.saved_revision) or core.is_reopened:
         return None
     if result.status == "pending" and 0 < revision <= result.revision < core.saved_revision:
         result = core.get_result(result.epoch)

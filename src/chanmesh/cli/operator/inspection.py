@@ -56,8 +56,7 @@ def _describe_status(
         f"{status.saved_revision} saved, {status.solved_revision}{' partly' * is_partial} in force",
     )
     if status.held:
-        advice = "a swap with a neighbour needs all of these to fit; `chanmesh revert` withdraws them"
-        yield "Held", f"{output.describe_held(status.held)} ({advice})"
+        yield "Held", f"{output.describe_held(status.held)} (`chanmesh revert` withdraws them)"
     counts = Counter(status.neighbours.values())
     offline = sorted(name for name, state in status.neighbours.items() if state not in ("online", "unknown"))
     unknown = f", {counts['unknown']} unknown" if counts["unknown"] else ""

@@ -6,7 +6,7 @@ document leaves no channel stays, and only the operator's results name it (`mode
 Any other move changes a shared cell. For that, the agent saves its document again, as an ordinary change.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.rows import PlanCheck
@@ -51,3 +51,24 @@ def needs_repeated_save(committed: CommittedState, saved: Revision) -> bool:
     """Return whether `saved` is in force, and a shared cell has to move because of the band plan."""
     is_in_force = committed.is_in_force and committed.header.in_force.whole == saved
     return is_in_force and not committed.is_partial and needs_shared_move(committed)
+
+
+def needs_deferred_move(committed: CommittedState, saved: Revision, is_online: Callable[[str], bool]) -> bool:
+    """Return whether a cell that the plan check could not move is on a deferred link to an online member.
+
+    Only a new revision would fail for that cell. The completion of `saved` keeps its channel in force.
+    """
+    header = committed.header
+    if not (header.in_force.deferred and header.plan_check.outside_cells and committed.is_in_force):
+        return False
+    if (
+        header.in_force.whole != saved
+        or header.refuted.number
+        or committed.is_partial
+        or is_plan_check_due(committed)
+    ):
+        return False
+    peers_by_cell = committed.get_index(header.in_force.completed).peers_by_cell
+    return any(
+        is_online(peer) for cell in header.plan_check.outside_cells for peer in peers_by_cell.get(cell, ())
+    )

@@ -90,6 +90,10 @@ class ChangeScheduler:
         self._in_force = context.committed.header.in_force
         self._retry_count = 0
         """That of the attempts which a save had overtaken when they were aborted, until the next verdict."""
+        self._is_blocked = False
+        """`ChangeSummary.is_blocked`."""
+        self._awaited_since = inf
+        """Since when proofs against the saved revision wait for the saved revisions of other members."""
         self._yield_count = 0
         """The yields since the last commit.
 
@@ -138,6 +142,7 @@ class ChangeScheduler:
         return ChangeSummary(
             is_searching=self.state in (_QUEUED, _SEARCHING),
             has_failed=bool(self._verdict or self._change.block_count),
+            is_blocked=self._is_blocked,
             is_cancelled=self._cancelled == self._change.revision,
             is_in_batch=self.batch_state is not None,
             has_session=self._has_session,
@@ -160,6 +165,7 @@ class ChangeScheduler:
             self._change = _Change(saved, retry_count=self._retry_count)
         if self._verdict:
             change, self._retry_count = self._change, 0
+            self._is_blocked &= self._verdict is not _COMMITTED
             blockers = set(change.joint_blockers).union(*(notice.waiting_for for notice in owned))
             change.waiting_for = tuple(sorted(blockers - {self._context.operator}))
             change.state, change.retry_at, change.is_blocked = _QUEUED, -inf, False
@@ -180,7 +186,7 @@ class ChangeScheduler:
         if attempt.id.is_joint and self._verdict:
             change.joint_blockers = closure.waiting_for
         if outcome is Outcome.SOLVED:
-            self._yield_count = self._retry_count = 0
+            self._yield_count, self._retry_count, self._is_blocked = 0, 0, False
         elif outcome is Outcome.YIELDED and attempt.id.kind is AttemptKind.CHANGE and not attempt.id.is_joint:
             yield_count = 0 if self.shared_search_policy else count_yields(attempt.id, closure)
             self._yield_count = max(self._yield_count, yield_count)
@@ -188,6 +194,7 @@ class ChangeScheduler:
             return
         is_relaxed = attempt.id.kind is AttemptKind.RELAXED
         if outcome is Outcome.REFUTED or (closure.waiting_for and not is_relaxed):
+            self._is_blocked |= bool(closure.waiting_for)
             self.remainder.on_change_closed(attempt, closure, now)
         if not self._is_latest(attempt):
             # Continual saves overtake every attempt, so its outcome counts for the saved revision.
@@ -235,26 +242,27 @@ class ChangeScheduler:
         self.remainder.on_links_changed()
 
     def carry_attempts(self) -> None:
-        """Let the own attempts that a commit has overtaken go on with the deferred links that they add.
+        """Let the own attempts that a commit has overtaken go on with what it leaves out.
 
         Call it before the attempts rebase.
         """
-        committed, unreachable = self._context.committed, self._context.peers.unreachable
+        context, committed = self._context, self._context.committed
         previous, in_force = self._in_force, committed.header.in_force
         self._in_force = in_force
         if previous == in_force:
             return
         self.remainder.carry_attempts()
-        peers = set(in_force.deferred).difference(in_force.suspended, unreachable)
-        for number, attempt in self._attempts.open.items() if peers and committed.is_in_force else ():
-            is_own = (
-                attempt.id.initiators == (self._context.operator,)
-                and attempt.id.kind is not AttemptKind.WHAT_IF
+        peers = set(in_force.deferred).difference(in_force.suspended, context.peers.unreachable)
+        is_held = committed.is_partial and self.state is not _REFUTED
+        for attempt in self._attempts.open.values() if committed.is_in_force and (peers or is_held) else ():
+            if attempt.revision.is_newer_than(in_force) or not attempt.revision.is_newer_than(previous):
+                continue
+            is_completion = (
+                attempt.id.kind is AttemptKind.COMPLETION and context.operator in attempt.id.initiators
             )
-            is_overtaken = attempt.revision.number < in_force.number and attempt.revision.is_newer_than(
-                previous
-            )
-            if is_own and is_overtaken and not self.remainder.has_attempt(number):
+            if is_held and self._is_own(attempt):
+                attempt.revision = self._attempts.select_saved()
+            elif is_completion or (self._is_own(attempt) and not attempt.id.is_joint):
                 attempt.revision = in_force.include_peers(peers.intersection(attempt.index.declarations))
 
     def request_retry(self, retry_at: float) -> None:
@@ -287,9 +295,22 @@ class ChangeScheduler:
             self._pinning_revision = self._context.revisions.saved
             for attempt in self._attempts.open.values():
                 attempt.update_pins(now)
+        is_cancelled = self._cancelled == self._change.revision
+        self._attempts.joint_variant = None if is_cancelled else self._variants.select_joint_variant()
+        blocked_at = self._check_awaited_revisions(now)
         remainder_at, numbers = self.remainder.schedule_attempts(self._summarize_change(), now)
         self._connected_numbers.update(filter(self.remainder.is_variant_attempt, numbers))
-        return min(remainder_at, self._schedule_change(now))
+        return min(blocked_at, remainder_at, self._schedule_change(now))
+
+    def _check_awaited_revisions(self, now: float) -> float:
+        """The saves that no proof uses wait only briefly for a neighbour's. Return when to call again."""
+        if not self._owned or self._context.committed.header.refuted.number:
+            self._awaited_since = inf
+            return inf
+        self._awaited_since = min(self._awaited_since, now)
+        blocked_at = self._awaited_since + self._context.options.peer_timeout_s
+        self._is_blocked |= now >= blocked_at
+        return inf if self._is_blocked else blocked_at
 
     def _leave_withdrawn_grants(self) -> None:
         """Leave the attempts that would share a cell or give consent after a later save has withdrawn it.
@@ -425,6 +446,8 @@ class ChangeScheduler:
             is_stopped = is_refuted or (self.state is _CANCELLED and attempt.id.is_joint)
             if (variant := self._context.revisions.find_variant(attempt.revision)) is not None:
                 is_stopped |= variant.is_partial  # It was a repair before a restart.
+            if attempt.id.is_joint and attempt.revision == self._attempts.joint_variant:
+                is_stopped = False
             if attempt.id.kind is AttemptKind.RELAXED:
                 is_stopped |= self.state is _CANCELLED or (
                     attempt.id.is_joint and not self._is_latest(attempt)

@@ -18,7 +18,7 @@ from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.consent.grants import has_withdrawn_grant
 from chanmesh.model.document import Cell, Document, split_reference
 from chanmesh.model.entries import EntryKey, find_entry, iterate_changed_entries, split_entry_key
-from chanmesh.wire.control import NO_REVISION, Presence, Revision
+from chanmesh.wire.control import NO_REVISION, Revision
 
 
 def _is_unshared(old: Cell, new: Cell | None, peer: str) -> bool:
@@ -98,10 +98,7 @@ class CompletionSelector:
             self._plan_key = None
             return frozenset()
         directory.watch_peers(header.in_force.deferred)
-        online = (
-            peer for peer in header.in_force.deferred if directory.presence.get(peer) is Presence.ONLINE
-        )
-        peers = [peer for peer in online if peer not in directory.unreachable]
+        peers = list(filter(directory.is_online, header.in_force.deferred))
         cores = self._auditor.list_known_cores(header.in_force.completed) if peers else []
         versions = (header.applied_epoch, self._context.revisions.saved, committed.restrictions.plan_version)
         if (key := (header.in_force, versions, peers, cores, has_failed)) != self._plan_key:

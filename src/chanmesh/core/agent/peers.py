@@ -130,6 +130,9 @@ class PeerDirectory:
         """Return whether `peer` has answered that it holds neither its state nor its record."""
         return peer in self.recorded_ends and self.recorded_ends[peer] is None
 
+    def is_online(self, peer: str) -> bool:
+        return self.presence.get(peer) is Presence.ONLINE and peer not in self.unreachable
+
     def is_absent(self, peer: str) -> bool:
         """Return whether `peer` has no revision in force."""
         return self.presence.get(peer) in (Presence.ABSENT, Presence.JOINING)

@@ -8,7 +8,7 @@ store keeps its state. For any other, `core.recovery.tracker` decides, and this 
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.band_plan_moves import needs_repeated_save
+from chanmesh.core.agent.band_plan_moves import needs_deferred_move, needs_repeated_save
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.variants import restore_variant
 from chanmesh.core.agent.link.copies import LinkCopier
@@ -40,6 +40,8 @@ _UNKNOWN_LINK = Link(UNKNOWN_END, UNKNOWN_END, LinkState.UNVERIFIED)
 class StoreRecovery:
     def __init__(self, context: AgentContext, copier: LinkCopier) -> None:
         self._context = context
+        self._repeated_version = 0
+        """The last band plan for which `needs_deferred_move` has caused a save."""
         self._committed = context.committed
         self._header = context.committed.header
         self._tracker = context.committed.tracker
@@ -353,4 +355,11 @@ class StoreRecovery:
             return False
         if self._committed.recovery_state is RecoveryState.LOST:
             return has_proof and not saved.is_newer_than(header.in_force)
+        version = self._committed.restrictions.plan_version
+        # The new revision may be deferred again, as in a shared search, so each plan causes only one.
+        if version != self._repeated_version and needs_deferred_move(
+            self._committed, saved, self._context.peers.is_online
+        ):
+            self._repeated_version = version
+            return True
         return needs_repeated_save(self._committed, saved)

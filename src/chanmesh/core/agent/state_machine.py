@@ -25,6 +25,7 @@ from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.editing import DocumentEditor, Edit
 from chanmesh.core.agent.held.preview import Preview, PreviewBuilder
+from chanmesh.core.agent.held.results import HeldReporter
 from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import LinkCopier
@@ -106,9 +107,9 @@ class Agent:
         self._tracker = context.committed.tracker
         self._copier = LinkCopier(context, lambda: self.session.request_sync())
         self._recovery = recovery = StoreRecovery(context, self._copier)
-        self._replayer = self.replayer_type(context, recovery)
         self.attempts = attempts = AttemptTable(context)
         self._auditor = Auditor(context, attempts)
+        self._replayer = self.replayer_type(context, recovery, HeldReporter(context, self._auditor))
         self._completions = CompletionSelector(context, self._auditor)
         self._variants = VariantSelector(context, attempts, self._auditor)
         self._change = ChangeScheduler(context, attempts, self._auditor, self._completions, self._variants)
@@ -336,9 +337,13 @@ class Agent:
         return is_plan_check_due(committed) and bool(committed.restrictions.find_withdrawn(header.values))
 
     @property
-    def is_searching_variant(self) -> bool:
-        """Whether the saved revision is refuted, and a search is about to put more of it into force."""
-        return self._change.remainder.is_searching_variant
+    def has_blocked_entries(self) -> bool:
+        """Whether the revision in force holds entries that wait for another member, or for a new verdict."""
+        return bool(self.history.last_entry.held) and not self._committed.header.refuted.number
+
+    def is_searching_variant(self, revision: int) -> bool:
+        """Return whether a search is about to put more of the saves up to `revision` into force."""
+        return self._change.remainder.searched_number <= revision
 
     def _get_latest_result(self) -> Result:
         if self.needs_replacement:
@@ -397,7 +402,8 @@ class Agent:
     def preview_save(self, document: Document, cores: Sequence[UnsatCore] = ()) -> Preview:
         """Return what a save of `document` would search. `cores` are contradictions besides the proofs."""
         known = self._auditor.list_known_cores(self.revisions.saved)
-        return PreviewBuilder(self._context, document).build_preview([*known, *cores])
+        blocked = self._change.remainder.list_blocked_units()
+        return PreviewBuilder(self._context, document, blocked).build_preview([*known, *cores])
 
     def start_what_if(self, preview: Preview) -> WhatIf:
         """A later step sets its `result`. `what_ifs.remove_what_if` must release it."""

@@ -109,6 +109,35 @@ class ProofTable:
             for proof in map(self.proofs.__getitem__, numbers)
         )
 
+    def list_variant_dependencies(self, variants: Mapping[str, Revision]) -> dict[str, list[str]]:
+        """Return for each operator in `variants` the others whose variants end a proof against its own."""
+        return {
+            owner: [
+                name
+                for proof in map(self.proofs.__getitem__, self._list_failed_alone(owner))
+                if self._is_reported_on(owner, proof, variant)
+                for name in verdicts.list_relaxations(proof)
+                if name in variants and not self._is_reported_on(name, proof, variants[name])
+            ]
+            for owner, variant in variants.items()
+        }
+
+    def are_variants_contradictory(self, variants: Mapping[str, Revision]) -> bool:
+        """Return whether a proof holds on `variants` and on the other members' revisions in force."""
+        numbers = {number for name in variants for number in self._by_member.get(name, ())}
+        return any(
+            variants.keys() >= set(verdicts.list_owners(proof))
+            and all(
+                self._is_reported_on(name, proof, variants[name]) for name in variants.keys() & proof.members
+            )
+            for proof in map(self.proofs.__getitem__, numbers)
+        )
+
+    def _is_reported_on(self, operator: str, proof: ProofRecord, revision: Revision) -> bool:
+        sync = self._sessions.find_sync(operator)
+        report = None if sync is None else self._find_report(sync, proof)
+        return report is not None and revision in report.containing
+
     def build_proof(self, attempt: AttemptId, digests: Mapping[str, bytes], depth: int) -> ProofRecord:
         syncs = {name: self._sessions.find_sync(name) for name in digests}
         audits = {name: (sync.boot_id, digests[name]) for name, sync in syncs.items() if sync}

@@ -12,7 +12,7 @@ from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.core.options import AgentOptions, LeaderOptions
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster, Timing
-from chanmesh.testing.simulator.history import TimedRequest
+from chanmesh.testing.simulator.history import History, TimedRequest
 from chanmesh.testing.simulator.network import COORDINATOR, REFERENCE_WAN, TcpNetwork
 from chanmesh.testing.simulator.recorder import Recorder, Trace, decode_message
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -42,6 +42,22 @@ class _FilteringNetwork(TcpNetwork):
         if sender in self.voteless and isinstance(decode_message(sender, receiver, arguments[-1]), Vote):
             return
         super().send(sender, receiver, deliver, *arguments)
+
+
+def time_request(
+    history: History, scheduler: Scheduler, description: str, timeout_s: float, is_done: Callable[[], bool]
+) -> None:
+    """Record how long it takes from now until `is_done`."""
+    started_at = scheduler.now
+
+    def poll_request() -> None:
+        latency_s = scheduler.now - started_at
+        if is_done() or latency_s > timeout_s:
+            history.timed_requests.append(TimedRequest(description, started_at, latency_s, timeout_s))
+        else:
+            scheduler.call_later(0.009, poll_request)
+
+    poll_request()
 
 
 def _create_separation(cell: str, other: str) -> JsonObject:
@@ -142,18 +158,7 @@ class LivenessRun:
         )
 
     def _time_request(self, description: str, timeout_s: float, is_done: Callable[[], bool]) -> None:
-        scheduler, started_at = self._scheduler, self._scheduler.now
-
-        def poll_request() -> None:
-            latency_s = scheduler.now - started_at
-            if is_done() or latency_s > timeout_s:
-                self.history.timed_requests.append(
-                    TimedRequest(description, started_at, latency_s, timeout_s)
-                )
-            else:
-                scheduler.call_later(0.009, poll_request)
-
-        poll_request()
+        time_request(self.history, self._scheduler, description, timeout_s, is_done)
 
     # Faults, none of which heals
 

@@ -21,6 +21,7 @@ from chanmesh.testing.simulator.radios.run import RadioRun
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scenario import summarize_latencies
 from chanmesh.testing.simulator.seed_run import SeedRun
+from chanmesh.testing.simulator.streams import StreamRun
 from chanmesh.testing.simulator.withdrawal_runs import WithdrawalRadioRun, WithdrawalSeedRun
 
 Item = TypeVar("Item")
@@ -106,7 +107,10 @@ def run_seed(
     if is_radio_mix:
         return check_run(RadioRun(*arguments))
     if is_liveness:
-        return check_run(LivenessRun(*arguments))
+        first, second = check_run(LivenessRun(*arguments)), check_run(StreamRun(seed, agent_options, trace))
+        return Outcome(
+            first.violations + second.violations, first.counters + second.counters, first.latencies_s
+        )
     return check_run(SeedRun(*arguments, *mix))
 
 

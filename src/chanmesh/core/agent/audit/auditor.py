@@ -17,6 +17,7 @@ from chanmesh.core.agent.retry import BLOCKED_BACKOFF, compute_pause_end
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.transaction import Table
 from chanmesh.wire.control import AuditResult, ProofNotice, ProofReport, Revision
+from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import (
     FIRST_AUDIT_ROUND,
     AttemptId,
@@ -188,6 +189,12 @@ class Auditor:
         known = UnsatCore(declarations=state.begin_audit(), free_peers=state.free_peers)
         root_id = state.empty_nogood_id
         trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, known, root_id)
+        # The result names the held acceptances, also those that the proof does not use.
+        trace.core.declarations |= {
+            peer: each
+            for peer, each in known.declarations.items()
+            if state.index.get_declaration(peer).accepted and peer not in self._context.committed.links
+        }
         self.proofs[state.id.number] = Proof(state.id, trace.core, root_id, trace=trace)
         return trace
 
@@ -230,6 +237,7 @@ class Auditor:
     def list_reports(self) -> tuple[ProofReport, ...]:
         committed, candidates = self._context.committed, self._context.committed.candidates.values()
         pending = (*(each.revision for each in candidates), *self._attempts.list_revisions())
+        pending += (self._attempts.joint_variant,) if self._attempts.joint_variant else ()
         revisions = dict.fromkeys((self._base_revision, *pending, self._context.revisions.saved))
         indexes = [(each, self._find_index(each)) for each in revisions] if self._reports else []
         # The rules of a core may be about a private cell.
@@ -283,12 +291,21 @@ class Auditor:
         for proof in self._dropped if now >= self._expire_at else ():
             proof.is_expired |= now == inf or proof.epoch != self._context.committed.header.applied_epoch
 
+    def collect_declarations(self, revision: Revision) -> dict[str, Declaration]:
+        """Return the neighbours' ends in the attempts whose proofs hold on `revision`."""
+        proofs = self._list_proofs_against(revision)
+        return {peer: end for proof in proofs for peer, end in proof.core.declarations.items()}
+
     def list_known_cores(self, revision: Revision) -> list[UnsatCore]:
         """Return `list_cores_against(revision)`, and the cores of the dropped proofs that still count."""
         return [
             *self.list_cores_against(revision),
             *(each.core for each in self._dropped if not each.is_expired),
         ]
+
+    def list_relaxed_cores(self) -> list[UnsatCore]:
+        """Return those against the saved revision that do not hold on another member's saved revision."""
+        return [each.core for each in self._list_owned() if each.notice and each.notice.is_relaxed]
 
     def list_dropped_cores(self) -> list[UnsatCore]:
         """Return those that were found beside the revision in force, also if they have expired."""

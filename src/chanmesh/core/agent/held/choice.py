@@ -142,12 +142,12 @@ class HoldChooser:
         _, index = self._protect_terms(units)
         return [position for position, core in enumerate(cores) if core.is_contained_in(index)]
 
-    def find_held(self, cores: Sequence[UnsatCore]) -> HeldUnits | None:
-        """Return units without which none of `cores` holds, or None if there are none."""
+    def find_held(self, cores: Sequence[UnsatCore], blocked: Collection[Unit] = ()) -> HeldUnits | None:
+        """Return `blocked` and the units without which none of `cores` holds, or None if there are none."""
         candidates = [self._list_candidates(core) for core in cores]
         # The variant defers the same members as the revision in force, so some cores hold on none.
         causes = [candidates[position] for position in self._list_contained(cores, ())]
-        held = {units[0] for units in causes if units}
+        held = {units[0] for units in causes if units}.union(blocked)
         while contained := self._list_contained(cores, held):
             previous = self._add_dependents(held)
             for position in contained:
@@ -160,7 +160,7 @@ class HoldChooser:
         return HeldUnits(
             frozenset(held),
             frozenset((*self._units.values(), *self._moves.values())) - held,
-            sorted(held - {units[0] for units in causes if len(units) == 1}),
+            sorted(held.difference(blocked, (units[0] for units in causes if len(units) == 1))),
             frozenset(unit for units in causes for unit in units if unit.number == MOVE_NUMBER),
         )
 
@@ -202,9 +202,11 @@ class HoldChooser:
                 return choice
         return None
 
-    def choose_held(self, cores: Sequence[UnsatCore], is_progress: ProgressCheck) -> Choice | None:
+    def choose_held(
+        self, cores: Sequence[UnsatCore], is_progress: ProgressCheck, blocked: Collection[Unit] = ()
+    ) -> Choice | None:
         """Return what the first variant holds, or None if nothing more can be tried."""
-        if (held := self.find_held(cores)) is None:
+        if (held := self.find_held(cores, blocked)) is None:
             return None
         selections = (held.free, *({unit} for unit in held.releasable))
         choices = (self.choose_variant(cores, held, each, is_progress) for each in selections)

@@ -9,6 +9,7 @@ from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.choice import HoldChooser
 from chanmesh.core.agent.held.protections import iterate_protections
+from chanmesh.core.agent.held.units import MOVE_NUMBER, Unit
 from chanmesh.core.agent.held.variants import TRIAL_REVISION, combine_superseded
 from chanmesh.core.agent.link.deferral import remove_peers
 from chanmesh.core.agent.storage.superseded_log import apply_variant
@@ -35,9 +36,12 @@ class Preview(NamedTuple):
 
 
 class PreviewBuilder:
-    def __init__(self, context: AgentContext, document: Document) -> None:
-        """`document` is an edit of the saved one, as `DocumentEditor.check_edit` returns it."""
-        self._context, self._document = context, document
+    def __init__(self, context: AgentContext, document: Document, blocked: Collection[Unit]) -> None:
+        """`document` is an edit of the saved one, as `DocumentEditor.check_edit` returns it.
+
+        `blocked` has the pending units that wait for another member, and that a save would leave out.
+        """
+        self._context, self._document, self._blocked = context, document, blocked
         committed = context.committed
         self._saved = committed.get_index(context.revisions.saved)
         changes = committed.superseded.derive_changes(document, committed.header)
@@ -51,7 +55,7 @@ class PreviewBuilder:
         """
         committed, revisions = self._context.committed, self._context.revisions
         cores = [core for core in cores if core.is_contained_in(self._whole.declarations)]
-        if not (cores and committed.is_in_force):
+        if not ((cores or self._blocked) and committed.is_in_force):
             return self._whole
         edited = set(iterate_changed_entries(revisions.saved_document, self._document))
         if not edited:
@@ -60,26 +64,35 @@ class PreviewBuilder:
         if preview is None or not edited.isdisjoint(preview.held):
             choices = ((core, self._choose_variant([core])) for core in cores)
             others = [core for core, each in choices if each and edited.isdisjoint(each.held)]
-            preview = self._choose_variant(others) if others else None
+            preview = self._choose_variant(others) if others or self._blocked else None
         return preview if preview and edited.isdisjoint(preview.held) else self._whole
 
     def _choose_variant(self, cores: Sequence[UnsatCore]) -> Preview | None:
         committed, whole = self._context.committed, self._whole.declarations
         base = self._context.revisions.find_document(committed.header.in_force.completed)
         assert base is not None
+        units = self._context.pending_saves.preview_units(base, self._document)
+        outside = committed.restrictions.find_withdrawn(committed.header.values)
+        blocked = [
+            each
+            for each in self._blocked
+            if each in units or (each.number == MOVE_NUMBER and each.keys[0] in outside)
+        ]
+        if not (cores or blocked):
+            return None
         chooser = HoldChooser(
             base,
             self._document,
-            self._context.pending_saves.preview_units(base, self._document),
-            committed.restrictions.find_withdrawn(committed.header.values),
+            units,
+            outside,
             list(iterate_protections(committed.index, whole, committed.links)),
             lambda keys, kept_cells: self._build_variant(base, keys, kept_cells).declarations,
         )
-        if (first := chooser.choose_held(cores, lambda *_: True)) is None:
+        if (first := chooser.choose_held(cores, lambda *_: True, blocked)) is None:
             return None
         # Once that variant is in force, the next one releases a unit that no proof needs.
         preview = self._build_variant(
-            base, *(chooser.choose_held(cores, partial(_holds_less, first[0])) or first)
+            base, *(chooser.choose_held(cores, partial(_holds_less, first[0]), blocked) or first)
         )
         pins = find_withdrawn_channels(committed, preview.declarations, whole, is_initiator=True)
         return preview._replace(pins=tuple(pins.items()))

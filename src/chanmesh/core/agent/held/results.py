@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT
 from chanmesh.core.agent.storage.history import Entry
@@ -14,8 +15,9 @@ from chanmesh.model.terms import get_terms
 
 
 class HeldReporter:
-    def __init__(self, context: AgentContext) -> None:
+    def __init__(self, context: AgentContext, auditor: Auditor) -> None:
         self._context = context
+        self._auditor = auditor
         self._known: tuple[object, dict[EntryKey, int], bool] = (None, {}, False)
         """The cache key of the last call, its held entries, and whether those are only acceptances."""
 
@@ -57,6 +59,7 @@ class HeldReporter:
             if name in refuted.document.accepted and split_reference(name)[0] not in committed.links:
                 yield name
         accepted = refuted.document.accepted.keys() - committed.index.document.accepted.keys()
+        shown = self._auditor.collect_declarations(committed.header.refuted)
         for peer in refuted.find_changed_peers(committed.index):
             link, exclusion = committed.links.get(peer), committed.exclusions.get(peer)
             if link is None and exclusion is not None and exclusion.refuted is None:
@@ -65,7 +68,9 @@ class HeldReporter:
                 continue
             linked = link.peer.declaration if link else None
             is_readable = exclusion is not None and exclusion.refuted not in (None, UNKNOWN_CONSENT)
-            if (declared := exclusion.refuted if exclusion and is_readable else linked) is None:
+            # Until a link commits, only the refuted attempts have shown the declarer's terms.
+            declared = exclusion.refuted if exclusion and is_readable else linked or shown.get(peer)
+            if declared is None:
                 continue
             bound = bind_constraints(committed.index.get_declaration(peer), linked) if linked else ()
             in_force = {(each.name, get_terms(each.constraint)) for each in bound if not each.is_own}

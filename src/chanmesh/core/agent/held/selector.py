@@ -1,6 +1,6 @@
-"""Selects the variant of a refuted revision that the agent tries to put into force.
+"""Selects the variant of a refuted or blocked revision that the agent tries to put into force.
 
-The whole revision is always tried first, and again whenever its refutation ends. A variant that fails adds a
+The whole revision is always tried first, and again whenever its refutation ends. A refuted variant adds a
 proof, and the next variant holds more. No variant takes back an entry that is in force.
 """
 
@@ -55,6 +55,8 @@ class VariantSelector:
         self._saved = context.revisions.saved
         self._plan: _Plan | None = None
         self._plan_key: object = None
+        self._joint: tuple[object, Revision | None] = (None, None)
+        """What the last result of `select_joint_variant` depended on, and that result."""
 
     def update_saves(self) -> None:
         """Call it after each save and each applied epoch."""
@@ -65,14 +67,16 @@ class VariantSelector:
         if previous != self._saved:
             self._pending_saves.record_save(previous)
 
-    def select_variant(self) -> Revision | None:
-        """Return the first variant to try, or None unless it puts more of a refuted revision into force.
+    def select_variant(self, is_blocked: bool) -> Revision | None:
+        """Return the first variant to try, or None unless it puts more of the saved revision into force.
 
+        That revision must be refuted, or with `is_blocked` wait for another member.
         The leader refutes each later save that keeps the entries of a proof, so no variant waits for that.
         """
         committed, saved = self._context.committed, self._context.revisions.saved
         is_refuted = committed.header.refuted.number and (committed.is_in_force or committed.is_newcomer)
-        if not (is_refuted and self._auditor.list_cores_against(saved)):
+        is_blocked = is_blocked and committed.is_in_force and saved.is_newer_than(committed.header.in_force)
+        if not (is_blocked or (is_refuted and self._auditor.list_cores_against(saved))):
             self._plan = self._plan_key = None
             return None
         cores = self._auditor.list_known_cores(saved)
@@ -83,6 +87,23 @@ class VariantSelector:
             return None
         selections = (plan.parts, *(frozenset([unit]) for unit in plan.held.releasable))
         return next(filter(None, map(self.build_goal, selections)), None)
+
+    def select_joint_variant(self) -> Revision | None:
+        """Return the variant of the refuted revision that may commit together with a neighbour's.
+
+        It holds nothing for the proofs that another member's saved revision relaxes.
+        """
+        committed, revisions = self._context.committed, self._context.revisions
+        is_refuted = committed.is_in_force and committed.header.refuted == revisions.saved
+        if not (is_refuted and (relaxed := self._auditor.list_relaxed_cores())):
+            return None
+        cores = [each for each in self._auditor.list_known_cores(revisions.saved) if each not in relaxed]
+        key = (revisions.saved, committed.header.state_epoch, committed.restrictions.plan_version, cores)
+        known_key, revision = self._joint
+        if key != known_key or (revision and revisions.find_document(revision) is None):
+            plan = self._derive_plan(cores)
+            self._joint = (key, None if plan is None else self._store_goal(plan, plan.parts))
+        return self._joint[1]
 
     def list_parts(self) -> tuple[frozenset[Unit], list[Unit]]:
         """Return the free units and the releasable ones, as of the last `select_variant`."""

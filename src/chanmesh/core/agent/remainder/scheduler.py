@@ -15,6 +15,7 @@ from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.selector import VariantSelector
+from chanmesh.core.agent.held.units import Unit
 from chanmesh.core.agent.remainder.groups import Conflicts, Group, GroupTable, Part
 from chanmesh.core.agent.remainder.repair import RepairSelector
 from chanmesh.core.agent.retry import (
@@ -41,6 +42,8 @@ class ChangeSummary(NamedTuple):
 
     is_searching: bool = True
     has_failed: bool = False
+    is_blocked: bool = False
+    """It has waited for another member since the last own commit of a whole revision."""
     is_cancelled: bool = False
     is_in_batch: bool = False
     has_session: bool = False
@@ -84,7 +87,10 @@ class RemainderScheduler:
         self._next_table_index = 0
         self.variant: Revision | None = None
         """The most of a refuted revision that no proof holds on."""
-        self.is_searching_variant = False
+        self.searched_number = inf
+        """The oldest save that a search is about to put into force without the rest of its revision."""
+        self._blocked_change: tuple[AttemptState, Closure, float] | None = None
+        """The last blocked attempt at the saved revision, until `_variant_table` has its parts."""
 
     def has_attempt(self, number: int) -> bool:
         return number in self._open
@@ -102,6 +108,9 @@ class RemainderScheduler:
         groups = (*self._variant_table.iterate_groups(), *self._link_table.iterate_groups())
         names = {name for group in groups if group.is_blocked for name in group.retry.waiting_for}
         return tuple(sorted(names))[:MAX_WAITING_FOR_COUNT]
+
+    def list_blocked_units(self) -> list[Unit]:
+        return [unit for group in self._variant_table.separated if group.is_blocked for unit in group.parts]
 
     def select_completion(self) -> Revision | None:
         """Return the revision in force with the deferred links that no proof holds on."""
@@ -148,6 +157,8 @@ class RemainderScheduler:
             parts = table.fresh.parts.difference(attempt.revision.deferred)
             if len(parts) > 1:
                 self._record_failure(_OpenGoal(table, table.fresh, parts, 0), attempt, closure, now)
+        elif closure.waiting_for and set(in_force.deferred).issubset(attempt.revision.deferred):
+            self._blocked_change = (attempt, closure, now)
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         goal, outcome = self._open.pop(attempt.id.number), closure.outcome
@@ -251,8 +262,12 @@ class RemainderScheduler:
 
     def update_parts(self, summary: ChangeSummary) -> None:
         self._summary, committed = summary, self._context.committed
-        self.variant = None if summary.is_cancelled else self._variants.select_variant()
-        self._variant_table.update_parts(*self._variants.list_parts() if self.variant else (frozenset(), ()))
+        variant = None if summary.is_cancelled else self._variants.select_variant(summary.is_blocked)
+        self.variant, table = variant if committed.header.refuted.number else None, self._variant_table
+        table.update_parts(*self._variants.list_parts() if variant else (frozenset(), ()))
+        if self._blocked_change is not None and table.fresh.parts and not table.separated:
+            self._record_failure(_OpenGoal(table, table.fresh, table.fresh.parts, 0), *self._blocked_change)
+        self._blocked_change = None
         is_stopped = summary.is_cancelled and self._context.revisions.saved == committed.header.in_force.whole
         peers = frozenset[str]() if is_stopped else self._completions.list_parts(summary.has_failed)
         self._link_table.update_parts(peers)
@@ -276,13 +291,15 @@ class RemainderScheduler:
         wake_at = min((self._schedule_table(each, now) for each in tables if each.union.parts), default=inf)
         if not self._open:
             self._next_table_index, self._is_converging = 0, False
-        self.is_searching_variant = any(
-            not group.is_blocked
-            and (group.attempt_count <= _MAX_PROMPT_COUNT or group.tried_parts != group.parts)
-            and self._variants.build_goal(group.parts) is not None
-            for group in self._variant_table.iterate_groups()
-        )
+        self.searched_number = min(self._iterate_searched_numbers(), default=inf)
         return wake_at, [number for number in self._open if number not in previous]
+
+    def _iterate_searched_numbers(self) -> Iterator[int]:
+        table, first_number = self._variant_table, self._context.committed.header.in_force.number + 1
+        for group in table.iterate_groups():
+            is_prompt = group.attempt_count <= _MAX_PROMPT_COUNT or group.tried_parts != group.parts
+            if is_prompt and not group.is_blocked and self._build_goal(table, group) is not None:
+                yield min(first_number, *(unit.number for unit in group.parts))
 
     def _schedule_table(self, table: GroupTable, now: float) -> float:
         summary = self._summary
@@ -338,7 +355,14 @@ class RemainderScheduler:
     def _build_goal(self, table: GroupTable, group: Group) -> Revision | None:
         """The saved revision has attempts of its own."""
         revision = table.source.build_goal(group.parts) if group.parts else None
-        return None if table is self._link_table and revision == self._attempts.select_saved() else revision
+        if revision is None or table is self._repair_table:
+            return revision
+        revisions = self._context.revisions
+        variant = revisions.find_variant(revision)
+        is_whole = revision.whole == revisions.saved and not (variant and variant.is_partial)
+        if not is_whole or self._context.committed.header.refuted == revisions.saved:
+            return revision
+        return None if revision.deferred == self._attempts.select_saved().deferred else revision
 
     def _start_attempt(self, table: GroupTable, group: Group, revision: Revision, now: float) -> None:
         own = [

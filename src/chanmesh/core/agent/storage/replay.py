@@ -23,14 +23,14 @@ def _get_verdict(entry: Entry) -> object:
 
 
 class LogReplayer:
-    def __init__(self, context: AgentContext, recovery: StoreRecovery) -> None:
+    def __init__(self, context: AgentContext, recovery: StoreRecovery, held: HeldReporter) -> None:
         self._context = context
         self._operator = context.operator
         self._committed = context.committed
         self._counters = context.counters
         self._history = context.history
         self._recovery = recovery
-        self._held = HeldReporter(context)
+        self._held = held
         self._pending = PendingResults(context.transaction, context.history)
 
     def apply_update(self, update: Update) -> bool:
