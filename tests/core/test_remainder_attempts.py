@@ -244,3 +244,16 @@ def test_swap_whose_half_is_tied_to_a_contradiction_starts_no_joint_attempts():
     cooperative.run_for(300)
     assert (cooperative.list_refuted(), cooperative.sum_counters()["joint_attempt_count"]) == ("ab", 0)
     cooperative.check_promises()
+
+
+def test_save_that_is_separated_from_a_blocked_one_commits_during_faster_saves():
+    hub, *chain = create_chain(2)
+    hub["cells"]["z"] = {"channels": [0]}
+    hub["constraints"]["b"] = create_separation("z", "b/x")
+    cooperative = Cooperative(hub, create_document("b", [1, 2], "a"), *chain)
+    cooperative.stop_agent("b")
+    cooperative.network.delays_s = {"a": 0.25}
+    for patch in ({"cells": {"z": {"channels": [1]}}}, MOVE):
+        cooperative.patch_document("a", patch)
+    assert save_until(cooperative, lambda: get_channels(cooperative)["x"] == 1, 0.1)
+    cooperative.check_promises()

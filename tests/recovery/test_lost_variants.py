@@ -128,3 +128,23 @@ def test_withdrawal_stays_pending_at_a_store_that_lacks_the_variant_in_force(mon
 
 def test_store_finds_a_variant_of_a_revision_before_the_saved_one():
     assert run_seed(3508, has_faults=True, has_held_saves=True).violations == []
+
+
+def test_store_from_before_a_deferred_entry_was_held_finds_that_variant():
+    cooperative = Cooperative(create_document("b", [1], "a"))
+    cooperative.stop_agent("b")
+    document = create_document("a", [1], differs_from="b")
+    document["cells"]["y"] = {"channels": [2]}
+    document["constraints"]["other"] = create_separation("y", "b/x")
+    cooperative.add_member(document)
+    assert cooperative.wait_for_commit("a", 30)
+    backup = cooperative.take_backup("a")
+    cooperative.start_agent("b")
+    cooperative.run_for(10)
+    expected = cooperative.read_latest("a")
+    assert expected.held == {"constraints.b": 0}
+    damage_store(cooperative, "a", "restored", backup)
+    start_agents(cooperative, "a")
+    result = cooperative.read_latest("a")
+    assert (result.in_force, result.held) == (expected.in_force, expected.held)
+    cooperative.check_promises()

@@ -19,7 +19,7 @@ from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.consent.superseded import Entries, get_entry_name, get_peer
 from chanmesh.model.document import Document
-from chanmesh.model.entries import EntryKey, replace_entries, split_entry_key
+from chanmesh.model.entries import EntryKey, iterate_changed_entries, replace_entries, split_entry_key
 from chanmesh.wire.control import NO_REVISION, Revision
 
 MAX_UNUSED_COUNT = 8
@@ -126,6 +126,36 @@ def restore_variant(context: AgentContext, revision: Revision, recorded_channels
             revisions.variants.put(revision.variant, variant)
             context.counters["restored_variant_count"] += 1
             return
+    in_force = context.committed.header.in_force
+    if in_force.whole == revision.whole and (keys := _find_deferred_keys(context, revision)):
+        kept_cells = context.committed.restrictions.find_withdrawn(recorded_channels)
+        variant = build_variant(context, in_force.completed, keys, NO_REVISION, kept_cells)
+        revisions.variants.put(revision.variant, variant)
+        context.counters["restored_variant_count"] += 1
+
+
+def _find_deferred_keys(context: AgentContext, revision: Revision) -> list[EntryKey] | None:
+    """Return the entries on this store's deferred links without which it has the checksum of `revision`."""
+    revisions, in_force = context.revisions, context.committed.header.in_force
+    linked, completed = map(revisions.find_document, (in_force, in_force.completed))
+    if linked is None or completed is None:
+        return None
+    keys = (key for key in iterate_changed_entries(linked, completed) if not key.startswith("cells."))
+    base = revisions.find_variant(in_force)
+    hashes = {(key,): _hash_entries([(key, 0)]) for key in keys}
+    return _find_subset(context, revision.variant, hashes, _hash_entries(base.held.items() if base else ()))
+
+
+def _find_subset(
+    context: AgentContext, number: int, hashes: Mapping[tuple[EntryKey, ...], int], base_hash: int = 0
+) -> list[EntryKey] | None:
+    """Return the keys whose `hashes`, added to `base_hash`, give the checksum in the variant's `number`."""
+    subsets = chain.from_iterable(combinations(hashes, size) for size in range(len(hashes) + 1))
+    for units in islice(subsets, MAX_TRIED_SUBSET_COUNT):
+        entry_hash = sum(map(hashes.__getitem__, units), base_hash)
+        if _compute_number(context, number >> _CHECKSUM_BIT_COUNT, entry_hash) == number:
+            return [key for keys in units for key in keys]
+    return None
 
 
 def _find_held_keys(context: AgentContext, revision: Revision, source: Revision) -> list[EntryKey] | None:
@@ -134,15 +164,10 @@ def _find_held_keys(context: AgentContext, revision: Revision, source: Revision)
     assert base is not None
     number, numbers = revision.variant, earlier.held if earlier else {}
     hashes = {
-        unit: _hash_entries((key, numbers.get(key, source.number)) for key in unit.keys)
+        unit.keys: _hash_entries((key, numbers.get(key, source.number)) for key in unit.keys)
         for unit in context.pending_saves.list_revision_units(base, revision.whole)
     }
-    subsets = chain.from_iterable(combinations(hashes, size) for size in range(len(hashes) + 1))
-    for units in islice(subsets, MAX_TRIED_SUBSET_COUNT):
-        entry_hash = sum(map(hashes.__getitem__, units))
-        if _compute_number(context, number >> _CHECKSUM_BIT_COUNT, entry_hash) == number:
-            return [key for unit in units for key in unit.keys]
-    return None
+    return _find_subset(context, number, hashes)
 
 
 def store_variant(

@@ -35,6 +35,8 @@ class Group:
     attempt_count: int = 0
     """The attempts at `tried_parts`."""
     tried_parts: frozenset[Part] | None = None
+    waiting_since: float = inf
+    """Since when it is due, and waits for other attempts."""
 
     @property
     def due_at(self) -> float:

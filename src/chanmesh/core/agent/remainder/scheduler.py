@@ -314,6 +314,7 @@ class RemainderScheduler:
             return self._start_at[table]
         wake_at = inf
         for group in list(self._iterate_due_order(table)):
+            group.waiting_since = min(group.waiting_since, now) if now >= group.due_at else inf
             due_at = max(group.due_at, self._get_start_time(table, group))
             if now < due_at:
                 wake_at = min(wake_at, due_at)
@@ -350,7 +351,12 @@ class RemainderScheduler:
         others = [attempt for attempt, goal in running if goal.group is not self._variant_table.fresh]
         if own or len(others) >= options.max_own_attempt_count:
             return inf
-        return running[-1][0].started_at + options.peer_timeout_s if running else -inf
+        # Continual saves always have a young attempt, so they delay a group only once.
+        starts = [
+            each.started_at if each in others else min(each.started_at, group.waiting_since)
+            for each, _ in running
+        ]
+        return max(starts, default=-inf) + options.peer_timeout_s
 
     def _build_goal(self, table: GroupTable, group: Group) -> Revision | None:
         """The saved revision has attempts of its own."""
@@ -378,6 +384,7 @@ class RemainderScheduler:
             group.parts,
             now + BLOCKED_BACKOFF.get_delay_s(group.attempt_count),
         )
+        group.waiting_since = inf
         table.end_turn(group)
         self._next_table_index = (self._tables.index(table) + 1) % len(self._tables)
         self._open_goal(
