@@ -142,7 +142,7 @@ def _find_deferred_keys(context: AgentContext, revision: Revision) -> list[Entry
         return None
     keys = (key for key in iterate_changed_entries(linked, completed) if not key.startswith("cells."))
     base = revisions.find_variant(in_force)
-    hashes = {(key,): _hash_entries([(key, 0)]) for key in keys}
+    hashes: dict[tuple[EntryKey, ...], int] = {(key,): _hash_entries([(key, 0)]) for key in keys}
     return _find_subset(context, revision.variant, hashes, _hash_entries(base.held.items() if base else ()))
 
 
