@@ -109,6 +109,23 @@ def test_edited_constraint_moves_no_cell_for_a_neighbour_that_mirrors_its_old_te
     assert cooperative.read_latest("a").channels["x"] == channel
 
 
+@pytest.mark.parametrize("kind", CONSENT)
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_withdrawal_is_unconfirmed_while_a_vote_may_move_its_cell(kind, is_moved):
+    cooperative = create_consent(kind)
+    attempts = cooperative.agents["b"].agent.attempts
+    cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.set_channels("a", [2 if is_moved else 4])
+    cooperative.run_for(0.5)
+    uplink = cooperative.hold_messages("b", LEADER)
+    cooperative.patch_document("b", CONSENT[kind][1])
+    cooperative.run_for(0.5)
+    assert attempts.list_unconfirmed_pins() == (["x"] if is_moved else [])
+    uplink.release()
+    cooperative.run_for(1)
+    assert attempts.list_unconfirmed_pins() == []
+
+
 def test_edited_request_pins_no_cell_for_a_neighbour_that_does_not_mirror_it():
     """The request `k` is unbound, and `b` has standing consent on a/x."""
     a = create_document("a", [1, 2], "b", differs_from="b")
@@ -121,3 +138,34 @@ def test_edited_request_pins_no_cell_for_a_neighbour_that_does_not_mirror_it():
     assert cooperative.wait_for_commit("b", 10)
     assert cooperative.read_latest("a").channels["x"] == 2
     cooperative.check_promises()
+
+
+def test_pin_against_a_mirrored_constraint_is_listed_until_the_revision_changes():
+    a = create_document("a", [1, 2], differs_from="b")
+    a["cells"]["x"]["current"] = 1
+    cooperative = Cooperative(a, create_document("b", [1]))
+    attempts = cooperative.agents["a"].agent.attempts
+    cooperative.patch_document("a", CONTRADICTION | {"constraints": None})
+    cooperative.run_for(5)
+    assert attempts.list_requested_withdrawals() == []
+    cooperative.patch_document("b", {"constraints": {"k": create_separation("x", "a/x")}})
+    cooperative.run_for(10)
+    assert attempts.list_requested_withdrawals() == [("b", "x", "k")]
+    cooperative.patch_document("a", {"rules": {"typo": None}})
+    assert cooperative.wait_for_commit("a", 10)
+    assert attempts.list_requested_withdrawals() == []
+
+
+def test_neighbour_ends_the_attempt_if_the_withdrawal_cannot_overtake_the_vote():
+    cooperative = create_consent("standing")
+    uplink = cooperative.hold_messages("b", LEADER, Vote)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.5)
+    later_messages = cooperative.hold_messages("b", LEADER)
+    cooperative.patch_document("b", CONSENT["standing"][1])
+    cooperative.run_for(0.5)
+    uplink.release()
+    cooperative.run_for(0.5)
+    later_messages.release()
+    cooperative.run_for(10)
+    assert cooperative.read_latest("b").channels["x"] == 2

@@ -3,12 +3,15 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from chanmesh.client import AgentClient
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import apply_patch
+from chanmesh.wire.control import Vote
+from tests.support.live import poll_until
 
 
 @pytest.fixture
@@ -119,3 +122,35 @@ def test_repeated_revert_waits_for_a_lock_as_the_first_did(operators, monkeypatc
     monkeypatch.setattr(alder.host.runners["alder"], "receive_control", lambda _: None)
     with pytest.raises(UndecidedError, match="may have moved"):
         alder.call_client(lambda client: client.revert_document(idempotency_key="first"))
+
+
+def test_withdrawal_is_not_acknowledged_while_a_sent_vote_may_move_its_cell(operators, monkeypatch):
+    alder, birch = operators
+    runner, sent = alder.host.runners["alder"], []
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(alder.host, "send_control", lambda _, message: sent.append(message))
+    birch.run_command("add cell y --channels 1 --replace")
+    poll_until(lambda: any(isinstance(each, Vote) for each in sent))
+    patch = {"cells": {"x": {"shared_with": []}}}
+    for _ in range(2):
+        with pytest.raises(UndecidedError, match="may have moved 'x' under the withdrawn consent"):
+            alder.call_client(
+                lambda client: client.write_document("PATCH", "document", patch, is_forced=True)
+            )
+    assert "may have moved 'x'" in alder.run_command("unshare x birch", exit_code=4)
+    assert "may have moved 'x'" in alder.run_command("status", exit_code=None)
+    alder.run_command("add cell z --channels 5")
+    assert runner.core.saved_revision == 4
+
+
+@pytest.mark.parametrize("cell", [{"locked": 1}, {"shared_with": []}])
+def test_agent_whose_session_another_process_has_confirms_no_protection(operators, monkeypatch, cell):
+    alder, _ = operators
+    writer = alder.host.services["alder"]._writer
+    connectivity = replace(writer._get_connectivity(), coordinator="duplicate")
+    monkeypatch.setattr(writer, "_get_connectivity", lambda: connectivity)
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(alder.host, "send_control", lambda *_: None)
+    patch = {"cells": {"x": cell}}
+    with pytest.raises(UndecidedError, match="may have moved"):
+        alder.call_client(lambda client: client.write_document("PATCH", "document", patch, is_forced=True))

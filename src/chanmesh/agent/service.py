@@ -41,7 +41,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.glossary import FROZEN_REASON
 from chanmesh.model.parsing import apply_patch
-from chanmesh.model.replies import WriteReply
+from chanmesh.model.replies import WriteReply, describe_unconfirmed_pin
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import OUTDATED_REASON, WhatIfResult
 from chanmesh.net.removal_marker import delete_removal_markers, has_removal_marker
@@ -141,7 +141,10 @@ class AgentService:
         violations = () if plan is None else protections.describe_violations(plan, core)
         withdrawals = core.editor.list_pending_withdrawals()
         pending = chain(
-            protections.describe_withdrawals(withdrawals),
+            map(describe_unconfirmed_pin, self._writer.list_unconfirmed_pins(core)),
+            protections.describe_withdrawals(
+                sorted({*withdrawals, *core.attempts.list_requested_withdrawals()})
+            ),
             protections.describe_pending_locks(core),
             protections.describe_pending_acceptances(core),
         )

@@ -22,7 +22,7 @@ from chanmesh.errors import ChanmeshError, UndecidedError
 from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.consent import describe_recovery
 from chanmesh.model.document import Document
-from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock
+from chanmesh.model.replies import WriteReply, describe_unconfirmed_lock, describe_unconfirmed_pin
 from chanmesh.model.restrictions import may_state_lock
 
 WITHDRAWAL_TIMEOUT_S = 3.0
@@ -77,11 +77,20 @@ class DocumentWriter:
         self._get_connectivity = get_connectivity
 
     def has_unconfirmed_lock(self, core: Agent) -> bool:
-        """After a key replacement, an agent with another store can move a cell that this one locks."""
         return core.has_unconfirmed_lock or (
-            self._get_connectivity().coordinator == "replaced"
-            and any(cell.locked is not None for cell in core.document.cells.values())
+            self._has_other_agent and any(cell.locked is not None for cell in core.document.cells.values())
         )
+
+    def list_unconfirmed_pins(self, core: Agent) -> list[str]:
+        """Return the cells that may move under consent that the saved document withdraws."""
+        if self._has_other_agent:
+            return sorted({cell for _, cell, _ in core.editor.list_pending_withdrawals()})
+        return core.attempts.list_unconfirmed_pins()
+
+    @property
+    def _has_other_agent(self) -> bool:
+        """Whether an agent with another store has the operator's session, and can move its cells."""
+        return self._get_connectivity().coordinator in ("replaced", "duplicate")
 
     async def save_edit(self, edit: Edit) -> WriteReply:
         """Return once the new revision is durable. The reply warns of a pending withdrawal or lock."""
@@ -100,13 +109,19 @@ class DocumentWriter:
         has_current_links = await refresh_links(runner) if needs_links else runner.get_core().is_ready
         core = runner.get_core()
         earlier, is_recovery = core.editor.list_pending_withdrawals(), core.needs_replacement
-        reply = core.submit_edit(limited, has_current_links)
+        previous, reply = core.document, core.submit_edit(limited, has_current_links)
+        withdrawn = set(core.editor.list_pending_withdrawals()).difference(earlier)
+        is_repeat = bool(earlier) and core.document == previous
         warnings = [describe_recovery(core.document)] if is_recovery else []
         await runner.wait_until_durable(f"revision {reply.revision}")
         if self.has_unconfirmed_lock(core) and may_state_lock(edit.apply, core.document):
-            await self._confirm_locks(reply.revision)
+            await self._settle_votes(describe_unconfirmed_lock(reply.revision))
+        if (cells := self.list_unconfirmed_pins(core)) and (withdrawn or is_repeat):
+            await self._settle_votes(
+                f"revision {reply.revision} is saved. {describe_unconfirmed_pin(cells[0])}"
+            )
         pending = core.editor.list_pending_withdrawals()
-        if core.is_ready and set(pending).difference(earlier):
+        if core.is_ready and withdrawn.intersection(pending):
             with contextlib.suppress(ChanmeshError, TimeoutError):
                 async with asyncio.timeout(WITHDRAWAL_TIMEOUT_S):
                     await read_result(runner, None, None, reply.revision, None)
@@ -115,13 +130,14 @@ class DocumentWriter:
             pending = core.editor.list_pending_withdrawals()
         if core.has_unconfirmed_lock:
             warnings.append("An earlier lock is not confirmed: its cell may have moved.")
+        warnings += map(describe_unconfirmed_pin, self.list_unconfirmed_pins(core))
         warnings += protections.describe_withdrawals(pending)
         warnings += protections.describe_pending_locks(core)
         return replace(reply, warning=" ".join(warnings[: protections.MAX_LISTED_COUNT]))
 
-    async def _confirm_locks(self, revision: int) -> None:
-        """Wait until the leader has withdrawn or committed the votes that would move a locked cell."""
+    async def _settle_votes(self, error_text: str) -> None:
+        """Wait until the leader has withdrawn or committed the votes that would move a protected cell."""
         try:
             await establish_read(self._runner)
         except UndecidedError:
-            raise UndecidedError(describe_unconfirmed_lock(revision)) from None
+            raise UndecidedError(error_text) from None

@@ -26,3 +26,7 @@ def describe_unconfirmed_lock(revision: int) -> str:
         f"revision {revision} is saved, but the coordinator has not answered, and may have moved a "
         "locked cell before the lock; read the assignment once it answers"
     )
+
+
+def describe_unconfirmed_pin(cell: str) -> str:
+    return f"The coordinator has not answered, and may have moved {cell!r} under the withdrawn consent."

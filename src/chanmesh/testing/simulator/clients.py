@@ -253,7 +253,8 @@ class Clients:
         def confirm_save() -> None:
             save.confirmed_at = scheduler.now
 
-        if driver.agent.has_unconfirmed_lock:  # The API's reply waits for this read.
+        # The API's reply waits for this read.
+        if driver.agent.has_unconfirmed_lock or driver.agent.attempts.list_unconfirmed_pins():
             driver.establish_read_index(confirm_save)
         else:
             confirm_save()

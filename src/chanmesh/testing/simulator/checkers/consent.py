@@ -36,11 +36,16 @@ def _list_incoming(document: JsonObject, others: list[JsonObject]) -> set[tuple[
 def _check_withdrawals(history: History, previous: Epoch, epoch: Epoch, operator: str) -> Iterator[str]:
     """From its reply on, a withdrawal pins its cell until its revision is in force.
 
-    The reply waits for a read, which withdraws the earlier votes. Without a leader, it warns instead.
+    The reply waits for a read that withdraws the earlier votes. So does any later read, and a later vote
+    obeys the withdrawal even if the reply is an error.
     """
     read, revision = history.find_last_read(operator, epoch.time), epoch.in_force[operator]
     replied_by = max(epoch.vote_times[operator], read.started_at if read else 0.0)
-    saves = list_binding_saves(history, operator, epoch.time, replied_by)
+    candidates = (
+        list_binding_saves(history, operator, epoch.time, replied_by),
+        list_binding_saves(history, operator, epoch.time, is_confirmed=True),
+    )
+    saves = min(filter(None, candidates), key=len, default=[])
     if not saves or saves[0].revision.save_index + bool(revision.held) <= revision.save_index:
         return
     states = history.list_current_states(operator, previous)
