@@ -84,9 +84,12 @@ class RadioClient:
     async def send_confirmation(self, confirmation: Confirmation) -> RadioStatus:
         return (await self._send_request("POST", "confirm", RadioStatus, body=confirmation))[0]
 
-    async def force_clearance(self, cell: str) -> RadioStatus:
-        """Clear `cell` for its present target, although that may start it into a conflict."""
-        return (await self._send_request("POST", "clear", RadioStatus, body=ForcedClearance(cell, True)))[0]
+    async def force_clearance(self, cell: str, target: int | None = None) -> RadioStatus:
+        """Clear `cell` for `target`, by default its present one, although it may start into a conflict."""
+        if target is None and (status := (await self.get_status()).cells.get(cell)) is not None:
+            target = status.target  # A repeat of the request must not cover a later one.
+        body = ForcedClearance(cell, True, target)
+        return (await self._send_request("POST", "clear", RadioStatus, body=body))[0]
 
     async def set_manual_mode(self) -> RadioStatus:
         return (await self._send_request("PUT", "mode", RadioStatus, body=ModeChange("manual")))[0]

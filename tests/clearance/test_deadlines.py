@@ -150,16 +150,7 @@ def test_deadline_stops_a_cell_that_is_on_the_air_and_not_in_force(is_first_save
     assert list_withdrawals(cooperative) == []
 
 
-@pytest.mark.parametrize(
-    "is_withdrawn",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run has such a target"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_withdrawn", [False, True])
 def test_cell_that_stays_on_its_channel_releases_an_earlier_target(is_withdrawn):
     cooperative = create_cooperative("absent")
     cooperative.move_cell("a", 2)

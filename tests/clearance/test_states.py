@@ -218,7 +218,8 @@ def test_no_cell_is_cleared_for_a_withdrawn_target():
     cooperative.cluster.publish_band_plan(BandPlan(1, (Band(3, 9),)))
     cooperative.run_for(5)
     cooperative.set_client("b", "per_cell")
-    cooperative.get_clearance("a").force_cell("x")
+    with pytest.raises(ConflictError, match="the band plan has withdrawn 2"):
+        cooperative.get_clearance("a").force_cell("x")
     cooperative.run_for(5)
     assert cooperative.get_air() == {"a": 1, "b": 3}
     assert cooperative.get_cell("a").waiting_for == (Blocker("a", "x", "", "band_plan"),)
@@ -278,10 +279,10 @@ def test_late_confirmation_keeps_the_later_instruction_claimed():
     clearance = cooperative.get_clearance("b")
     clearance.issue_run(())
     cooperative.move_cell("b", 3)
-    first = clearance.issue_run(())
+    first = cooperative.take_run("b")
     cooperative.move_cell("b", 4)
     assert clearance.issue_run([first.sequence]) is None
-    second = clearance.issue_run(())
+    second = cooperative.take_run("b")
     clearance.finish_run(first.sequence, "done")
     assert (cooperative.get_cell("b").on_air, cooperative.get_cell("b").claims) == (3, (3, 4))
     clearance.finish_run(second.sequence, "done")
@@ -309,9 +310,9 @@ def test_adopted_store_resumes_its_epochs_and_instructs_nothing_until_confirmed(
     cooperative.start_agent("b")
     assert cooperative.read_latest("b").assignment == {"x": 3}
     clearance = cooperative.get_clearance("b")
-    assert (cooperative.get_cell("b").state, clearance.issue_run(())) == ("unknown", None)
+    assert (cooperative.get_cell("b").state, cooperative.take_run("b")) == ("unknown", None)
     clearance.confirm_channels({"x": 2})
-    assert clearance.issue_run(()).changes == {"x": (2, 3)}
+    assert cooperative.take_run("b").changes == {"x": (2, 3)}
 
 
 def test_store_without_rows_of_clearance_assumes_all_targets():

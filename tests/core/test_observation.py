@@ -347,7 +347,7 @@ def test_return_that_was_instructed_before_the_mode_goes_on(outcome):
     cooperative = RadioCooperative(*create_separated_pair(), a="absent")
     cooperative.get_clearance("a").issue_run(())
     confirm_channel(cooperative, 3)
-    run = cooperative.get_clearance("a").issue_run(())
+    run = cooperative.take_run("a")
     cooperative.get_clearance("a").finish_run(run.sequence, outcome)
     set_mode(cooperative, "observe")
     cell = cooperative.get_cell("a")

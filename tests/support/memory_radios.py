@@ -35,7 +35,7 @@ class MemoryRadios:
     async def confirm_radios(self, confirmation):
         return await self._record_request(confirmation)
 
-    async def force_clearance(self, cell):
+    async def force_clearance(self, cell, target, idempotency_key):
         return await self._record_request(cell)
 
     async def set_manual_mode(self):

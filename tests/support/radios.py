@@ -44,6 +44,15 @@ class RadioCooperative(Cooperative):
     def get_cell(self, operator, cell="x"):
         return self.get_clearance(operator).get_status().cells[cell]
 
+    def take_run(self, operator):
+        """Poll for a run as a client does. The agent may first have to check that its links are current."""
+        clearance = self.get_clearance(operator)
+        for _ in range(5):
+            if (run := clearance.issue_run(())) is not None:
+                return run
+            self.run_for(0.1)
+        return None
+
     def get_air(self, cell="x"):
         return {name: station.air.get(cell) for name, station in self.fleet.stations.items()}
 

@@ -7,6 +7,8 @@ from chanmesh.agent.runner import AgentRunner
 from chanmesh.model.clearance import ClearanceStatus
 
 SETTLE_TIMEOUT_S = 1.0
+LINK_CHECK_TIMEOUT_S = 5.0
+"""Clearance ends the check after half of this, unless the disk delays its steps."""
 
 
 async def read_cells(runner: AgentRunner) -> ClearanceStatus:
@@ -14,6 +16,10 @@ async def read_cells(runner: AgentRunner) -> ClearanceStatus:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(SETTLE_TIMEOUT_S):
             while runner.get_clearance().is_settling():
+                await runner.wait_for_progress()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(LINK_CHECK_TIMEOUT_S):
+            while runner.get_clearance().is_checking_links():
                 await runner.wait_for_progress()
     status = runner.get_clearance().get_status()
     await runner.wait_for_durable_epoch(status.epoch)  # Otherwise a crash could forget a claimed target.

@@ -43,9 +43,11 @@ def describe_violations(plan: BandPlan, core: Agent) -> Iterator[str]:
     """Yield a message for each channel in force that is outside `plan`, then one for all such entries."""
     for name, channel in get_committed_values(core).items():
         if not plan.has_channel(channel):
+            is_locked = (cell := core.document.cells.get(name)) is not None and cell.locked == channel
+            remedy = "Unlock it, so that it can move." if is_locked else "It moves once another channel fits."
             yield (
-                f"{name!r} still transmits on channel {channel} ({plan.format_channel(channel)}), which the "
-                "band plan has withdrawn. It moves once another of its channels fits."
+                f"{name!r} still has the target {channel} ({plan.format_channel(channel)}), which the band "
+                f"plan has withdrawn. {remedy}"
             )
     if keys := [message.partition(": channel ")[0] for message in find_violations(plan, core.document)]:
         others = f" and {len(keys) - MAX_NAMED_ENTRY_COUNT} more" * (len(keys) > MAX_NAMED_ENTRY_COUNT)

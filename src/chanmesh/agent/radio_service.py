@@ -6,8 +6,6 @@ import logging
 from collections.abc import Callable
 from pathlib import Path
 
-import msgspec
-
 from chanmesh.agent.clearance_reads import read_cells
 from chanmesh.agent.reads import read_result
 from chanmesh.agent.runner import COMMIT_TIMEOUT_S, AgentRunner
@@ -99,8 +97,10 @@ class RadioService:
                     await read_result(self._runner, None, None, core.saved_revision, None)
         return await self._commit_change()
 
-    async def force_clearance(self, cell: str) -> RadioStatus:
-        self._runner.get_clearance().force_cell(cell)
+    async def force_clearance(
+        self, cell: str, target: int | None, idempotency_key: str | None
+    ) -> RadioStatus:
+        self._runner.get_clearance().force_cell(cell, target, idempotency_key)
         status = await self._commit_change()
         fields = {"operator": self._runner.operator, "epoch": status.epoch}
         logger.warning("clearance forced by the operator", extra=fields)
@@ -120,18 +120,17 @@ class RadioService:
     def _extend_status(self, status: ClearanceStatus) -> RadioStatus:
         watcher = self._watchers.leases.find_kind()
         plan = self._get_band_plan()
-        withdrawn = {
-            name: msgspec.structs.replace(cell, may_transmit=False)
+        withdrawn = [
+            name
             for name, cell in status.cells.items()
             if plan is not None and cell.target is not None and not plan.has_channel(cell.target)
-        }
-        cells, zone = status.cells | withdrawn, describe_local_zone()
+        ]
         return RadioStatus(
             status.mode,
             status.epoch,
             status.sequence,
-            cells,
-            zone,
+            status.cells,
+            describe_local_zone(),
             watcher,
             tuple(withdrawn),
             status.withdrawals,

@@ -107,13 +107,15 @@ class ClaimExchange:
             if (link := self._view.get_link(peer)) is None:
                 self._end_repetition(peer)
             elif link.is_verified:
-                self._send_report(peer, (*link.own_cells, *removed.get(peer, ())))
+                self._send_report(peer, link.own_cells, removed.get(peer, []))
 
-    def _send_report(self, peer: str, names: tuple[str, ...]) -> None:
+    def _send_report(self, peer: str, shared: tuple[str, ...], removed: list[str]) -> None:
         cells = self._cells
         claims: dict[str, tuple[int, ...] | None] = {}
-        for cell in names:
+        for cell in dict.fromkeys((*shared, *removed)):
             channels = cells.get_reported_channels(cell)
+            if cell in removed and cell not in shared and cells.rows[cell].removed_claims:
+                channels = set(cells.rows[cell].removed_claims)  # The cell that has its name is not shared.
             claims[cell] = None if channels is None else tuple(sorted(channels))
             for channel in claims[cell] or ():
                 if channel != cells.get_target(cell):  # The link has the target.

@@ -7,6 +7,7 @@ from math import inf
 from msgspec.structs import replace
 
 from chanmesh.clearance.blockers import BlockerTable
+from chanmesh.clearance.freshness import Freshness
 from chanmesh.clearance.groups import Groups, list_couplings
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.clearance.rows import Stage
@@ -18,6 +19,7 @@ from chanmesh.model.window import Window, parse_window
 
 Edge = tuple[str, str, str]
 """(peer, its cell, the own cell that waits for it)."""
+_TOLD_STAGES = (Stage.RUNNING, Stage.DELIVERED)
 
 
 def get_window(view: CommittedView, cells: OwnCells, cell: str) -> Window | None:
@@ -35,19 +37,24 @@ class Gate:
         cells: OwnCells,
         blockers: BlockerTable,
         withdrawals: WithdrawalTracker,
+        freshness: Freshness,
         wall_clock: Callable[[], float],
     ) -> None:
         self._view = view
         self._cells = cells
         self._blockers = blockers
         self._withdrawals = withdrawals
+        self._freshness = freshness
         self._saved_entries = SavedEntries()
         self._wall_clock = wall_clock
         self._change_count = -1
         self.stale: dict[str, set[int] | None] = {}
         """The result of `OwnCells.find_stale_claims`."""
         self.groups = Groups({}, {}, ())
+        self._delayed: set[str] = set()
+        """The cells that may not take their targets now."""
         self._unready: set[str] = set()
+        """Those, and the cells in a run."""
         self._conflicting: set[str] = set()
         self._openings: dict[str, float] = {}
         """For each cell whose window keeps it from retuning: when that window opens."""
@@ -72,21 +79,29 @@ class Gate:
                 boundary = min(boundary, window.get_next_closing(wall_time))
             else:
                 self._openings[cell] = window.get_next_opening(wall_time)
-        self._unready = {
-            cell for cell in cells.rows if self._is_occupied(cell) or self._get_blockers_by_peer(cell)
+        self._delayed = {
+            cell for cell in cells.rows if self._is_held(cell) or self._get_blockers_by_peer(cell)
         }
+        self._unready = self._delayed.union(filter(self._is_occupied, cells.rows))
         return min((boundary, *self._openings.values()))
+
+    def _is_held(self, cell: str) -> bool:
+        return self._cells.rows[cell].is_unknown or cell in self._openings or cell in self._withdrawals.stops
 
     def _is_occupied(self, cell: str) -> bool:
         """Return whether `cell` cannot take its target now, whatever the neighbours do."""
-        row = self._cells.rows[cell]
-        is_delayed = cell in self._openings or cell in self._withdrawals.stops
-        return row.is_unknown or row.stage is Stage.RUNNING or is_delayed
+        return self._is_held(cell) or self._cells.rows[cell].stage is Stage.RUNNING
 
-    def _has_withdrawn_target(self, cell: str) -> bool:
+    def has_withdrawn_target(self, cell: str) -> bool:
         """A cell keeps such a target while its move is refuted or blocked."""
         target = self._cells.get_target(cell)
         return target is not None and self._withdrawals.is_withdrawn(target)
+
+    def _needs_only_release(self, cell: str) -> bool:
+        """Return whether a run only repeats the confirmed channel of `cell`, to release its other claims."""
+        row, target = self._cells.rows[cell], self._cells.get_target(cell)
+        is_on = row.confirmed == target and all(each.channel is not None for each in row.instructions)
+        return is_on and self._cells.header.mode != "manual" and cell not in self._withdrawals.stops
 
     def _awaits_cut_over(self, cell: str) -> bool:
         """A cell that was switched off may start again, and an earlier retuning goes on to its end."""
@@ -104,7 +119,7 @@ class Gate:
         return cell in self._conflicting or (is_observed and is_staying)
 
     def _get_blockers_by_peer(self, cell: str) -> dict[str, set[Blocker]]:
-        if self._has_withdrawn_target(cell):
+        if self.has_withdrawn_target(cell) and not self._needs_only_release(cell):
             return {self._view.operator: {Blocker(self._view.operator, cell, "", "band_plan")}}
         row = self._cells.rows[cell]
         if row.is_forced or cell not in self._cells.state.targets:
@@ -113,15 +128,22 @@ class Gate:
             return {self._view.operator: {Blocker(self._view.operator, cell, "", "observation")}}
         if row.is_target_barred:
             return {self._view.operator: {Blocker(self._view.operator, cell, "", "saved_cell")}}
-        blockers = self._blockers.by_cell.get(cell, {})
         if row.is_new and cell not in self._view.saved_document.cells:
             # The save has removed the entries that name the cell too, and those may never have bound.
             return {self._view.operator: {Blocker(self._view.operator, cell, "", "removal")}}
-        if not row.is_new or (saved := self._saved_entries.by_cell.get(cell)) is None:
-            return blockers
-        return blockers | {
-            operator: each.union(blockers.get(operator, ())) for operator, each in saved.items()
-        }
+        blockers = self._blockers.by_cell.get(cell, {})
+        for each in self._iterate_other_blockers(cell, row.is_new):
+            blockers = blockers | {each.operator: {each, *blockers.get(each.operator, ())}}
+        return blockers
+
+    def _iterate_other_blockers(self, cell: str, is_new: bool) -> Iterator[Blocker]:
+        if silent := self._freshness.silent_peers:
+            peers = silent.intersection(self._view.list_declared_peers(cell))
+            yield from (Blocker(peer, "", "", "no_coordinator") for peer in peers)
+        if is_new:
+            yield from chain.from_iterable(self._saved_entries.by_cell.get(cell, {}).values())
+            for name in self._saved_entries.list_removed_neighbours(cell, self._cells.state.targets):
+                yield Blocker(self._view.operator, name, "", "held_removal")
 
     def _iterate_blockers(self, cell: str) -> Iterator[Blocker]:
         return chain.from_iterable(self._get_blockers_by_peer(cell).values())
@@ -145,6 +167,15 @@ class Gate:
         """Return whether `cell`, which has a row, may take its target in one run with its group."""
         return self._view.is_current and self._unready.isdisjoint(self.get_group(cell))
 
+    def may_start(self, cell: str, now: float) -> bool:
+        """Like `is_clear`, but the group's links must be current too. If they may not be, it asks."""
+        if not self.is_clear(cell):
+            return False
+        starting = (each for each in self.get_group(cell) if each in self._cells.state.targets)
+        return self._freshness.check_cells(
+            (each for each in starting if not self._cells.rows[each].is_forced), now
+        )
+
     def list_held_cells(self) -> list[str]:
         """Return the new cells that may not start and claim an old channel. Only going off releases it."""
         return [
@@ -153,7 +184,7 @@ class Gate:
             if self._cells.rows[cell].is_new
             and not self._is_occupied(cell)
             and any(
-                each.cause not in ("channel", "no_report", "observation")
+                each.cause not in ("channel", "no_report", "no_coordinator", "observation")
                 for each in self._iterate_blockers(cell)
             )
         ]
@@ -170,41 +201,36 @@ class Gate:
                 edges.add((each.operator, each.cell, cell))
         return frozenset(edges)
 
-    def _is_recalled(self, cell: str) -> bool:
-        """A person may act days later, when the window has closed, or the constraints have changed."""
-        return self._cells.rows[cell].stage is Stage.DELIVERED and (
-            cell in self._openings or bool(self._get_blockers_by_peer(cell))
-        )
+    def _is_told(self, cell: str) -> bool:
+        """Return whether the last instruction of `cell` has its target, and may still be followed."""
+        row = self._cells.rows[cell]
+        return row.stage in _TOLD_STAGES and row.last_channel == self._cells.get_target(cell)
 
     def describe_cell(self, cell: str, has_stop: bool) -> CellStatus:
-        """With `has_stop`, `cell` must go off although it has a target."""
+        """The only source of a cell's state. With `has_stop`, `cell` must go off although it has a target."""
         row, target = self._cells.rows.get(cell), self._cells.get_target(cell)
+        must_stop = has_stop or target is None
+        is_usable = not self.has_withdrawn_target(cell)
         if row is None:
             state: CellState = "retune_due" if has_stop else "on_air"
             claims: tuple[int, ...] = (self._cells.state.targets[cell],)
-            return CellStatus(state, target, target, not has_stop, has_stop, claims=claims)
+            return CellStatus(state, target, target, is_usable and not has_stop, has_stop, claims=claims)
         if row.is_unknown:
             return CellStatus("unknown", target, None, False, has_stop, since=row.since)
-        claims = tuple(sorted(row.collect_claims()))
-        instructed = (each.channel for each in row.instructions if each.channel is not None)
-        cleared = tuple(sorted({*row.cleared_targets, *instructed}))
-        is_told = row.stage in (Stage.RUNNING, Stage.DELIVERED)
-        must_stop = target is None or has_stop or (is_told and row.last_channel is None)
-        if is_told and row.last_channel == target and not self._is_recalled(cell):
-            return CellStatus(
-                "retune_due",
-                target,
-                row.confirmed,
-                not must_stop,
-                must_stop,
-                (),
-                row.since,
-                None,
-                claims,
-                cleared,
-            )
-        is_clear, group = self.is_clear(cell), self.get_group(cell)
-        own = (Blocker(self._view.operator, each, "", "own_cell") for each in group & self._unready - {cell})
+        must_stop |= row.stage in _TOLD_STAGES and row.last_channel is None
+        group = self.get_group(cell)
+        is_clear = self.is_clear(cell)
+        obstructing = group & self._unready
+        if self._is_told(cell):
+            # A person, or the hook of a dead watcher, may act days later, so the whole group must still fit.
+            untold = {each for each in group if each in self._cells.state.targets and not self._is_told(each)}
+            obstructing = (group & self._delayed) | untold
+            is_clear = not obstructing
+            may_transmit = is_clear and is_usable and not must_stop
+        else:
+            may_transmit = is_clear and target is not None and self._cells.header.mode == "manual"
+            must_stop &= not may_transmit
+        own = (Blocker(self._view.operator, each, "", "own_cell") for each in obstructing - {cell})
         blockers = tuple(sorted(chain(self._explain_blockers(cell), own)))
         opens_at = max((self._openings[each] for each in self._openings.keys() & group), default=None)
         state = "waiting"
@@ -218,8 +244,9 @@ class Gate:
             state = "scheduled"
         elif row.confirmed is None and not row.is_new:
             state = "off"
-        may_transmit = is_clear and target is not None and self._cells.header.mode == "manual"
-        must_stop &= not may_transmit
+        claims = tuple(sorted(row.collect_claims()))
+        instructed = (each.channel for each in row.instructions if each.channel is not None)
+        cleared = tuple(sorted({*row.cleared_targets, *instructed}))
         return CellStatus(
             state,
             target,

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from chanmesh.clearance.groups import list_couplings
 from chanmesh.clearance.rows import (
     CELL_PREFIX,
+    FORCE_KEY_PREFIX,
     HEADER_KEY,
     REMOVED_PREFIX,
     VERSION_PREFIX,
@@ -51,6 +52,8 @@ class OwnCells:
         """The removed cells. An old document adds one again with a `current` that is no longer true."""
         self._versions = Table(transaction, VERSION_PREFIX, str, int)
         """By peer, because one version for all would date each change of a cell that the peer cannot see."""
+        self.force_keys = Table(transaction, FORCE_KEY_PREFIX, str, str)
+        """By cell: the idempotency key of its last forced clearance."""
         self.barred_cells = {cell for cell, row in self.rows.items() if row.is_target_barred}
         self.state = view.get_state() or NO_STATE
         self.state_epoch = view.applied_epoch
@@ -111,14 +114,21 @@ class OwnCells:
             self.retargeted_cells[cell] = None
         self.change_count += 1
         self._transaction.require_sync()
+        if old_row is not None and old_row.removed_claims and not row.removed_claims:
+            for peer in old_row.peers:
+                self._raise_version(peer)
+                self.report_peers.setdefault(peer, False)
         if (channels := self.get_reported_channels(cell)) == previous:
             return
-        for peer in row.peers or self.state.peers_by_cell.get(cell, ()):
-            # The clock keeps the versions of a replaced store above those of the lost one.
-            self._versions.put(peer, max(self.get_report_version(peer) + 1, self._read_clock_ms()))
+        for peer in self.state.peers_by_cell.get(cell, ()) if target is not None else row.peers:
+            self._raise_version(peer)
             if channels is not None:
                 needs_ack = previous is None or not channels <= previous
                 self.report_peers[peer] = needs_ack or self.report_peers.get(peer, False)
+
+    def _raise_version(self, peer: str) -> None:
+        """The clock keeps the versions of a replaced store above those of the lost one."""
+        self._versions.put(peer, max(self.get_report_version(peer) + 1, self._read_clock_ms()))
 
     def _update_row(self, cell: str, row: CellRow) -> None:
         self._put_row(cell, row, self.get_reported_channels(cell))
@@ -181,11 +191,16 @@ class OwnCells:
         was_staying &= all(_is_observed(cell, each) for each in (old, self.state))
         may_have_moved = not (row.is_target_barred or was_staying or old_target == row.confirmed)
         is_unplanned = _is_observed(cell, self.state) or (row.is_unplanned and self._view.is_observing)
-        row = replace(row, is_forced=False, is_target_barred=False, peers=(), couplings=())
+        row = replace(row, is_forced=False, is_target_barred=False)
         is_inherited = self._take_inherited(cell)
         if old_target is None:  # It is added again before its removal was confirmed.
             self._removed.remove(cell)
-            return replace(row, is_new=True, manual_targets=_add_channels(row.manual_targets, current))
+            if row.is_unknown or not (claims := tuple(sorted(row.collect_claims()))):
+                return replace(row, is_new=True, peers=(), couplings=())
+            targets = _add_channels(row.manual_targets, current)
+            return replace(
+                row, is_new=True, manual_targets=targets, removed_claims=row.removed_claims or claims
+            )
         if may_have_moved and (is_inherited or self.header.mode == "manual"):
             row = replace(row, manual_targets=_add_channels(row.manual_targets, old_target))
             if not (self.header.has_client or cell in old.peers_by_cell):  # No neighbour was in its way.
@@ -194,8 +209,9 @@ class OwnCells:
             return replace(row, is_unplanned=is_unplanned)
         self._removed.put(cell, True)
         couplings = tuple(each for each in list_couplings(old.rules) if cell in each.cells)
-        peers = tuple(old.peers_by_cell.get(cell, ()))
-        return replace(row, peers=peers, couplings=couplings, is_unplanned=False)
+        peers = tuple(dict.fromkeys((*row.peers, *old.peers_by_cell.get(cell, ()))))
+        couplings = (*row.couplings, *couplings)
+        return replace(row, peers=peers, couplings=couplings, is_unplanned=False, removed_claims=())
 
     def end_catch_up(self) -> None:
         """The epochs from before the start are applied. Later calls change nothing."""
@@ -273,17 +289,25 @@ class OwnCells:
 
     def regain_state(self, state: StateView, epoch: int) -> None:
         self.header.is_lost, self.state, self.state_epoch = False, state, epoch
-        self.rows.remove(*[cell for cell, row in self.rows.items() if not row.peers or cell in state.targets])
+        self.rows.remove(
+            *[cell for cell, row in self.rows.items() if not (row.peers or cell in state.targets)]
+        )
         self.mark_unknown(self._read_clock_ms())
 
     def mark_unknown(self, min_sequence: int) -> None:
         """Make every cell unknown, and continue the runs above `min_sequence`."""
         self.header.sequence = max(self.header.sequence, min_sequence)
         self._transaction.require_sync()
+        is_expired = self._view.scheduled_plan.schedule.is_expired
         for cell in {**self.state.targets, **self.rows}:
-            row = self.rows.get(cell) or CellRow(None, 0.0)
-            unknown = CellRow(None, self._wall_clock(), is_new=True, is_unknown=True)
-            self._update_row(cell, replace(unknown, peers=row.peers, couplings=row.couplings))
+            row, entry = self.rows.get(cell), self.state.document.cells.get(cell)
+            earlier = (*row.collect_claims(), *row.suspected) if row else (entry and entry.current,)
+            # A deadline that has passed has already stopped the cell, if it was on such a channel.
+            suspected = tuple(each for each in _add_channels((), *earlier) if not is_expired(each))
+            unknown = CellRow(None, self._wall_clock(), is_new=True, is_unknown=True, suspected=suspected)
+            if row is not None and entry is None:
+                unknown = replace(unknown, peers=row.peers, couplings=row.couplings)
+            self._update_row(cell, unknown)
 
     # Clients
 
@@ -363,14 +387,16 @@ class OwnCells:
     ) -> None:
         self._take_inherited(cell)
         self._view.report_confirmation()
+        is_removed = cell not in self.state.targets or channel in row.removed_claims
         confirmed = CellRow(
             channel,
             row.since,
             is_new=row.is_new and channel is None,
             is_forced=row.is_forced,
             instructions=remaining,
-            peers=row.peers,
-            couplings=row.couplings,
+            peers=row.peers if is_removed else (),
+            couplings=row.couplings if is_removed else (),
+            removed_claims=row.removed_claims if is_removed else (),
             is_unplanned=channel is not None and (row.is_unplanned or channel not in row.collect_claims()),
             is_target_barred=is_target_barred,
             follows_loss=row.is_unknown or (row.follows_loss and channel == row.confirmed),

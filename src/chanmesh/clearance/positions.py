@@ -98,7 +98,12 @@ class Positions:
         )
         return is_replaced or self._withdrawals.is_withdrawn(target)
 
-    def lift_bars(self) -> None:
-        for cell in sorted(self._cells.barred_cells):
-            if cell not in self._cells.rows or not self._is_target_barred(cell):
-                self._cells.lift_bar(cell)
+    def lift_bars(self) -> bool:
+        """Return whether a target is no longer barred."""
+        cells = self._cells
+        lifted = [
+            cell for cell in cells.barred_cells if cell not in cells.rows or not self._is_target_barred(cell)
+        ]
+        for cell in sorted(lifted):
+            cells.lift_bar(cell)
+        return bool(lifted)

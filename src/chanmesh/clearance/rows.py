@@ -12,6 +12,7 @@ HEADER_KEY = f"{PREFIX}header"
 CELL_PREFIX = f"{PREFIX}cell/"
 REMOVED_PREFIX = f"{PREFIX}removed/"
 PEER_PREFIX = f"{PREFIX}peer/"
+FORCE_KEY_PREFIX = f"{PREFIX}force_key/"
 UNACKNOWLEDGED_PREFIX = f"{PREFIX}unacknowledged/"
 VERSION_PREFIX = f"{PREFIX}version/"
 
@@ -77,6 +78,10 @@ class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
     """The targets that a person was cleared for since the last confirmation."""
     follows_loss: bool = False
     """The channel was unknown until it was confirmed."""
+    suspected: tuple[int, ...] = ()
+    """With `is_unknown`: the channels other than the target whose deadline switches the cell off."""
+    removed_claims: tuple[int, ...] = ()
+    """The cell was added again before its removal was confirmed. These are its claims for `peers`."""
 
     @property
     def last_instruction(self) -> Instruction | None:

@@ -90,7 +90,7 @@ class RunScheduler:
             if (
                 cell not in cleared
                 and self._is_due(cell, cells.get_target(cell), now)
-                and gate.is_clear(cell)
+                and gate.may_start(cell, now)
             ):
                 cleared |= gate.get_group(cell)
         return sorted(cleared)

@@ -19,6 +19,7 @@ from chanmesh import limits
 from chanmesh.clearance.blockers import BlockerTable
 from chanmesh.clearance.cycles import CycleBreaker
 from chanmesh.clearance.exchange import ClaimExchange
+from chanmesh.clearance.freshness import Freshness
 from chanmesh.clearance.gate import Gate
 from chanmesh.clearance.kept_channels import KeptChannels
 from chanmesh.clearance.neighbour_claims import NeighbourClaims
@@ -48,6 +49,8 @@ from chanmesh.wire.clearance import (
     ClearanceMessage,
     CycleAnswer,
     CycleProbe,
+    LinkAnswer,
+    LinkQuery,
 )
 
 CLIENT_TIMEOUT_S = 60.0
@@ -55,6 +58,8 @@ CLIENT_TIMEOUT_S = 60.0
 MAX_WINDOW_SLEEP_S = 60.0
 """The wall clock can jump, so a window or a deadline is checked at least this often."""
 MAX_WAITING_MESSAGE_COUNT = 50_000
+MAX_HELD_MESSAGE_COUNT = 4_096
+"""For each sender. Beyond it, its oldest request or probe is dropped, which the sender repeats."""
 MAX_UPGRADE_LAG_S = 86_400.0
 """In a store without rows of clearance, the radios count as having followed the retunings older than this."""
 _MAX_PROMPT_ROW_COUNT = 32
@@ -85,14 +90,15 @@ class Clearance:
         self._blockers = BlockerTable(view, cells, neighbours)
         self._withdrawals = WithdrawalTracker(view, cells, wall_clock)
         self._positions = Positions(view, cells, self._withdrawals, self._apply_commits, self._schedule_step)
-        self._gate = Gate(view, cells, self._blockers, self._withdrawals, wall_clock)
+        self._freshness = Freshness(view, random_bytes, self._queue_message)
+        self._gate = Gate(view, cells, self._blockers, self._withdrawals, self._freshness, wall_clock)
         self._kept_channels = KeptChannels(view, cells, neighbours)
         self._runs = RunScheduler(view, cells, self._gate, self._kept_channels)
         self._exchange = ClaimExchange(transaction, view, cells, neighbours, self._queue_message)
         self._cycles = CycleBreaker(view, cells, neighbours, self._gate, random_bytes, self._queue_message)
         self._inbox: list[tuple[str, ClearanceMessage]] = []
-        self._held_messages: dict[tuple[object, ...], tuple[int, str, ClaimRequest | CycleProbe]] = {}
-        """(epoch, sender, message) until that epoch is applied. A repeated request replaces the last one."""
+        self._held_messages: dict[str, dict[object, tuple[int, ClaimRequest | CycleProbe]]] = {}
+        """By sender: (epoch, message) until that epoch is applied. A repeat replaces the last one."""
         self._outbox: list[tuple[str, ClearanceMessage]] = []
         self._synced_outbox: list[tuple[str, ClearanceMessage]] = []
         self._changed_peers: dict[str, bool] = {}
@@ -136,6 +142,19 @@ class Clearance:
         """Return whether the first request or probe of a waiting cell is unanswered."""
         self._evaluate_for_client()
         return self._is_current and self._has_open_query
+
+    def is_checking_links(self) -> bool:
+        """Return whether a person may read that a cell is clear only after an answer on its links."""
+        self._evaluate_for_client()
+        if not self._is_current:
+            return False
+        now, version = self._clock(), self._freshness.version
+        statuses = {cell: self._gate.describe_cell(cell, False) for cell in self._cells.rows}
+        due = [cell for cell, each in statuses.items() if each.state == "retune_due" and not each.must_stop]
+        is_current = self._freshness.check_cells(due, now)
+        if version != self._freshness.version:
+            self._schedule_step()
+        return not is_current and self._freshness.is_waiting
 
     @property
     def _has_open_query(self) -> bool:
@@ -194,11 +213,12 @@ class Clearance:
             self._runs.abandon_runs(running, is_confirming)
         recorded = self._runs.record_hooks(hooks) if hooks and self._is_current else ()
         self._evaluate_for_client()
+        version = self._freshness.version
         if may_instruct:
             stops = list(self._withdrawals.stops) if is_paused else self._list_stops()
             run, queue = self._runs.issue_run(stops, now, self._is_current and not is_paused, hooks)
             dispatch = Dispatch(run, replace(queue, recorded_cells=recorded))
-        if self._transaction.needs_sync:
+        if self._transaction.needs_sync or version != self._freshness.version:
             self._schedule_step()
         return dispatch
 
@@ -255,14 +275,36 @@ class Clearance:
         names = {**self._cells.state.targets, **self._cells.rows}
         self.confirm_channels({cell: assignment.get(cell) for cell in names})
 
-    def force_cell(self, cell: str) -> None:
-        """Clear `cell` for its present target, whatever its window and its neighbours' claims and consent."""
+    def force_cell(self, cell: str, target: int | None = None, idempotency_key: str | None = None) -> None:
+        """Clear `cell` for its present target, whatever its window and its neighbours' claims and consent.
+
+        That must be `target`, if one is given. A request with the cell's last key changes nothing.
+        """
         self._check_cell(cell)
-        if (row := self._cells.rows.get(cell)) is not None and row.is_unknown:
+        cells = self._cells
+        if idempotency_key is not None and cells.force_keys.get(cell) == idempotency_key:
+            return
+        self._evaluate_for_client()
+        if (row := cells.rows.get(cell)) is not None and row.is_unknown:
             raise ConflictError(f"the channel of cell {cell!r} is unknown; confirm it first")
+        if (present := cells.get_target(cell)) is None:
+            raise ConflictError(f"cell {cell!r} is removed, so it has no target; switch it off")
+        if target not in (None, present):
+            raise ConflictError(
+                f"the target of cell {cell!r} is now {present}, not {target}; nothing was cleared"
+            )
+        if self._gate.has_withdrawn_target(cell):
+            raise ConflictError(f"the band plan has withdrawn {present}, the target of cell {cell!r}")
+        if cell in self._withdrawals.stops:
+            raise ConflictError(
+                f"cell {cell!r} may be on a channel whose deadline has passed; confirm it first"
+            )
+        if idempotency_key is not None:
+            cells.force_keys.put(cell, idempotency_key)
+            self._transaction.require_sync()
         if row is not None:
-            self._cells.force_cell(cell)
-            self._schedule_step()
+            cells.force_cell(cell)
+        self._schedule_step()
 
     def count_retunings(self) -> RetuningCounts:
         """Unlike `get_status`, it makes the agent ask no neighbour."""
@@ -319,7 +361,9 @@ class Clearance:
         """Add to the `output` of the agent's step, and return the messages that may be sent at once."""
         view, messages = self._view, self._synced_outbox
         self._apply_commits()
+        self._freshness.follow_session(now)
         seen = (
+            self._freshness.version,
             view.applied_epoch,
             view.is_current,
             view.settings_version,
@@ -388,13 +432,16 @@ class Clearance:
                     self._changed_peers.setdefault(sender, False)
             elif isinstance(message, ClaimAck):
                 self._exchange.receive_ack(sender, message)
-            elif (
-                not isinstance(message, CycleAnswer) and len(self._held_messages) < MAX_WAITING_MESSAGE_COUNT
-            ):
+            elif isinstance(message, LinkQuery):
+                self._freshness.receive_query(sender, message)
+            elif isinstance(message, LinkAnswer):
+                self._freshness.receive_answer(sender, message, now)
+            elif not isinstance(message, CycleAnswer):
                 self._hold_message(sender, message)
+        query_at = self._freshness.send_queries(self._collect_waiting_peers, now)
         self._evaluate(now)
         self._exchange.record_owed_reports(now)
-        self._wake_at = self._evaluate_at
+        self._wake_at = min(self._evaluate_at, query_at)
         if not self._is_current:
             return
         self._answer_messages(now)
@@ -406,8 +453,11 @@ class Clearance:
         self._exchange.send_messages(now)
         self._evaluate(now)
         self._wake_at = min(
-            self._evaluate_at, self._exchange.get_wake_time(), self._cycles.timers.get_next_time()
+            self._evaluate_at, query_at, self._exchange.get_wake_time(), self._cycles.timers.get_next_time()
         )
+
+    def _collect_waiting_peers(self) -> set[str]:
+        return {peer for cell in self._cells.rows for peer in self._view.list_declared_peers(cell)}
 
     def _report_overdue(self, now: float) -> float:
         """Return the delay after which the report changes without an event."""
@@ -422,31 +472,34 @@ class Clearance:
         return self._overdue.changes_at - wall_time
 
     def _hold_message(self, sender: str, message: ClaimRequest | CycleProbe) -> None:
+        held = self._held_messages.setdefault(sender, {})
         if isinstance(message, ClaimRequest):
-            epoch, key = message.epoch, (sender, "", 0)
+            epoch, key = message.epoch, None
         else:
-            epoch, key = message.wave.epoch, (sender, message.cell, message.visit_id)
-        self._held_messages[key] = (epoch, sender, message)
+            epoch, key = message.wave.epoch, (message.cell, message.visit_id)
+        held[key] = (epoch, message)
+        if len(held) > MAX_HELD_MESSAGE_COUNT:
+            del held[next(iter(held))]
         if epoch > self._view.applied_epoch:
             self._view.request_catch_up()
 
     def _answer_messages(self, now: float) -> None:
-        for key, (epoch, sender, message) in list(self._held_messages.items()):
-            if epoch > self._view.applied_epoch:
-                continue
-            del self._held_messages[key]
-            if isinstance(message, ClaimRequest):
-                self._exchange.receive_request(sender)
-            else:
-                self._cycles.receive_probe(sender, message, now)
+        for sender, held in list(self._held_messages.items()):
+            for key in [key for key, (epoch, _) in held.items() if epoch <= self._view.applied_epoch]:
+                if isinstance(message := held.pop(key)[1], ClaimRequest):
+                    self._exchange.receive_request(sender)
+                else:
+                    self._cycles.receive_probe(sender, message, now)
+            if not held:
+                del self._held_messages[sender]
 
     def _evaluate(self, now: float) -> None:
         """Bring the blockers, the gate and the cycles up to date. Without a client, nothing reads them."""
         view, cells = self._view, self._cells
-        self._positions.lift_bars()
         retargeted, cells.retargeted_cells = cells.retargeted_cells, {}
         is_changed = self._withdrawals.follow_session(now) or now >= self._evaluate_at
         if not cells.header.has_client:
+            self._positions.lift_bars()
             self._evaluate_at = inf
             return
         peers, self._changed_peers = self._changed_peers, {}
@@ -467,10 +520,18 @@ class Clearance:
             )
             self._exchange.set_report_needed(peer, is_needed, is_new_need, now)
         is_ready = self._is_current and (cells.header.mode == "manual" or now < self._client_deadline)
-        inputs = (cells.change_count, view.settings_version, self._is_current, is_ready)
+        inputs = (
+            cells.change_count,
+            view.settings_version,
+            self._is_current,
+            is_ready,
+            self._freshness.version,
+        )
         if not is_changed and (inputs, len(self._cycles.stops), self._has_open_query) == self._evaluated:
             return
         delay_s = self._withdrawals.update_stops(now)
+        if self._positions.lift_bars():
+            delay_s = self._withdrawals.update_stops(now)
         delay_s = min(delay_s, self._gate.update_cells() - self._wall_clock())
         if cells.header.mode == "manual":
             cells.record_cleared_targets(self._gate.is_clear)

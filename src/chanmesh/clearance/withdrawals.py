@@ -7,29 +7,15 @@ An agent that no leader answers follows the schedule by its own clock.
 from collections.abc import Callable, Collection, Iterator, Mapping
 from math import inf
 
+from chanmesh.clearance.obstacles import ObstacleFinder
 from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.core.agent.committed_view import CommittedView
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.document import Cell
-from chanmesh.model.plan_schedule import NO_SCHEDULE, AffectedCell, Obstacle, PlanSchedule, Withdrawal
-from chanmesh.model.window import parse_window
+from chanmesh.model.plan_schedule import NO_SCHEDULE, AffectedCell, PlanSchedule, ScheduledPlan, Withdrawal
 
 ISOLATION_TIMEOUT_S = 30.0
 """Longer than a failover or a restart. After this long without a leader, the own clock decides."""
 PROBE_INTERVAL_S = 5.0
-
-
-def _find_obstacle(
-    cell: Cell | None, target: int | None, plan: BandPlan, start_at: float, deadline_at: float | None
-) -> Obstacle | None:
-    if cell is None:
-        return None
-    if target is not None and not plan.has_channel(target) and not any(map(plan.has_channel, cell.domain)):
-        return "no_channel" if cell.locked is None else "locked"
-    if cell.window is None or deadline_at is None:
-        return None
-    window = parse_window(cell.window)
-    return None if window.is_open(start_at) or window.get_next_opening(start_at) < deadline_at else "window"
 
 
 class WithdrawalTracker:
@@ -41,8 +27,8 @@ class WithdrawalTracker:
         """The time from which the agent counts as cut off. It is infinite while a leader answers."""
         self._probe: tuple[int, float] | None = None
         """(answered sequence, time) of the last request for a sync, while the own clock is ahead."""
-        self._local = self._binding = NO_SCHEDULE
-        """The schedule as the own clock advances it, and the one that switches cells off."""
+        self._local = self._binding = ScheduledPlan(None, NO_SCHEDULE)
+        """The plan as the own clock advances it, and the one that switches cells off."""
         self.stops: dict[str, None] = {}
         """The cells that may be on a channel whose deadline has passed."""
 
@@ -55,15 +41,18 @@ class WithdrawalTracker:
     def update_stops(self, now: float) -> float:
         """Return the delay after which `stops` may change without an event."""
         published, wall_time = self._view.scheduled_plan, self._wall_clock()
-        self._local = [published, *published.iterate_steps(wall_time)][-1].schedule
-        hung_at = self._probe_leader(self._local is not published.schedule, now)
+        self._local = [published, *published.iterate_steps(wall_time)][-1]
+        hung_at = self._probe_leader(self._local is not published, now)
         isolated_at = min(self._isolated_at, hung_at)
-        self._binding = self._local if now >= isolated_at else published.schedule
-        self.stops = self._find_stops(self._binding) if self._binding.transmit_plans else {}
+        self._binding = self._local if now >= isolated_at else published
+        schedule = self._binding.schedule
+        self.stops = self._find_stops(schedule) if schedule.transmit_plans else {}
         if self._local is not self._binding and isolated_at < inf:
             delay_s = isolated_at - now
         else:
-            delay_s = inf if (step_at := self._local.get_next_time()) is None else step_at - wall_time
+            delay_s = (
+                inf if (step_at := self._local.schedule.get_next_time()) is None else step_at - wall_time
+            )
         return delay_s if self._probe is None else min(delay_s, PROBE_INTERVAL_S)
 
     def _probe_leader(self, is_step_due: bool, now: float) -> float:
@@ -79,7 +68,8 @@ class WithdrawalTracker:
 
     def is_withdrawn(self, channel: int) -> bool:
         """Return whether the leader's clock or the own one forbids a start on `channel`."""
-        return self._view.is_outside_band_plan(channel) or self._local.is_expired(channel)
+        plans = (self._view.scheduled_plan.plan, self._local.plan)
+        return any(plan is not None and not plan.has_channel(channel) for plan in plans)
 
     def _find_stops(self, schedule: PlanSchedule) -> dict[str, None]:
         if not self._cells.header.is_lost:
@@ -103,48 +93,51 @@ class WithdrawalTracker:
         return self._view.last_known_channels if self._cells.header.is_lost else self._cells.state.targets
 
     def _iterate_claims(self) -> Iterator[tuple[str, Collection[int]]]:
-        """A cell whose channel is unknown is assumed to be on its target, or else on its `current`."""
+        """A cell whose channel is unknown may be on its target, its `current` or an earlier claim."""
         targets = {**self._find_pending_channels(), **self._get_targets()}
         rows = {} if self._cells.header.is_lost else self._cells.rows
         for name in sorted({*targets, *rows}):
             if (row := rows.get(name)) is not None and not row.is_unknown:
                 yield name, self._cells.collect_possible_channels(name)
             elif name in targets:
-                yield name, (targets[name],)
+                yield name, (targets[name], *(row.suspected if row else ()))
 
     def list_withdrawals(self) -> tuple[Withdrawal, ...]:
         """Return the ended withdrawals as one, if they affect a cell, and then the others in their order."""
-        plan, schedule = self._view.scheduled_plan
+        plan, schedule = self._binding
         if schedule == NO_SCHEDULE:
             return ()
-        targets = {**self._find_pending_channels(), **self._get_targets()}
-        saved, wall_time = self._view.saved_document.cells, self._wall_clock()
+        targets, wall_time = {**self._find_pending_channels(), **self._get_targets()}, self._wall_clock()
         remaining = {name: set(claims) for name, claims in self._iterate_claims()}
         for name, target in targets.items():
             remaining[name].add(target)
+        rows = {} if self._cells.header.is_lost else self._cells.rows
+        channels = targets | {name: row.confirmed for name, row in rows.items() if not row.is_unknown}
+        on_air = {name: channel for name, channel in channels.items() if channel is not None}
 
         def take_cells(
             is_kept: Callable[[int], bool], next_plan: BandPlan, start_at: float, deadline_at: float | None
         ) -> dict[str, AffectedCell]:
-            affected = {}
+            affected, finder = {}, None
             for name, channels in remaining.items():
                 if withdrawn := sorted(each for each in channels if not is_kept(each)):
                     channels.difference_update(withdrawn)
-                    obstacle = _find_obstacle(
-                        saved.get(name), targets.get(name), next_plan, start_at, deadline_at
+                    document = self._view.saved_document
+                    finder = finder or ObstacleFinder(document, on_air, next_plan, start_at, deadline_at)
+                    affected[name] = AffectedCell(
+                        tuple(withdrawn), finder.get_obstacle(name, targets.get(name))
                     )
-                    affected[name] = AffectedCell(tuple(withdrawn), obstacle)
             return affected
 
-        withdrawals, binding = [], self._binding
-        if binding.transmit_plans:
-            last_plan = binding.transmit_plans[-1]
-            if cells := take_cells(lambda each: not binding.is_expired(each), last_plan, wall_time, None):
+        withdrawals = []
+        if schedule.transmit_plans:
+            last_plan = schedule.transmit_plans[-1]
+            if cells := take_cells(lambda each: not schedule.is_expired(each), last_plan, wall_time, None):
                 withdrawals.append(Withdrawal("ended", None, None, last_plan, cells))
-        if plan is not None and (deadline := binding.deadline and schedule.deadline) is not None:
+        if plan is not None and (deadline := schedule.deadline) is not None:
             cells = take_cells(plan.has_channel, plan, wall_time, deadline.at)
             withdrawals.append(Withdrawal("moving", None, deadline.at, plan, cells))
-        if (announced := schedule.announcement) is not None and binding.get_next_time() is not None:
+        if (announced := schedule.announcement) is not None:
             times = (announced.start_at, announced.deadline_at)
             cells = take_cells(announced.plan.has_channel, announced.plan, *times)
             withdrawals.append(Withdrawal("announced", *times, announced.plan, cells))

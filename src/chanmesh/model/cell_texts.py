@@ -12,6 +12,8 @@ _BLOCKER_FORMATS = {
     "channel": "{0.operator}/{0.cell}",
     "no_report": "a report from {0.operator}",
     "no_link": "the link with {0.operator} to come into force",
+    "no_coordinator": "an answer of a coordinator or of {0.operator}",
+    "held_removal": "the removal of {0.cell} to come into force",
     "consent": "consent of {0.operator} to {0.constraint}",
     "no_room": "room for {0.constraint}, to which {0.operator} has consented",
     "removal": "its removal to come into force",

@@ -19,11 +19,13 @@ BlockerCause = Literal[
     "channel",
     "no_report",
     "no_link",
+    "no_coordinator",
     "consent",
     "no_room",
     "saved_entry",
     "saved_cell",
     "removal",
+    "held_removal",
     "own_cell",
     "band_plan",
     "observation",
@@ -46,12 +48,14 @@ class Blocker(Struct, frozen=True, order=True):
     """channel: `cell` may still be on a conflicting channel.
     no_report: `operator` has not said which channels `cell` may be on.
     no_link: the waiting cell is shared with `operator`, and one of the two has deferred their link.
+    no_coordinator: no coordinator answers, and `operator` has not shown that their link is unchanged.
     consent: `constraint` is unbound, and the waiting cell has never been on the air.
     no_room: as `consent`, but `operator` has consented, and a refutation holds `constraint` or that consent.
     saved_entry: `constraint` is a saved entry that is not in force, and names the waiting cell, which has
         never been on the air.
     saved_cell: `cell` is the waiting cell itself. An undecided save replaces its target.
     removal: `cell` is the waiting cell itself, which has never been on the air. The saved document lacks it.
+    held_removal: `cell` is an own cell near the new cell's target, and its removal is not in force.
     own_cell: both cells must retune in one run, and `cell` is not ready.
     band_plan: `cell` is the waiting cell itself, and the band plan lacks its target.
     observation: `cell` is the waiting cell itself, which would be started or retuned in the observation mode.

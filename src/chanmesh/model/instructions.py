@@ -148,6 +148,8 @@ class ForcedClearance(Struct, frozen=True, forbid_unknown_fields=True):
     cell: str
     force: bool
     """Must be true, because the cell may start into a conflict."""
+    target: int | None = None
+    """The request is refused unless this is still the cell's target."""
 
 
 class ModeChange(Struct, frozen=True, forbid_unknown_fields=True):

@@ -64,4 +64,19 @@ class CycleAnswer(Struct, frozen=True, array_like=True, tag=36, gc=False):
     """`cell`, and every cell that it waits for, retunes as soon as its channel is free."""
 
 
-ClearanceMessage = ClaimRequest | ClaimReport | ClaimAck | CycleProbe | CycleAnswer
+class LinkQuery(Struct, frozen=True, array_like=True, tag=37, gc=False):
+    """The sender has a cell to start, and no leader answers it."""
+
+    number: Counter
+    """Random."""
+    digest: Annotated[bytes, Meta(max_length=16)]
+    """Of the link as the sender has it. Empty if it has none."""
+
+
+class LinkAnswer(Struct, frozen=True, array_like=True, tag=38, gc=False):
+    number: Counter
+    is_unchanged: bool
+    """The sender has the same link, and no vote of its own can have changed that."""
+
+
+ClearanceMessage = ClaimRequest | ClaimReport | ClaimAck | CycleProbe | CycleAnswer | LinkQuery | LinkAnswer

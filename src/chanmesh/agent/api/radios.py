@@ -73,10 +73,13 @@ async def confirm_radios(request: web.Request, operator: str, service: Backend) 
 
 
 async def force_clearance(request: web.Request, operator: str, service: Backend) -> web.Response:
-    body = await _read_body(request, ForcedClearance)
+    check_query(request)
+    write = await read_write_request(request)
+    body = await write.parse_body(partial(_convert_body, ForcedClearance))
     if not body.force:
         raise InputError("force is false; expected true, because the cell may start into a conflict")
-    return create_json_response(await service.radios.force_clearance(body.cell))
+    key = write.idempotency[0] if write.idempotency else None
+    return create_json_response(await service.radios.force_clearance(body.cell, body.target, key))
 
 
 async def set_mode(request: web.Request, operator: str, service: Backend) -> web.Response:

@@ -68,7 +68,9 @@ def _describe_permission(cell: CellStatus, plan: BandPlan | None) -> str:
         return "no: switch it off"
     if cell.may_transmit:
         return "yes"
-    if cell.on_air is None or cell.on_air == cell.target:
+    if cell.state == "unknown":
+        return "only where it is"
+    if cell.on_air is None:
         return "no"
     return f"only on {format_position(cell.on_air, plan)}"
 

@@ -161,13 +161,18 @@ async def clear_command(client: AgentClient, cell: str, is_forced: bool, is_json
             f"{cell!r} is {status.state}{wait and f', and waits for {wait}'}; "
             "pass --force to clear it although it may start into a conflict"
         )
-    radios = await client.radios.force_clearance(cell)
+    radios = await client.radios.force_clearance(cell, status.target)
+    remaining = describe_wait(_get_cell(radios, cell))
     if is_json:
         output.print_json(radios)
     else:
-        output.print_line(f"Cleared {cell} by force{wait and f', without waiting for {wait}'}.")
+        output.print_line(
+            f"The clearance of {cell} is forced, but it still waits for {remaining}."
+            if remaining
+            else f"Cleared {cell} by force{wait and f', without waiting for {wait}'}."
+        )
         _print_cells(radios, [cell], await client.get_band_plan())
-    return ExitCode.DONE
+    return ExitCode.UNDECIDED if remaining else ExitCode.DONE
 
 
 @click.command("mode")

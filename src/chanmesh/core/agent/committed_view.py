@@ -8,7 +8,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.guard import iterate_conflicts
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT
-from chanmesh.core.agent.link.state import Link, LinkState, map_values
+from chanmesh.core.agent.link.state import Link, LinkState, compute_link_digest, map_values
 from chanmesh.core.agent.statements import Position, RadioRecords
 from chanmesh.core.agent.storage.commit_feed import OwnState
 from chanmesh.core.consent.binding import bind_constraints
@@ -166,6 +166,21 @@ class CommittedView:
     def answered_sequence(self) -> int:
         """That of the last sync that a leader has answered."""
         return self._session.answered_sequence
+
+    @property
+    def sent_sequence(self) -> int:
+        """That of the last sync."""
+        return self._session.sequence
+
+    def compute_link_digest(self, peer: str) -> bytes:
+        """Return a value that `peer` computes too if it has the same link."""
+        if (link := self._committed.links.get(peer)) is None:
+            return b""
+        return compute_link_digest(self.operator, peer, link.own, link.peer, b"clearance")
+
+    def has_open_vote(self, peer: str) -> bool:
+        """Return whether an own vote that may have committed creates or changes the link with `peer`."""
+        return any(peer in each.links for each in self._committed.candidates.values())
 
     @property
     def last_known_channels(self) -> Mapping[str, int]:

@@ -173,10 +173,9 @@ class DocumentEditor:
             # An old store can have acknowledged a withdrawal before it learned that it was old.
             changes += self._find_repeats(self._diff_edit(document))
         changes += guards.find_dropped_decisions(saved, document)
-        if edit.document_in_force is not None and (
-            variant := agent.revisions.find_variant(self._committed.header.in_force)
-        ):
-            changes += guards.find_unprotected_starts(saved, document, variant.held)
+        if edit.is_revert:
+            new_cells = {name for name, each in observation.collect_positions().items() if each.is_new}
+            changes += guards.find_unprotected_starts(saved, document, new_cells)
         if edit.defers_offline and agent.is_frozen:
             changes.append(DEFERRAL_WARNING)
         return CheckedEdit(document, diff, tuple(changes), statements)

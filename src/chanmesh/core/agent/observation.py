@@ -57,7 +57,7 @@ class ObservationFollower:
         """Return `document` as it is saved in the present mode, whatever its own `observed` fields are."""
         if not self.is_observing:
             return set_observed(document, {})
-        committed, positions = self._committed, self._collect_positions()
+        committed, positions = self._committed, self.collect_positions()
         base = self._revisions.find_document(committed.header.in_force)
         if base is None or not (committed.is_in_force or committed.is_newcomer):
             return set_observed(document, self._select_lost_channels(document))
@@ -74,7 +74,7 @@ class ObservationFollower:
             channels[name] = self._select_channel(name, cell, position, previous, base.cells[name])
         return set_observed(document, channels)
 
-    def _collect_positions(self) -> Mapping[str, Position]:
+    def collect_positions(self) -> Mapping[str, Position]:
         positions = {} if self.radios is None else self.radios.collect_positions()
         return dict.fromkeys(self._committed.header.values, Position()) if positions is None else positions
 

@@ -1,12 +1,11 @@
 """The effects of a write on consent, locks and shared cells. All but a `drop` need confirmation."""
 
-from collections.abc import Collection, Container, Iterator, Mapping
+from collections.abc import Collection, Container, Iterator
 
 from chanmesh.core.consent.grants import Grant, GrantDiff, select_grants
 from chanmesh.model.consent import ChangeKind, ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
-from chanmesh.model.entries import EntryKey
 from chanmesh.model.terms import have_same_terms
 
 
@@ -66,20 +65,17 @@ def find_dropped_decisions(saved: Document, new: Document) -> Iterator[ConsentCh
 
 
 def find_unprotected_starts(
-    saved: Document, reverted: Document, held: Mapping[EntryKey, int]
+    saved: Document, reverted: Document, new_cells: Container[str]
 ) -> Iterator[ConsentChange]:
-    """Yield the new cells that `reverted` keeps without an entry of a first revision that is `held`.
-
-    Such an entry has the revision 0. Its cells without `current` are in force, and only it stops their start.
-    """
-    for section, noun, entries in (
-        ("rules", "rule", saved.rules),
-        ("constraints", "constraint", saved.constraints),
-        ("accepted", "acceptance of", saved.accepted),
+    """Yield each of `new_cells` that `reverted` keeps without an entry of `saved` that stops its start."""
+    for noun, entries, kept in (
+        ("rule", saved.rules, reverted.rules),
+        ("constraint", saved.constraints, reverted.constraints),
+        ("acceptance of", saved.accepted, reverted.accepted),
     ):
         for name, entry in entries.items():
-            for cell in entry.cells if held.get(f"{section}.{name}") == 0 else ():
-                if cell in reverted.cells and reverted.cells[cell].current is None:
+            for cell in entry.cells if name not in kept else ():
+                if cell in reverted.cells and cell in new_cells:
                     yield ConsentChange("start", f"lets {cell!r} start without the held {noun} {name!r}")
 
 

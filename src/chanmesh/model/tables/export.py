@@ -16,17 +16,21 @@ from chanmesh.model.tables.csv_files import format_csv
 def format_export(
     result: Result, radios: RadioStatus | None, plan: BandPlan | None, unit: FrequencyUnit | None
 ) -> str:
-    names = sorted(channels := result.channels or {})
+    """A removed cell has a row without a channel until it is confirmed off."""
+    channels = result.channels or {}
+    names = sorted({*channels, *(radios.cells if radios else ())})
     columns: dict[str, Sequence[Any]] = {
         "cell": names,
-        "channel": [channels[name] for name in names],
+        "channel": [channels.get(name, "") for name in names],
         "epoch": [result.epoch] * len(names),
         "status": [result.status] * len(names),
     }
     if plan is not None:
         unit = unit or plan.display_unit
-        frequencies = (plan.get_frequency(channels[name]) for name in names)
-        columns[f"frequency ({unit})"] = [Decimal(format_decimal(each, unit)) for each in frequencies]
+        columns[f"frequency ({unit})"] = [
+            Decimal(format_decimal(plan.get_frequency(channels[name]), unit)) if name in channels else ""
+            for name in names
+        ]
     elif unit is not None:
         raise InputError(f"--unit is {unit}, but no band plan is known for epoch {result.epoch}")
     if radios is not None:

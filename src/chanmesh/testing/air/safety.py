@@ -8,6 +8,9 @@ from chanmesh.testing.air.deadlines import is_past_deadline
 from chanmesh.testing.air.log import AirLog, Cell, Completion, Confirmation, Order, Tuning
 from chanmesh.testing.air.relations import Relation, Timeline, find_saved_cells
 
+MAX_ORDER_DELAY_S = 8.0
+"""An agent may give an order this long after the answer that showed its links to be current."""
+
 
 def _format_cell(cell: Cell) -> str:
     return "/".join(cell)
@@ -16,17 +19,21 @@ def _format_cell(cell: Cell) -> str:
 def check_safety(log: AirLog, timeline: Timeline) -> Iterator[str]:
     tunings: dict[Cell, Tuning] = {}
     aired: set[Cell] = set()
+    ordered_at: dict[tuple[Cell, int], float] = {}
     # A radio on its `current` was there before any other event of the same instant.
     for event in sorted(log.events, key=lambda each: (each.time, each.epoch > 0)):
         if isinstance(event, Tuning):
             if event.is_cleared and event.channel is not None:
-                yield from _check_start(event, tunings, timeline, log)
+                order_time = ordered_at.get((event.cell, event.epoch), -inf)
+                yield from _check_start(event, order_time, tunings, timeline, log)
                 unbound = timeline.relations[timeline.get_index(event.epoch)].unbound_cells
                 if event.cell in unbound and event.cell not in aired:
                     yield f"unbound: {_format_cell(event.cell)} first starts at {event.time} without consent"
             tunings[event.cell] = event
             aired.update(() if event.channel is None else (event.cell,))
         elif isinstance(event, Order):
+            for name in event.channels:
+                ordered_at.setdefault(((event.operator, name), event.epoch), event.time)
             yield from _check_order(event, tunings, timeline, log)
             yield from _check_saved_entries(event, aired, timeline, log)
         elif isinstance(event, Completion):
@@ -42,10 +49,10 @@ def _is_unshared(start: Tuning, relation: Relation, since: float, log: AirLog) -
 
 
 def _check_start(
-    start: Tuning, tunings: dict[Cell, Tuning], timeline: Timeline, log: AirLog
+    start: Tuning, ordered_at: float, tunings: dict[Cell, Tuning], timeline: Timeline, log: AirLog
 ) -> Iterator[str]:
-    """A constraint counts if it bound or was deferred in the epoch of the order, and in every epoch since."""
-    first = timeline.get_index(start.epoch)
+    """A constraint counts if it has bound or been deferred since the order, even unknown to its agent."""
+    first = max(timeline.get_index(start.epoch), timeline.get_index_at(ordered_at - MAX_ORDER_DELAY_S))
     later = timeline.relations[first : timeline.get_index_at(start.time) + 1]
     relations = timeline.relations[first]
     for key, relation in (relations.constraints | relations.deferred).items():
