@@ -157,8 +157,11 @@ class OwnCells:
         renamed = self._find_renamed_cells(changed, old)
         for cell, previous in changed.items():
             row, target = self._retarget_cell(cell, old, cell in renamed), state.targets.get(cell)
-            if row.peers:
-                row = replace(row, peers=tuple(filter(had_link, row.peers)))
+            if target is None:
+                earlier = self.get_row(cell).peers  # Those of an earlier removal.
+                row = replace(
+                    row, peers=tuple(each for each in row.peers if each in earlier or had_link(each))
+                )
             if previous is not None:  # The neighbours learn the new target from the log.
                 previous |= set() if cell in old.targets else row.collect_claims()  # It is shared anew.
                 previous |= set() if target is None else {target}
