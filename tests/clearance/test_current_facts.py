@@ -90,7 +90,7 @@ def test_cut_off_agent_follows_an_announced_start_by_its_own_clock():
 def test_probes_for_a_future_epoch_stop_no_report_to_another_neighbour():
     cooperative = create_radio_pair(a="absent")
     for visit_id in range(MAX_WAITING_MESSAGE_COUNT):
-        probe = CycleProbe(CycleWave(1, 1, 10**9), visit_id, "x", "x")
+        probe = CycleProbe(CycleWave(1, 1, 10**9), visit_id, "x", "x", 1)
         cooperative.get_clearance("b").receive_peer("c", probe)
     cooperative.agents["b"].request_step()
     cooperative.run_for(1)

@@ -3,12 +3,13 @@
 The cells that retune in one run form a node. A waiting node starts a wave of probes along the cells that it
 waits for. The node of each agrees only if it is ready to retune, has no higher token, and all the cells that
 it waits for agree. If all have agreed, the initiator's cells that the wave has reached go off. So no cell
-goes off outside a cycle, or behind a cell that cannot move. Nothing here is stored: a wave that fails is
-started again.
+goes off outside a cycle, or behind a cell that cannot move. Nothing here is stored: a wave that is refused is
+started again, and an unanswered one is repeated for as long as its route takes.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from chanmesh.backoff import Backoff
 from chanmesh.clearance.blockers import has_conflict
@@ -22,9 +23,10 @@ from chanmesh.wire.clearance import ClearanceMessage, CycleAnswer, CycleProbe, C
 
 MAX_WAVE_DELAY_S = 30.0
 WAVE_BACKOFF = Backoff(0.5, MAX_WAVE_DELAY_S)
-RETRANSMISSION_INTERVAL_S = 1.0
-MAX_SEND_COUNT = 8
-"""How often the initiator sends an unanswered probe. A repeated probe makes the next node repeat its own."""
+RETRANSMISSION_BACKOFF = Backoff(1.0, 8.0, 1.2)
+"""For the initiator's unanswered probes. A repeated probe makes the next node repeat its own."""
+MAX_AGREEMENT_AGE_S = 30.0
+"""A slower wave may have waited for an offline node, so it counts only if the last one took half as long."""
 MAX_VISIT_COUNT = 4_096
 """The oldest visit is forgotten beyond this, and its wave fails."""
 MAX_NARROW_EDGE_COUNT = 4
@@ -36,6 +38,14 @@ _RANDOM_BIT_COUNT = 56
 _UNRELIABLE_TOKEN = 1 << 62
 """Added for a node that a person retunes, or whose last run did not succeed. It goes off itself, so that no
 other cell is off while it waits for that node."""
+
+
+class _Wait(NamedTuple):
+    """What a group waits for. An epoch that changes nothing of it affects no wave."""
+
+    edges: frozenset[Edge]
+    targets: frozenset[tuple[str, str, int | None]]
+    """(operator, cell, target) of the group's cells, and of those that they wait for."""
 
 
 @dataclass(slots=True, eq=False)
@@ -56,21 +66,27 @@ class _Visit:
 
 @dataclass(slots=True, eq=False)
 class _Node:
-    """The cells on old channels that have one group. A change of `edges` replaces it."""
+    """The cells on old channels that have one group. A change of `wait` replaces it."""
 
     name: str
     """The first of its cells."""
-    edges: frozenset[Edge]
+    wait: _Wait
     base_token: int
+    change_epoch: int
+    """No later epoch has changed `wait`."""
     is_unreliable: bool = False
-    change_epoch: int = 0
-    """No later epoch has changed the own targets, or a link of `edges`."""
+    wave_duration_s: float = 0.0
+    """That of the last own wave to which all have agreed."""
     own_visit: _Visit | None = None
     """The visit of this node's own unanswered wave."""
     last_visit: _Visit | None = None
     """The visit of the last wave that this node forwarded."""
     refusal_count: int = 0
     """The probes that it has refused for their token since its last wave."""
+
+    @property
+    def edges(self) -> frozenset[Edge]:
+        return self.wait.edges
 
     @property
     def is_wide(self) -> bool:
@@ -100,6 +116,8 @@ class CycleBreaker:
         self._nodes: dict[str, _Node] = {}
         """By name, those that only other operators' cells delay."""
         self._nodes_by_cell: dict[str, _Node] = {}
+        self._stopping: set[str] = set()
+        """The cells that are told to go off for a cycle."""
         self._visits: dict[tuple[CycleWave, str], _Visit] = {}
         self._open_visits: dict[int, _Visit] = {}
 
@@ -107,10 +125,16 @@ class CycleBreaker:
     def has_first_wave(self) -> bool:
         """Whether a node has only just begun to wait, and its wave is not answered."""
         try_counts = ((node, self.timers.get_try_count(name)) for name, node in self._nodes.items())
-        return any(count == 0 or (count == 1 and node.own_visit) for node, count in try_counts)
+        return any(
+            count == 0 or (count == 1 and node.own_visit and node.own_visit.send_count == 1)
+            for node, count in try_counts
+        )
 
     def _draw_number(self) -> int:
         return int.from_bytes(self._random_bytes(_RANDOM_BIT_COUNT // 8))
+
+    def _derive_number(self, context: str) -> int:
+        return int.from_bytes(self._view.derive_random_bytes(context)[: _RANDOM_BIT_COUNT // 8])
 
     def _get_token(self, node: _Node) -> int:
         return node.base_token + node.is_unreliable * _UNRELIABLE_TOKEN
@@ -119,50 +143,58 @@ class CycleBreaker:
         epochs = (self._neighbours.get_change_epoch(peer) for peer, _, _ in edges)
         return max(self._cells.state_epoch, *epochs, 0)
 
-    def update_cells(self, is_ready: bool, now: float) -> None:
-        """Call it after `Gate.update_cells`. Unless `is_ready`, no cell would follow an instruction."""
+    def _find_wait(self, group: frozenset[str]) -> _Wait:
+        edges, operator = self._gate.find_edges(group), self._view.operator
+        targets = {(operator, cell, self._cells.get_target(cell)) for cell in group}
+        links = {peer: self._view.get_link(peer) for peer, _, _ in edges}
+        for peer, cell, _ in edges:
+            targets.add((peer, cell, link.peer_targets.get(cell) if (link := links[peer]) else None))
+        return _Wait(edges, frozenset(targets))
+
+    def update_cells(self, is_ready: bool, has_hook: bool, now: float) -> None:
+        """Call it after `Gate.update_cells`. Unless `is_ready`, no cell would follow an instruction.
+
+        Without `has_hook`, a person retunes the cells.
+        """
         gate, rows = self._gate, self._cells.rows
         members: dict[frozenset[str], list[str]] = {}
         for cell in gate.stale if is_ready else ():
             members.setdefault(gate.get_group(cell), []).append(cell)
-        edges = {group: gate.find_edges(group) for group in members}
+        waits = {group: self._find_wait(group) for group in members}
         stops, self.stops = self.stops, {}
         for group, cells in members.items():
-            valid_visits = {
-                visit
-                for visit in {stops[cell] for cell in cells if cell in stops}
-                if edges[group] == visit.node.edges
-                and self._find_change_epoch(edges[group]) <= visit.wave.epoch
-            }
+            visits = {stops[cell] for cell in cells if cell in stops}
+            valid_visits = {visit for visit in visits if visit.node.wait == waits[group]}
             self.stops |= {
                 cell: stops[cell]
                 for cell in cells
                 if stops.get(cell) in valid_visits and stops[cell].reached_cells[cell] == gate.stale[cell]
             }
         told = (cell for cell in gate.stale if rows[cell].stage is Stage.DELIVERED)
-        stopping = {cell for cell in told if rows[cell].last_channel is None}.union(self.stops)
+        self._stopping = {cell for cell in told if rows[cell].last_channel is None}.union(self.stops)
         previous, self._nodes, self._nodes_by_cell = self._nodes, {}, {}
         for group, cells in members.items():
-            if edges[group] and stopping.isdisjoint(group):
+            if waits[group].edges and self._stopping.isdisjoint(group):
                 name = min(cells)
-                node = self._nodes[name] = self._update_node(name, edges[group], previous.get(name), now)
-                node.is_unreliable = self._cells.header.mode == "manual" or any(
-                    rows[each].instructions for each in group
-                )
-                node.change_epoch = self._find_change_epoch(node.edges)
+                node = self._nodes[name] = self._update_node(name, waits[group], previous.get(name), now)
+                node.is_unreliable = not has_hook or any(rows[each].instructions for each in group)
                 self._nodes_by_cell |= dict.fromkeys(cells, node)
         for name in previous.keys() - self._nodes.keys():
             self.timers.cancel_timer(name)
 
-    def _update_node(self, name: str, edges: frozenset[Edge], previous: _Node | None, now: float) -> _Node:
-        if previous is None:
-            self.timers.start_timer(name, now)
-            return _Node(name, edges, (len(edges).bit_length() << _RANDOM_BIT_COUNT) + self._draw_number())
-        if previous.edges == edges:
+    def _derive_token(self, edges: frozenset[Edge]) -> int:
+        """A restart or a pause of the wait must not change which cell of a cycle goes off."""
+        cell = min(own_cell for _, _, own_cell in edges)
+        number = self._derive_number(f"{cell}/{self._cells.get_target(cell)}/{self._cells.rows[cell].since}")
+        return (len(edges).bit_length() << _RANDOM_BIT_COUNT) + number
+
+    def _update_node(self, name: str, wait: _Wait, previous: _Node | None, now: float) -> _Node:
+        if previous is not None and previous.wait == wait:
             return previous
-        node = _Node(name, edges, previous.base_token)
-        if node.is_wide:
-            self.timers.start_timer(name, now + min(len(edges) * _DELAY_PER_EDGE_S, MAX_WAVE_DELAY_S), 1)
+        token = self._derive_token(wait.edges) if previous is None else previous.base_token
+        node = _Node(name, wait, token, self._find_change_epoch(wait.edges))
+        if previous is not None and node.is_wide:
+            self.timers.start_timer(name, now + min(len(wait.edges) * _DELAY_PER_EDGE_S, MAX_WAVE_DELAY_S), 1)
         else:
             self.timers.start_timer(name, now)
         return node
@@ -175,10 +207,11 @@ class CycleBreaker:
                     self._view.request_catch_up()  # A cell on the way may have changed in a later epoch.
                 wave = CycleWave(self._get_token(node), self._draw_number(), self._view.applied_epoch)
                 node.own_visit, node.refusal_count = self._forward_wave(wave, node, None, now), 0
-                self.timers.start_timer(name, now + RETRANSMISSION_INTERVAL_S, wave_count)
-            elif visit.send_count < MAX_SEND_COUNT:
+                self.timers.start_timer(name, now + RETRANSMISSION_BACKOFF.get_delay_s(1), wave_count)
+            elif visit.id in self._open_visits:
                 self._send_probes(visit)
-                self.timers.start_timer(name, now + RETRANSMISSION_INTERVAL_S, wave_count - 1)
+                delay_s = RETRANSMISSION_BACKOFF.get_delay_s(visit.send_count)
+                self.timers.start_timer(name, now + delay_s, wave_count - 1)
             else:
                 self._end_wave(visit, wave_count - 1, now)
 
@@ -191,7 +224,8 @@ class CycleBreaker:
         self, wave: CycleWave, node: _Node, parent: tuple[str, int, str] | None, now: float
     ) -> _Visit:
         pending = {(peer, peer_cell): own_cell for peer, peer_cell, own_cell in sorted(node.edges)}
-        visit = _Visit(self._draw_number(), wave, node, parent, pending, now)
+        # After a restart, the next node must recognise the repeat of a probe that it has yet to answer.
+        visit = _Visit(self._derive_number(f"{wave.number}/{node.name}"), wave, node, parent, pending, now)
         self._visits[wave, node.name] = self._open_visits[visit.id] = visit
         if len(self._visits) > MAX_VISIT_COUNT:
             self._open_visits.pop(self._visits.pop(next(iter(self._visits))).id, None)
@@ -201,12 +235,15 @@ class CycleBreaker:
     def _send_probes(self, visit: _Visit) -> None:
         visit.send_count += 1
         for (peer, peer_cell), own_cell in visit.pending.items():
-            self._send(peer, CycleProbe(visit.wave, visit.id, own_cell, peer_cell))
+            if (target := self._cells.get_target(own_cell)) is not None:
+                self._send(peer, CycleProbe(visit.wave, visit.id, own_cell, peer_cell, target))
 
     def _is_blocking(self, sender: str, probe: CycleProbe) -> bool:
         link, claims = self._view.get_link(sender), self._gate.stale.get(probe.cell) or ()
-        return link is not None and any(
-            has_conflict(each, claims, (link.peer_targets[each.peer_cell],))
+        if link is None or link.peer_targets.get(probe.waiting_cell) != probe.target:
+            return False
+        return any(
+            has_conflict(each, claims, (probe.target,))
             for each in link.constraints
             if (each.own_cell, each.peer_cell) == (probe.cell, probe.waiting_cell)
         )
@@ -214,12 +251,14 @@ class CycleBreaker:
     def receive_probe(self, sender: str, probe: CycleProbe, now: float) -> None:
         """The epoch of the probe's wave must be applied."""
         wave, parent = probe.wave, (sender, probe.visit_id, probe.cell)
-        node, refusal = self._nodes_by_cell.get(probe.cell), CycleAnswer(probe.visit_id, probe.cell, False)
-        if (
-            node is None
-            or max(node.change_epoch, self._neighbours.get_change_epoch(sender)) > wave.epoch
-            or not self._is_blocking(sender, probe)
-        ):
+        node = self._nodes_by_cell.get(probe.cell)
+        refusal, agreement = (CycleAnswer(probe.visit_id, probe.cell, each) for each in (False, True))
+        if not self._is_blocking(sender, probe):
+            self._send(sender, refusal)
+        elif probe.cell in self._stopping:
+            # The persons of one cycle go off together, but no working radio goes off to wait for them.
+            self._send(sender, agreement if wave.token >= _UNRELIABLE_TOKEN else refusal)
+        elif node is None or node.change_epoch > wave.epoch:
             self._send(sender, refusal)
         elif self._get_token(node) > wave.token:
             self._send(sender, refusal)
@@ -233,7 +272,7 @@ class CycleBreaker:
             self._send(sender, refusal)
         elif visit.parent != parent:  # The first probe's answer covers the cells behind this node.
             visit.reached_cells.setdefault(probe.cell, self._gate.stale[probe.cell])
-            self._send(sender, CycleAnswer(probe.visit_id, probe.cell, True))
+            self._send(sender, agreement)
         elif visit.answer is None:
             self._send_probes(visit)
         else:
@@ -264,4 +303,9 @@ class CycleBreaker:
         elif is_current and node.own_visit is visit:
             self._end_wave(visit, self.timers.get_try_count(node.name), now)
             if answer.is_agreed:
-                self.stops |= dict.fromkeys(sorted(visit.reached_cells), visit)
+                max_duration_s = max(MAX_AGREEMENT_AGE_S, 2 * node.wave_duration_s)
+                node.wave_duration_s = now - visit.started_at
+                if node.wave_duration_s <= max_duration_s:
+                    self.stops |= dict.fromkeys(sorted(visit.reached_cells), visit)
+                else:
+                    self.timers.start_timer(node.name, now, self.timers.get_try_count(node.name))

@@ -110,7 +110,7 @@ class Clearance:
         self._has_event = True
         self._seen: object = None
         self._evaluated: object = None
-        self._client_deadline = self._evaluate_at = -inf
+        self._client_deadline = self._hook_deadline = self._evaluate_at = -inf
         self._wake_at = inf
         view.attach_radios(self._positions)
         if not cells.is_stored:  # Only the rows that are written with a state can say otherwise.
@@ -206,6 +206,7 @@ class Clearance:
                 return dispatch
         now, cells = self._clock(), self._cells
         self._client_deadline = self._client_deadline if is_paused else now + CLIENT_TIMEOUT_S
+        self._hook_deadline = now + CLIENT_TIMEOUT_S if is_confirming else self._hook_deadline
         cells.set_mode("per_cell")
         # A deadline needs no leader. Until one has answered, the gate clears no cell.
         if may_instruct := self._is_current or (bool(self._withdrawals.stops) and not cells.header.is_lost):
@@ -520,7 +521,9 @@ class Clearance:
             )
             self._exchange.set_report_needed(peer, is_needed, is_new_need, now)
         is_ready = self._is_current and (cells.header.mode == "manual" or now < self._client_deadline)
+        has_hook = cells.header.mode != "manual" and now < self._hook_deadline
         inputs = (
+            has_hook,
             cells.change_count,
             view.settings_version,
             self._is_current,
@@ -535,7 +538,7 @@ class Clearance:
         delay_s = min(delay_s, self._gate.update_cells() - self._wall_clock())
         if cells.header.mode == "manual":
             cells.record_cleared_targets(self._gate.is_clear)
-        self._cycles.update_cells(is_ready, now)
+        self._cycles.update_cells(is_ready, has_hook, now)
         self._evaluated = (inputs, len(self._cycles.stops), self._has_open_query)
         self._evaluate_at = min(
             now + min(max(delay_s, 0.001), MAX_WINDOW_SLEEP_S) if delay_s < inf else inf,

@@ -55,6 +55,8 @@ class CycleProbe(Struct, frozen=True, array_like=True, tag=35, gc=False):
     """Random. It stands for the sender's cell that forwards the wave, which may be private."""
     waiting_cell: CellName
     cell: CellName
+    target: Channel
+    """That of `waiting_cell`."""
 
 
 class CycleAnswer(Struct, frozen=True, array_like=True, tag=36, gc=False):

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
+from hashlib import blake2b
 from typing import NamedTuple
 
 from chanmesh.core.agent.context import AgentContext
@@ -177,6 +178,12 @@ class CommittedView:
         if (link := self._committed.links.get(peer)) is None:
             return b""
         return compute_link_digest(self.operator, peer, link.own, link.peer, b"clearance")
+
+    def derive_random_bytes(self, context: str) -> bytes:
+        """Return 16 bytes that only this operator can predict, and that a restart does not change."""
+        return blake2b(
+            context.encode(), key=self._committed.header.secret, digest_size=16, person=b"clearance"
+        ).digest()
 
     def has_open_vote(self, peer: str) -> bool:
         """Return whether an own vote that may have committed creates or changes the link with `peer`."""
