@@ -5,6 +5,7 @@ from msgspec import msgpack
 
 from chanmesh.clearance.rows import CELL_PREFIX, HEADER_KEY
 from chanmesh.errors import ConflictError
+from chanmesh.testing.air.log import Order
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.control import Vote
 from tests.support.cooperative import LEADER, create_document, create_separation
@@ -125,6 +126,14 @@ def test_cell_that_is_confirmed_with_the_save_of_its_lock_stays_there(client):
     cooperative.cluster.elect_leader(has_continuity=True)
     cooperative.run_for(15)
     assert (cooperative.get_cell("a").state, cooperative.get_cell("a").claims) == ("on_air", (2,))
+
+
+def test_table_that_moves_a_cell_with_its_current_sends_no_hook_back():
+    cooperative = RadioCooperative(create_cell_document("a", [1]))
+    orders = len(cooperative.fleet.log.events)
+    patch_cell(cooperative, channels=[2], current=2)
+    told = [each.channels for each in cooperative.fleet.log.events[orders:] if isinstance(each, Order)]
+    assert told == [{"x": 2}]
 
 
 def create_waiting_cell(client):

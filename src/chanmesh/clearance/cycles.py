@@ -60,6 +60,8 @@ class _Visit:
     started_at: float
     reached_cells: dict[str, set[int] | None] = field(default_factory=dict)
     """The cells of `node` that a later probe of `wave` has named, each with its old channels then."""
+    returned_probes: dict[str, tuple[str, CycleProbe]] = field(default_factory=dict)
+    """The sender and the probe for each of those."""
     send_count: int = 0
     answer: CycleAnswer | None = None
 
@@ -118,6 +120,8 @@ class CycleBreaker:
         self._nodes_by_cell: dict[str, _Node] = {}
         self._stopping: set[str] = set()
         """The cells that are told to go off for a cycle."""
+        self._peer_targets: dict[str, tuple[int, dict[str, int]]] = {}
+        """Each with the epoch of its link, while a cell waits."""
         self._visits: dict[tuple[CycleWave, str], _Visit] = {}
         self._open_visits: dict[int, _Visit] = {}
 
@@ -146,10 +150,20 @@ class CycleBreaker:
     def _find_wait(self, group: frozenset[str]) -> _Wait:
         edges, operator = self._gate.find_edges(group), self._view.operator
         targets = {(operator, cell, self._cells.get_target(cell)) for cell in group}
-        links = {peer: self._view.get_link(peer) for peer, _, _ in edges}
-        for peer, cell, _ in edges:
-            targets.add((peer, cell, link.peer_targets.get(cell) if (link := links[peer]) else None))
+        targets.update((peer, cell, self._get_peer_targets(peer).get(cell)) for peer, cell, _ in edges)
         return _Wait(edges, frozenset(targets))
+
+    def _get_peer_targets(self, peer: str) -> dict[str, int]:
+        epoch, cached = self._neighbours.get_change_epoch(peer), self._peer_targets.get(peer)
+        if cached is None or cached[0] != epoch:
+            link = self._view.get_link(peer)
+            cached = self._peer_targets[peer] = (epoch, link.peer_targets if link else {})
+        return cached[1]
+
+    def _is_still_needed(self, cell: str, visit: _Visit) -> bool:
+        probe = visit.returned_probes.get(cell)
+        is_awaited = probe is None or self._is_blocking(*probe)
+        return is_awaited and visit.reached_cells[cell] == self._gate.stale[cell]
 
     def update_cells(self, is_ready: bool, has_hook: bool, now: float) -> None:
         """Call it after `Gate.update_cells`. Unless `is_ready`, no cell would follow an instruction.
@@ -160,6 +174,8 @@ class CycleBreaker:
         members: dict[frozenset[str], list[str]] = {}
         for cell in gate.stale if is_ready else ():
             members.setdefault(gate.get_group(cell), []).append(cell)
+        if not members:
+            self._peer_targets = {}
         waits = {group: self._find_wait(group) for group in members}
         stops, self.stops = self.stops, {}
         for group, cells in members.items():
@@ -168,7 +184,7 @@ class CycleBreaker:
             self.stops |= {
                 cell: stops[cell]
                 for cell in cells
-                if stops.get(cell) in valid_visits and stops[cell].reached_cells[cell] == gate.stale[cell]
+                if stops.get(cell) in valid_visits and self._is_still_needed(cell, stops[cell])
             }
         told = (cell for cell in gate.stale if rows[cell].stage is Stage.DELIVERED)
         self._stopping = {cell for cell in told if rows[cell].last_channel is None}.union(self.stops)
@@ -272,6 +288,7 @@ class CycleBreaker:
             self._send(sender, refusal)
         elif visit.parent != parent:  # The first probe's answer covers the cells behind this node.
             visit.reached_cells.setdefault(probe.cell, self._gate.stale[probe.cell])
+            visit.returned_probes.setdefault(probe.cell, (sender, probe))
             self._send(sender, agreement)
         elif visit.answer is None:
             self._send_probes(visit)

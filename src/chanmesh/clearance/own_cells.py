@@ -406,13 +406,12 @@ class OwnCells:
         )
         self._update_row(cell, confirmed)
 
-    def add_stated_channel(self, cell: str, channel: int) -> None:
+    def add_stated_channel(self, cell: str, channel: int, is_target_barred: bool) -> None:
         """The radio is on `channel` according to a file. That may be an old one, so no claim is released."""
         if not (row := self.get_row(cell)).is_unknown:
-            claims = _add_channels(row.manual_targets, row.confirmed)
-            self._update_row(
-                cell, replace(row, confirmed=channel, is_new=False, manual_targets=claims, is_unplanned=True)
-            )
+            claims = _add_channels((), *self.collect_possible_channels(cell))
+            row = replace(row, confirmed=channel, is_new=False, manual_targets=claims, is_unplanned=True)
+            self._update_row(cell, replace(row, is_target_barred=is_target_barred))
 
     def lift_bar(self, cell: str) -> None:
         self.barred_cells.discard(cell)

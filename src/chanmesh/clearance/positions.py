@@ -68,7 +68,7 @@ class Positions:
             self.confirm_channels(channels)
         else:
             for cell, channel in channels.items():
-                self._cells.add_stated_channel(cell, channel)
+                self._cells.add_stated_channel(cell, channel, self._is_target_barred(cell))
         self._on_change()
 
     def record_stored_statements(self) -> None:

@@ -91,7 +91,7 @@ function forceClearance(session, name, cell) {
   const warning = `${name} waits for ${describeWait(cell)}, so it may start into a conflict. Clear it anyway?`;
   if (!confirm(warning)) return;
   session.runWrite(`Clearing ${name} by force`, async (client) => {
-    await postBody(client, "clear", { cell: name, force: true });
+    await postBody(client, "clear", { cell: name, force: true, target: cell.target });
     return "done";
   });
 }

@@ -98,6 +98,26 @@ def _find_correction(
     return None
 
 
+def _find_earlier_statement(
+    history: History, previous: Epoch, epoch: Epoch, operator: str, cell: str
+) -> set[int]:
+    """Return each new `current` that was saved before the mode, and after `cell` was given its channel."""
+    started_at = max(time for time, _ in history.modes if time <= epoch.time)
+    heard_at = min(
+        (time for time, _ in history.heard_modes.get(operator, ()) if time >= started_at), default=inf
+    )
+    since, saves = _find_decision_time(history, previous, operator, cell), history.saves[operator]
+    pairs = (
+        [
+            each.revision.document["cells"].get(cell, {}).get("current")
+            for each in (save, saves[save.parent_index])
+        ]
+        for save in saves
+        if save.parent_index >= 0 and since <= save.time <= heard_at
+    )
+    return {new for new, old in pairs if new not in (None, old)}
+
+
 def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[str]:
     """A cell may follow its `current` or a confirmation. One that has neither is off, and may move."""
     for operator, channels in epoch.committed.items():
@@ -123,6 +143,8 @@ def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[st
             if _follows_confirmation(history, previous, epoch, operator, name):
                 continue
             if _follows_radio(history, epoch, operator, name):
+                continue
+            if channels[name] in _find_earlier_statement(history, previous, epoch, operator, name):
                 continue
             if history.was_disk_lost(operator, voted_at, epoch.time) and (
                 cell.get("current") is None

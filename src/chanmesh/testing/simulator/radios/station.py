@@ -15,6 +15,7 @@ from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.radios.watch import SimulatedWatch
 
 POLL_INTERVAL_S = 2.0
+LINK_CHECK_INTERVAL_S = 0.1
 _SECONDS_PER_DAY = 86_400
 
 Client = Literal["serial", "per_cell", "person", "careless", "absent"]
@@ -131,7 +132,10 @@ class Station:
             if self._watch is not None:
                 self._watch.stop()
             driver.clearance.set_manual_mode()
-            self._follow_status(driver, driver.clearance.get_status(), is_careful=client == "person")
+            if client == "person" and driver.clearance.is_checking_links():  # The API's reply waits for that.
+                self._scheduler.call_later(LINK_CHECK_INTERVAL_S, self.poll_agent)
+            else:
+                self._follow_status(driver, driver.clearance.get_status(), is_careful=client == "person")
 
     def _await_reply(self, driver: AgentDriver, on_reply: Callable[[], None]) -> None:
         def receive_reply() -> None:
