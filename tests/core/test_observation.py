@@ -210,7 +210,7 @@ def test_stopped_cell_does_not_start_into_a_conflict_with_a_corrected_neighbour(
 
 def test_retuning_from_before_the_mode_ends_and_a_reported_channel_stays():
     documents = (create_cell_document("a", [1], "b", "b"), create_cell_document("b", [2, 1], "a"))
-    cooperative = RadioCooperative(*documents)
+    cooperative = RadioCooperative(*documents, a="person")
     cooperative.set_client("b", "absent")
     cooperative.move_cell("a", 2)
     set_mode(cooperative, "observe")
