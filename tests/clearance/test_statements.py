@@ -243,3 +243,28 @@ def test_store_from_before_the_first_epoch_knows_no_channel_after_a_readmission(
     cooperative.start_agent("a")
     cooperative.run_for(30)
     assert (cooperative.get_cell("a").target, cooperative.get_cell("a").state) == (1, "unknown")
+
+
+def test_old_table_does_not_put_a_cell_that_was_added_again_on_the_air():
+    document = create_cell_document("a", [2])
+    document["cells"]["y"] = {"channels": [5], "current": 5}
+    cooperative = RadioCooperative(document, create_cell_document("b", [3]))
+    cooperative.patch_document("a", {"cells": {"x": None}})
+    cooperative.run_for(5)
+    patch = {"cells": {"x": {"channels": [3]}}, "constraints": {"k": create_separation("x", "b/x")}}
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(5)
+    patch_cell(cooperative, channels=[2, 3], current=2)
+    assert (cooperative.get_cell("a").state, cooperative.get_air()["a"]) == ("needs_consent", None)
+
+
+def test_forced_cell_may_use_no_target_that_is_not_claimed():
+    cooperative = create_waiting_cell("absent")
+    cooperative.get_clearance("a").force_cell("x")
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.move_cell("a", 3)
+    confirm_channel(cooperative, None)
+    may_transmit = cooperative.get_cell("a").may_transmit
+    votes.release()
+    cooperative.run_for(10)
+    assert (cooperative.get_cell("a").target, 2 in cooperative.get_cell("a").claims) == (3, may_transmit)

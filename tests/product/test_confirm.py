@@ -293,7 +293,7 @@ def test_cells_are_unknown_after_a_lost_disk_until_they_are_confirmed(operators)
     assert "frozen" in birch.run_command("confirm y --channel 3", exit_code=1)
     assert "frozen" in birch.run_command("get instructions", exit_code=4)
     birch.run_command("apply - --force --wait", stdin=json.dumps(document))
-    assert "y 3 unknown unknown no" in normalize_text(output := birch.run_command("get"))
+    assert "y 3 unknown unknown only where it is" in normalize_text(output := birch.run_command("get"))
     assert "The agent does not know what these cells transmit: y." in output
     assert not read_cell(alder, "x").may_transmit
     birch.run_command("confirm y --channel 3")

@@ -73,7 +73,7 @@ def test_operator_that_cannot_comply_is_told_why_and_is_seen_by_the_cooperative(
     poll_until(lambda: alder.get_result().status == "unsatisfiable", 10)
     assert alder.get_result().channels == {"x": 9, "z": 3}
     assert "band plan for x" in alder.run_command("explain")
-    assert "'x' still transmits on channel 9" in alder.run_command("status")
+    assert "'x' still has the target 9" in alder.run_command("status")
     poll_until(lambda: read_conditions(live) == {"outside_band_plan": ("alder",)})
     assert alder.read_json("lock z --dry-run")["what_if"]["assignment"] == {"x": 9, "z": 3}
     assert "outside the band plan" in alder.run_command("lock x", exit_code=2)

@@ -96,6 +96,9 @@ def swap_channels_on_the_air():
     cooperative.move_cell("a", second)
     cooperative.get_clearance("b").confirm_channels({"x": second})
     cooperative.run_for(1)
+    cooperative.cluster.leader.crash()  # The start of a then needs an answer of b.
+    cooperative.get_clearance("a").confirm_channels({"x": None})
+    cooperative.run_for(10)
 
 
 def refuse_a_batch():

@@ -58,7 +58,7 @@ CONTENTS = {
         Content.OWN_VALUES: "CellAnswer Frame LaneValues SealedEnd SpaceUpdate SpaceValues",
         Content.RECEIVER_VALUES: "Codebook",
         Content.LINK_ENDS: "CopyReply CopyRequest",
-        Content.OWN_CLAIMS: "ClaimReport",
+        Content.OWN_CLAIMS: "ClaimReport CycleProbe",
         Content.INTERVALS: "BlockClaim",
         Content.LITERALS: "Nogood",
         Content.METADATA: """
@@ -66,7 +66,7 @@ CONTENTS = {
             BatchNotice Contention NonceMessage Ping Refusal TraceReply TraceRequest UsedConstraint
             Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
-            ClaimAck ClaimRequest CycleAnswer CycleProbe CycleWave LinkAnswer LinkQuery
+            ClaimAck ClaimRequest CycleAnswer CycleWave LinkAnswer LinkQuery
             Echo Plan Probe
             FollowedCell SpaceNogoods SpaceSubscription
             Abort AuditResult LinkReport LinkVote Progress ProofReport Rechecked Revision StateSummary Sync

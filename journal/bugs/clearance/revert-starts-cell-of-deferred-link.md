@@ -6,6 +6,6 @@ Found by the `core` tester (a model).
 
 **Cause.** The guard looked only at the held entries of a variant, and a deferred link has none.
 
-**Fix.** It looks at each entry that the revert removes from a cell that has never been on the air.
+**Fix.** It also looks at the deferred entries that the revert removes, and asks clearance which cells have never been on the air.
 
 **Test.** `tests/clearance/test_cell_state.py::test_revert_asks_before_it_starts_a_cell_whose_deferred_link_is_refuted`.

@@ -49,7 +49,7 @@ class OwnCells:
         self.header = copy(self._stored_header) or Header()
         self.rows = Table(transaction, CELL_PREFIX, str, CellRow)
         self._removed = Table(transaction, REMOVED_PREFIX, str, bool)
-        """The removed cells. An old document adds one again with a `current` that is no longer true."""
+        """The removed and renamed cells, until they are on the air again. An old file has their `current`."""
         self._versions = Table(transaction, VERSION_PREFIX, str, int)
         """By peer, because one version for all would date each change of a cell that the peer cannot see."""
         self.force_keys = Table(transaction, FORCE_KEY_PREFIX, str, str)
@@ -197,7 +197,6 @@ class OwnCells:
         row = replace(row, is_forced=False, is_target_barred=False)
         is_inherited = self._take_inherited(cell)
         if old_target is None:  # It is added again before its removal was confirmed.
-            self._removed.remove(cell)
             if row.is_unknown or not (claims := tuple(sorted(row.collect_claims()))):
                 return replace(row, is_new=True, peers=(), couplings=())
             targets = _add_channels(row.manual_targets, current)
@@ -231,7 +230,7 @@ class OwnCells:
 
     def _create_row(self, cell: str, current: int | None, is_renamed: bool) -> CellRow:
         if is_renamed or cell in self._removed:  # `current` may be old, so it is only a claim.
-            self._removed.remove(cell)
+            self._removed.put(cell, True)
             return CellRow(None, self._wall_clock(), is_new=True, manual_targets=_add_channels((), current))
         # A hook tunes each cell that it is given, so it gets even `current` only in a cleared run.
         is_observed = _is_observed(cell, self.state)
@@ -390,12 +389,14 @@ class OwnCells:
     ) -> None:
         self._take_inherited(cell)
         self._view.report_confirmation()
+        if channel is not None and cell in self.state.targets:
+            self._removed.remove(cell)
         is_removed = cell not in self.state.targets or channel in row.removed_claims
         confirmed = CellRow(
             channel,
             row.since,
             is_new=row.is_new and channel is None,
-            is_forced=row.is_forced,
+            is_forced=row.is_forced and not is_target_barred,
             instructions=remaining,
             peers=row.peers if is_removed else (),
             couplings=row.couplings if is_removed else (),
@@ -408,10 +409,11 @@ class OwnCells:
 
     def add_stated_channel(self, cell: str, channel: int, is_target_barred: bool) -> None:
         """The radio is on `channel` according to a file. That may be an old one, so no claim is released."""
-        if not (row := self.get_row(cell)).is_unknown:
+        row = self.get_row(cell)
+        if not (row.is_unknown or (row.is_new and cell in self._removed)):
             claims = _add_channels((), *self.collect_possible_channels(cell))
             row = replace(row, confirmed=channel, is_new=False, manual_targets=claims, is_unplanned=True)
-            self._update_row(cell, replace(row, is_target_barred=is_target_barred))
+            self._update_row(cell, replace(row, is_target_barred=is_target_barred and not row.is_forced))
 
     def lift_bar(self, cell: str) -> None:
         self.barred_cells.discard(cell)

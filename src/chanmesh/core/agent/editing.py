@@ -22,6 +22,7 @@ from chanmesh.errors import ConflictError, InputError, RevisionMismatchError, Un
 from chanmesh.model.band_plan import check_document
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, keep_consent
 from chanmesh.model.document import Document
+from chanmesh.model.entries import EntryKey, iterate_changed_entries
 from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
 from chanmesh.model.observation import apply_observation
 from chanmesh.model.replies import WriteReply
@@ -175,10 +176,19 @@ class DocumentEditor:
         changes += guards.find_dropped_decisions(saved, document)
         if edit.is_revert:
             new_cells = {name for name, each in observation.collect_positions().items() if each.is_new}
-            changes += guards.find_unprotected_starts(saved, document, new_cells)
+            changes += guards.find_unprotected_starts(saved, document, self._collect_first_keys(), new_cells)
         if edit.defers_offline and agent.is_frozen:
             changes.append(DEFERRAL_WARNING)
         return CheckedEdit(document, diff, tuple(changes), statements)
+
+    def _collect_first_keys(self) -> set[EntryKey]:
+        """Return the held or deferred entries that were saved with the cells in force."""
+        revisions, in_force = self._agent.revisions, self._committed.header.in_force
+        variant, completed = revisions.find_variant(in_force), revisions.find_document(in_force.completed)
+        keys = {key for key, number in variant.held.items() if not number} if variant else set()
+        return keys.union(
+            iterate_changed_entries(self._agent.document_in_force, completed) if completed else ()
+        )
 
     def list_pending_withdrawals(self) -> list[GrantKey]:
         """Return each consent in force that the saved document withdraws.

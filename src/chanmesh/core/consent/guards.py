@@ -6,6 +6,7 @@ from chanmesh.core.consent.grants import Grant, GrantDiff, select_grants
 from chanmesh.model.consent import ChangeKind, ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
+from chanmesh.model.entries import EntryKey
 from chanmesh.model.terms import have_same_terms
 
 
@@ -65,16 +66,19 @@ def find_dropped_decisions(saved: Document, new: Document) -> Iterator[ConsentCh
 
 
 def find_unprotected_starts(
-    saved: Document, reverted: Document, new_cells: Container[str]
+    saved: Document, reverted: Document, first_keys: Container[EntryKey], new_cells: Container[str]
 ) -> Iterator[ConsentChange]:
-    """Yield each of `new_cells` that `reverted` keeps without an entry of `saved` that stops its start."""
-    for noun, entries, kept in (
-        ("rule", saved.rules, reverted.rules),
-        ("constraint", saved.constraints, reverted.constraints),
-        ("acceptance of", saved.accepted, reverted.accepted),
+    """Yield each of `new_cells` that `reverted` keeps without one of the entries `first_keys`.
+
+    Such an entry was saved with the cell, which is in force without it. Only that entry stops its start.
+    """
+    for section, noun, entries in (
+        ("rules", "rule", saved.rules),
+        ("constraints", "constraint", saved.constraints),
+        ("accepted", "acceptance of", saved.accepted),
     ):
         for name, entry in entries.items():
-            for cell in entry.cells if name not in kept else ():
+            for cell in entry.cells if f"{section}.{name}" in first_keys else ():
                 if cell in reverted.cells and cell in new_cells:
                     yield ConsentChange("start", f"lets {cell!r} start without the held {noun} {name!r}")
 
