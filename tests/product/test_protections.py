@@ -191,6 +191,6 @@ def test_revert_keeps_a_deferred_constraint_that_only_a_reverted_lock_contradict
 
 
 def test_revert_drops_a_deferred_constraint_that_is_refuted_without_the_lock_too(live):
-    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    alder = live.add_operator("alder", cells={"x": {"channels": [1], "current": 1}})
     revert_lock_beside_deferred_constraint(live, alder)
     assert "k" not in alder.read_json("get document").get("constraints", {})
