@@ -14,7 +14,7 @@ from chanmesh.core.transaction import Transaction
 async def skip_sync(self):
     self.request_step()
 
-AgentRunner.wait_until_durable = skip_sync
+AgentRunner.wait_until_stored = skip_sync
 Transaction.require_sync = lambda self, delays_report=False: None
 """
 ANSWER_WITHOUT_READ_INDEX = """
