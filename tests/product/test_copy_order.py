@@ -116,7 +116,10 @@ def test_removed_cell_on_the_air_outlasts_the_disk(live, alder, tmp_path):
     birch = add_birch(live)
     alder.run_command("add cell vault --channels 5 --wait")
     alder.run_command("remove cell harbour --wait --force")
-    mirror = shutil.copytree(alder.mirror_directory, tmp_path / "mirror-at-the-reply")
+    path, mirror = get_mirror_path(alder), tmp_path / "mirror-at-the-reply"
+    mirror.mkdir()
+    with open_existing(path) as connection:
+        connection.execute("VACUUM INTO ?", (str(mirror / path.name),))
     key = (alder.directory / "recovery-key").read_text().strip()
     alder.stop_agent()
     shutil.rmtree(alder.directory)

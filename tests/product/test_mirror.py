@@ -176,7 +176,7 @@ def test_another_history_overwrites_no_mirror(alder, tmp_path, has_key):
     alder.mirror_directory = mirror_directory
     alder.start_agent()
     alder.run_command("add cell mast --channels 6")
-    (kept_path,) = (each for each in mirror_directory.iterdir() if each.read_bytes() == content)
+    (kept_path,) = (each for each in mirror_directory.glob("*.mirror") if each.read_bytes() == content)
     alder.run_command(f"restore {kept_path} --recovery-key key --data-dir elsewhere")
 
 
@@ -244,4 +244,4 @@ def test_damaged_mirror_of_a_lost_store_does_not_refuse_the_replacement(alder):
     damage_longest_row(get_mirror_path(alder))
     alder.start_frozen_agent()
     alder.apply_document(cells=CELLS)
-    assert len(list(alder.mirror_directory.iterdir())) == 2
+    assert len(list(alder.mirror_directory.glob("*.mirror"))) == 2

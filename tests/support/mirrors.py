@@ -16,7 +16,7 @@ def add_mirrored_operator(live, tmp_path):
 
 
 def get_mirror_path(operator):
-    (path,) = operator.mirror_directory.iterdir()
+    (path,) = operator.mirror_directory.glob("*.mirror")
     return path
 
 

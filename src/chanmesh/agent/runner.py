@@ -385,10 +385,12 @@ class AgentRunner:
         self._is_closed = True
         self._retire_core(ChanmeshError(f"the agent of {self.operator!r} is stopping"))
         async with self._store_lock:
+            if self.mirror is not None:
+                await self.mirror.stop_refreshes()
             await self._wait_for_commit()
             await asyncio.to_thread(self._close_store)
         if self.mirror is not None:
-            await self.mirror.close()
+            await self.mirror.write_last_changes()
 
     async def _wait_for_commit(self) -> None:
         if self._is_committing:

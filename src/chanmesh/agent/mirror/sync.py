@@ -59,14 +59,17 @@ class Mirror:
         self._replace_store = replace_store
         self._refresh_task = asyncio.create_task(self._refresh_forever())
 
-    async def close(self) -> None:
-        """Call it once the store is closed. The last commits have a short time to reach the mirror."""
+    async def stop_refreshes(self) -> None:
+        """Call it before the store is closed, which a verification would take for damage."""
         self._refresh_task.cancel()
-        with contextlib.suppress(MirrorError, TimeoutError):
-            async with asyncio.timeout(_CLOSE_TIMEOUT_S):
-                if self._job is not None:
-                    await asyncio.wait([self._job])
-                if self._outdated is None and not self.error:
+        if self._job is not None:
+            await asyncio.wait([self._job], timeout=_CLOSE_TIMEOUT_S)
+
+    async def write_last_changes(self) -> None:
+        """Call it once the store is closed. Its last commits have a short time to reach a working mirror."""
+        if self._job is None and self._outdated is None and self.copy is not None and not self.error:
+            with contextlib.suppress(MirrorError, TimeoutError):
+                async with asyncio.timeout(_CLOSE_TIMEOUT_S):
                     await self.sync(WriteKind.LAST_CHANGES)
 
     @property
