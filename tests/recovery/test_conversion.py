@@ -4,6 +4,7 @@ import pytest
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
+from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.io import format_number
@@ -19,7 +20,7 @@ from chanmesh.model.rules import Separation
 from chanmesh.testing.simulator import agent_driver
 from chanmesh.testing.simulator.store import SimulatedStore
 from chanmesh.wire.declaration import Declaration
-from tests.support.cooperative import CONTRADICTION, create_document
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document
 from tests.support.losses import (
     FLEXIBLE_DOCUMENT,
     GRANTS,
@@ -260,3 +261,24 @@ def test_member_has_the_results_of_the_epochs_before_its_upgrade():
     epoch = cooperative.read_latest("a").epoch
     start_agents(cooperative, "b")
     assert find_result(cooperative, "b", epoch).assignment == {"x": 5}
+
+
+def test_refuted_first_revision_stays_out_of_force_until_the_next_save(monkeypatch):
+    a, b = create_document("a", [1], differs_from="b"), create_document("b", [1, 2], "a")
+    a |= {"cells": a["cells"] | CONTRADICTION["cells"], "rules": CONTRADICTION["rules"]}
+    b["cells"]["x"]["current"] = 1
+    with monkeypatch.context() as patch:  # Release 0.6.0 had no variants.
+        patch.setattr(VariantSelector, "select_variant", lambda *_: None)
+        cooperative = Cooperative(b)
+        cooperative.add_member(a)
+        cooperative.run_for(10)
+        stop_agents(cooperative)
+    for operator in "ab":
+        upgrade_store(cooperative, operator)
+    start_agents(cooperative, "ab")
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").status == "unsatisfiable"
+    assert cooperative.read_latest("b").channels == {"x": 1}
+    cooperative.patch_document("a", {"cells": {"late": {"channels": [9]}}})
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").channels["late"] == 9

@@ -22,10 +22,11 @@ def upgrade_store(cooperative, operator, has_list=True, outdated="", **header_fi
     driver, peer = cooperative.agents[operator], "ab".replace(operator, "")
     dropped = ("stamp/", *(() if has_list else ("superseded/",)))
     rows = {key: row for key, row in driver.store.rows.items() if not key.startswith(dropped)}
-    link = decode(rows[f"link/{peer}"], type=Link)
-    own = build_old_end(link.own, peer, has_list, ("*",) * (outdated == operator))
-    other = build_old_end(link.peer, operator, has_list, ("*",) * (outdated == peer))
-    rows[f"link/{peer}"] = encode((own, other, 0, bytes(16), link.peer_epoch))
+    if f"link/{peer}" in rows:
+        link = decode(rows[f"link/{peer}"], type=Link)
+        own = build_old_end(link.own, peer, has_list, ("*",) * (outdated == operator))
+        other = build_old_end(link.peer, operator, has_list, ("*",) * (outdated == peer))
+        rows[f"link/{peer}"] = encode((own, other, 0, bytes(16), link.peer_epoch))
     rows |= {key: encode(decode(row)[:10]) for key, row in rows.items() if key.startswith("history/")}
     rows["header"] = encode(decode(rows["header"]) | {"format_version": 3, **header_fields})
     rows |= convert_store(SimulatedStore(rows))

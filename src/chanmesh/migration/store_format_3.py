@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.editing import EFFECTS_PREFIX
+from chanmesh.core.agent.held.units import WHOLE_REVISION_KEY
 from chanmesh.core.agent.link.sealing import Exclusion
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState
 from chanmesh.core.agent.storage.revisions import IDENTIFIER_PREFIX, RevisionLog
@@ -161,6 +162,8 @@ def _convert_header(transaction: Transaction, old: _Format3Header, links: dict[s
         restored = (peer for peer, _ in transaction.load_all("consent/restored/", bool))
         reset_epoch = transaction.load("consent/rejoin-epoch", int) or 0
         await_consent(transaction, reset_epoch, (*links, *restored, *(old.restored_consent or ())))
+    if old.refuted.number:  # Its other entries must not come into force and retune cells at the upgrade.
+        transaction.put(WHOLE_REVISION_KEY, old.refuted.number)
     if old.unconfirmed:
         transaction.put(LISTING_KEY, Listing(deferrers=old.unconfirmed))
     state = (old.cluster_id, old.applied_epoch, old.state_epoch, old.in_force, old.values)

@@ -19,6 +19,8 @@ from chanmesh.model.entries import EntryKey, find_entry, iterate_changed_entries
 from chanmesh.model.observation import differs_only_in_observation
 from chanmesh.wire.control import Revision
 
+WHOLE_REVISION_KEY = "whole_revision"
+"""The row of a converted store whose saved revision was refuted whole. It stays one unit until a save."""
 MOVE_NUMBER = -4
 """`Unit.number` of a cell's move into the band plan, whose only key is that cell's name."""
 _FIRST_NUMBERS = {"cells": -3, "rules": -2, "constraints": -1, "accepted": -1}
@@ -118,6 +120,7 @@ class PendingSaves:
         self._revisions, self._committed = revisions, committed
         self._saves = Table(transaction, "pending_save/", int, tuple[EntryKey, ...])
         """A save that follows the revision in force gets its row only when a second one follows it."""
+        self._whole_number = transaction.load(WHOLE_REVISION_KEY, int)
 
     def record_save(self, previous: Revision) -> None:
         """The saved revision has just replaced `previous`."""
@@ -162,6 +165,8 @@ class PendingSaves:
         """Call it only for a saved revision that was refuted, since it merges the rows of earlier saves."""
         revisions, saves = self._revisions, self._saves
         saved = revisions.saved_document
+        if revisions.saved.number == self._whole_number:
+            return [Unit(self._whole_number, False, tuple(sorted(iterate_changed_entries(in_force, saved))))]
         if self._committed.is_newcomer:
             return list(_split_first_entries(iterate_changed_entries(in_force, saved)))
         self._add_unrecorded(revisions.saved.number, iterate_changed_entries(in_force, saved))
