@@ -418,14 +418,15 @@ async def test_standby_reads_only_the_entries_that_its_copy_lacks(etcd, tmp_path
                 await lease.commit({f"member/op{generator.randrange(500)}": generator.choice([None, b"x"])})
             await standby.preload_rows()
         await lease.commit({"epoch": b"1"})
-        expected, read_counts, read_entries = await lease.read_rows(), [], etcd_log.LogCopy._read_entries
+        expected, read_counts, read_changes = await lease.read_rows(), [], etcd_log.LogCopy._read_changes
         await lease.release()
 
-        async def count_entries(log, start, end, *arguments):
-            read_counts.append(end - start)
-            return await read_entries(log, start, end, *arguments)
+        async def count_entries(*arguments):
+            changes = await read_changes(*arguments)
+            read_counts.append(len(changes.entries))
+            return changes
 
-        monkeypatch.setattr(etcd_log.LogCopy, "_read_entries", count_entries)
+        monkeypatch.setattr(etcd_log.LogCopy, "_read_changes", count_entries)
         successor, rows = await acquire_lease(standby)
         assert (rows, read_counts) == (expected, [1])
         for _ in range(20):

@@ -182,8 +182,10 @@ class Replica:
         while True:
             await asyncio.sleep(_PRELOAD_INTERVAL_S)
             if self.router.is_standby and self.router.has_leader.is_set():
-                with contextlib.suppress(RegistryError):  # The next leader reads whatever the copy lacks.
+                try:
                     await self._registry.preload_rows()
+                except RegistryError as error:  # The next leader reads whatever the copy lacks.
+                    self._log_warning("cannot update the standby's copy of the registry", error)
 
     async def _run_elections(self) -> None:
         is_first_outcome = True
