@@ -32,8 +32,8 @@ def test_unacknowledged_frame_is_probed_only_after_a_gap_and_without_overload(
     assert exchange.take_frames(now, ())
     frame_count = 0
     for index in range(1, 55 if expected_count else 30):
-        exchange.check_timers(state.started_at, now + index / 10)
+        exchange.check_timers(now + index / 10)
         frame_count += len(exchange.take_frames(now + index / 10, ()))
     assert (frame_count, session.retransmit_count) == (expected_count, 0)
-    exchange.check_timers(state.started_at, now + 10)
+    exchange.check_timers(now + 10)
     assert session.retransmit_count == 1

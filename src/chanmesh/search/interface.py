@@ -14,6 +14,8 @@ from chanmesh.model.rules import Constraint
 from chanmesh.wire.search import DatagramItem, SearchItem
 
 Priority = tuple[int, ...]
+PROGRESS_KEY = "progress"
+"""The row of `SearchOutput.writes` that holds the moved values."""
 
 
 class BoundConstraint(NamedTuple):

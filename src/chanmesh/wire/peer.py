@@ -12,6 +12,7 @@ from chanmesh.wire.fields import Channel, Codebook, Counter, NogoodId, OperatorN
 from chanmesh.wire.search import DatagramItem, Nogood, SearchItem
 
 MAX_YIELD_COUNT = 32
+MAX_AGE_MS = 300_000
 MAX_WINDOW_FRAMES = 16
 DIGEST_MODULUS = 1 << 128
 """Cancelling digests are summed modulo this number."""
@@ -155,6 +156,8 @@ class Frame(Struct, array_like=True, tag=0, gc=False):
     """The highest `sequence` that the sender has discarded. Above `ack`, it asks for a retransmission."""
     window: Annotated[int, Meta(ge=1, le=MAX_WINDOW_FRAMES)] = MAX_WINDOW_FRAMES
     """How many unacknowledged frames the receiver may have under way to the sender."""
+    age_ms: Annotated[int, Meta(ge=0, le=MAX_AGE_MS)] = 0
+    """The sender's estimate of the attempt's age, for a receiver that may join with this frame."""
 
 
 class Datagram(Struct, frozen=True, array_like=True, tag=6, gc=False):

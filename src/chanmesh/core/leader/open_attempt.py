@@ -39,6 +39,8 @@ class OpenAttempt:
     progress: dict[str, float] = field(default_factory=dict)
     detached: dict[str, None] = field(default_factory=dict)
     """The members without which a large attempt goes on."""
+    attached_at: dict[str, float] = field(default_factory=dict)
+    """When each member's last detachment ended."""
     busy_until: dict[str, float] = field(default_factory=dict)
     """For each member that has reported a backlog, the time until which silence does not detach it."""
     waiting_for: dict[str, tuple[str, ...]] = field(default_factory=dict)

@@ -6,10 +6,11 @@ from math import inf
 from msgspec import field
 
 from chanmesh.backoff import Backoff
+from chanmesh.core.agent.attempt.age import AttemptAge
 from chanmesh.core.agent.attempt.overlay import NO_HANDSHAKE, LinkOverlay, TentativeLink
 from chanmesh.core.agent.attempt.stream import ReliableStream
 from chanmesh.core.agent.link.state import map_values
-from chanmesh.core.options import scale_offline_timeout, scale_timeout
+from chanmesh.core.options import scale_timeout
 from chanmesh.search.interface import Priority
 from chanmesh.wire.peer import Datagram, Frame, LinkHandshake, PeerMessage
 from chanmesh.wire.search import DatagramItem, SearchItem
@@ -35,7 +36,7 @@ class PeerSession(ReliableStream, eq=False, gc=False):
 
 
 class Exchange:
-    def __init__(self, overlay: LinkOverlay, incarnation: int, now: float) -> None:
+    def __init__(self, overlay: LinkOverlay, age: AttemptAge, incarnation: int, now: float) -> None:
         self.sessions: dict[str, PeerSession] = {}
         self.wake_at = inf
         """When `take_frames` has a paced frame to send."""
@@ -44,6 +45,7 @@ class Exchange:
         self._abbreviated_id = overlay.attempt.abbreviate_initiators()
         self._incarnation = incarnation
         self._overlay = overlay
+        self._age = age
         self.outgoing: dict[str, None] = {}
         self._is_announcement_deferred = overlay.attempt.initiators == (overlay.context.operator,)
         """While a change fits the committed links, their other ends hear of it only through the registry."""
@@ -122,6 +124,7 @@ class Exchange:
         overlay, load = self._overlay, self._context.load
         link, session = overlay.open_link(peer), self.open_session(peer)
         load.record_frame(peer, now)
+        self._age.receive_age(frame.age_ms, now)
         is_first_contact = not (session.peer_incarnation or frame.peer_incarnation)
         if is_first_contact and frame.incarnation > self._leader_number and session.unacknowledged:
             self.retransmit_frames(peer)  # It has started since this attempt began, and has received nothing.
@@ -142,8 +145,8 @@ class Exchange:
             self.outgoing[peer] = None
         return has_restarted, is_next
 
-    def check_timers(self, started_at: float, now: float) -> tuple[list[str], float]:
-        """Queue overdue acknowledgements and retransmissions of the attempt that began at `started_at`.
+    def check_timers(self, now: float) -> tuple[list[str], float]:
+        """Queue overdue acknowledgements and retransmissions.
 
         Return the peers that have timed out, and the earliest deadline.
         """
@@ -171,7 +174,7 @@ class Exchange:
                     self.outgoing[peer] = None
                 else:
                     deadline = min(deadline, due_at)
-            deadline = min(deadline, expires_at := self._get_peer_deadline(peer, session, started_at))
+            deadline = min(deadline, expires_at := self._get_peer_deadline(peer, session))
             if now >= expires_at or (session.retransmit_count and session.is_overflowing):
                 silent.append(peer)
         return silent, deadline
@@ -193,24 +196,22 @@ class Exchange:
         self.retransmit_frames(peer)
         return now
 
-    def _get_peer_deadline(self, peer: str, session: PeerSession, started_at: float) -> float:
+    def _get_peer_deadline(self, peer: str, session: PeerSession) -> float:
         """Return when `peer` times out, if it stays offline or acknowledges nothing.
 
         The longer the attempt had run, the more a retry loses, and the longer a peer gets to return. The own
         inbox's delay does not count, because the acknowledgement may be waiting there.
         """
         options, peers, attempt = self._context.options, self._context.peers, self._attempt
+        started_at = self._age.opened_at
         least_s = options.peer_timeout_s * self._overlay.timer_factor * (1 << attempt.retry_count)
         since = session.silent_since if session.unacknowledged else inf
         expires_at = since + scale_timeout(least_s, since - started_at) + self._context.load.inbox_delay_s
         if peers.is_reachable(peer, attempt):
             return expires_at
         offline_at = max(peers.unreachable.get(peer, started_at), session.received_at, started_at)
-        age_s = offline_at - started_at
-        if attempt.is_large:
-            return min(expires_at, offline_at + scale_offline_timeout(options.peer_timeout_s, age_s))
-        least_s = options.offline_peer_timeout_s * (1 << attempt.retry_count)
-        return min(expires_at, offline_at + scale_timeout(least_s, min(age_s, since - started_at)))
+        age_s = (offline_at if attempt.is_large else min(offline_at, since)) - started_at
+        return min(expires_at, offline_at + self._age.compute_offline_timeout(age_s))
 
     def take_frames(self, now: float, priority: Priority) -> list[tuple[str, PeerMessage]]:
         """Return the frames that are due."""
@@ -237,7 +238,8 @@ class Exchange:
             items = [item for key, item in payload.items() if key not in _LINK_KEYS]
             numbers = (self._incarnation, session.peer_incarnation, base, sequence, session.received)
             content = (priority, handshake, values, items)
-            frames.append((peer, Frame(attempt, *numbers, *content, pace_ms, session.gap_end, window)))
+            controls = (pace_ms, session.gap_end, window, 0 if is_known else self._age.measure_age_ms(now))
+            frames.append((peer, Frame(attempt, *numbers, *content, *controls)))
             session.is_paced, session.granted_window = pace_ms > 0, window
         self.outgoing = dict.fromkeys(paced)
         self.wake_at = min(paced.values()) if paced else inf

@@ -44,6 +44,8 @@ class TentativeLink(Struct, eq=False, gc=False):
     is_oversized: bool = False
     needs_reply: bool = False
     has_received_frame: bool = False
+    is_restored: bool = False
+    """`received_values` are from before a restart, until the first frame replaces them."""
 
     @property
     def is_verified(self) -> bool:
@@ -128,6 +130,19 @@ class LinkOverlay:
             self.update_links((peer,))
         return self.links[peer]
 
+    def collect_peer_values(self) -> dict[str, dict[str, int]]:
+        """Return the moves that peers have sent as differences from a committed link."""
+        links = self.links.items()
+        return {
+            peer: link.received_values for peer, link in links if link.received_values and not link.is_full
+        }
+
+    def restore_peer_values(self, peer_values: Mapping[str, dict[str, int]]) -> None:
+        for peer, values in peer_values.items():
+            if peer in self._committed.links and (link := self.open_link(peer)).is_verified:
+                link.received_values, link.is_restored = values, True
+                self._resolve_end(peer, link)
+
     def request_reply(self, peer: str) -> None:
         """Wait for the end of `peer`, although a committed one is known."""
         self.open_link(peer).needs_reply = True
@@ -180,6 +195,8 @@ class LinkOverlay:
     def receive_end(self, peer: str, handshake: LinkHandshake | None, values: dict[str, int] | None) -> None:
         link = self.open_link(peer)
         is_first, link.has_received_frame = not link.has_received_frame, True
+        if link.is_restored:
+            link.is_restored, link.received_values = False, None
         if handshake is not None:
             if handshake.declaration is not None:
                 validate_declaration(handshake.declaration, self.context.operator)

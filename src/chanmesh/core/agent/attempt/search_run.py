@@ -7,17 +7,20 @@ from zlib import crc32
 
 from msgspec.msgpack import encode
 
+from chanmesh.core.agent.attempt.age import AttemptAge
 from chanmesh.core.agent.attempt.free_cells import add_free_cells
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.pins import may_get_pins
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.band_plan_moves import find_private_moves, is_plan_check_due
 from chanmesh.core.agent.link.state import map_values
+from chanmesh.core.agent.storage.attempt_rows import Resumption
 from chanmesh.core.consent.binding import list_enforced
+from chanmesh.core.options import MAX_SCALED_TIMEOUT_S
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.ties import TieIndex
 from chanmesh.search.derivation import LOG_PREFIX
-from chanmesh.search.interface import AttemptContext, SearchOutput
+from chanmesh.search.interface import PROGRESS_KEY, AttemptContext, SearchOutput
 from chanmesh.wire.control import Revision
 from chanmesh.wire.fields import PIN_SUFFIX
 from chanmesh.wire.peer import AttemptKind
@@ -40,6 +43,7 @@ def _is_nogood_about(item: SearchItem, author: str, owner: str) -> bool:
 @dataclass(eq=False)
 class SearchRun:
     _overlay: LinkOverlay
+    _age: AttemptAge
     _adapter: SearchAdapter
     _start_values: Mapping[str, int] | None
     """They replace the committed channels."""
@@ -60,6 +64,9 @@ class SearchRun:
         self._unwritten: dict[str, bytes | None] = {}
         self._write_at = self._first_write_at = inf
         self._has_unwritten_derivation = False
+        self._resumption_at = inf
+        """When the row from which a restarted agent resumes is written next."""
+        self._stored_peer_values: Mapping[str, object] = {}
         is_asked = self._attempt.kind is AttemptKind.WHAT_IF and not self._overlay.is_initiator
         self._asker = self._attempt.initiators[0] if is_asked else None
         self._ties: tuple[Document, TieIndex] | None = None
@@ -75,7 +82,12 @@ class SearchRun:
         context, attempt, overlay = self._context, self._attempt, self._overlay
         committed, detached = context.committed, context.peers.get_detached(attempt)
         self._write_at = self._first_write_at = now + context.options.row_delay_s * overlay.timer_factor
-        fixed = {*filter(self._is_fixed, (*context.peers.unreachable, *committed.unverified)), *detached}
+        is_resumed = may_resume and (attempt.number in context.rows.stored or self._start_values is not None)
+        absent = [
+            peer for peer in context.peers.unreachable if not self._age.expects_return(peer, is_resumed, now)
+        ]
+        fixed = {*filter(self._is_fixed, (*absent, *committed.unverified)), *detached}
+        self._resumption_at = self._write_at
         overlay.fixed, self._unreachable = fixed, fixed & context.peers.unreachable.keys()
         self._omitted = dict.fromkeys(sorted(fixed) if attempt.kind is AttemptKind.RELAXED else ())
         self.search.set_document(self._build_document())
@@ -131,7 +143,8 @@ class SearchRun:
         """Return whether the committed end of `peer` holds for the whole run."""
         tentative = self._overlay.links.get(peer)
         link = tentative.base if tentative else self._context.committed.links.get(peer)
-        if link is None or (tentative and (tentative.has_received_frame or tentative.is_full)):
+        is_joined = tentative and (tentative.has_received_frame or tentative.is_restored or tentative.is_full)
+        if link is None or is_joined:
             return False
         return bool(link.state) or not self._context.peers.is_reachable(peer, self._attempt)
 
@@ -245,15 +258,38 @@ class SearchRun:
         return is_allowed
 
     def write_due_rows(self, revision: Revision, now: float) -> float:
-        """Return when the rows that remain unwritten are due."""
-        if self._unwritten and now >= self._write_at:
+        """Return when the rows that remain unwritten are due.
+
+        A lasting attempt is stored even without nogoods, because most of its work may be at other agents.
+        Later moves share the fsync of the vote or the nogood that follows them.
+        """
+        attempt, is_stored = self._attempt, self._attempt.number in self._context.rows.stored
+        shares_sync = is_stored and self._context.transaction.needs_sync and not attempt.is_large
+        is_due = bool(self._unwritten) and (now >= self._write_at or shares_sync)
+        if shares_sync or (now >= self._resumption_at and (is_due or not attempt.is_large)):
+            self._write_resumption(revision, now)
+        if is_due:
+            if attempt.is_large or self._unwritten.keys() - {PROGRESS_KEY}:
+                self._context.transaction.require_sync()
             self.write_rows(revision)
-            self._context.transaction.require_sync()
             # An agent cannot step during a sync, so all its searches share one. Co-hosted agents do not.
             offset_s = crc32(self._context.operator.encode()) / 1000
             interval_s = SYNC_INTERVAL_S * self._overlay.timer_factor
             self._write_at = (round((now + offset_s) / interval_s) + 1) * interval_s - offset_s
-        return self._write_at if self._unwritten else inf
+        return min(
+            self._write_at if self._unwritten else inf, inf if attempt.is_large else self._resumption_at
+        )
+
+    def _write_resumption(self, revision: Revision, now: float) -> None:
+        context, overlay, age_s = self._context, self._overlay, now - self._age.opened_at
+        peer_values = overlay.collect_peer_values()
+        if now >= self._resumption_at or peer_values != self._stored_peer_values:
+            if overlay.is_initiator or self._attempt.number not in context.rows.stored:
+                context.transaction.require_sync()
+            resumption = Resumption(age_s, tuple(sorted(overlay.fixed)), peer_values)
+            context.rows.write_resumption(self._attempt, revision, resumption)
+            self._resumption_at = now + age_s if age_s < MAX_SCALED_TIMEOUT_S else inf
+            self._stored_peer_values = peer_values
 
     def write_rows(self, revision: Revision) -> None:
         if self._unwritten:

@@ -13,7 +13,7 @@ from math import inf
 from msgspec.structs import replace
 
 from chanmesh.backoff import Backoff
-from chanmesh.core.agent.attempt.state import MAX_PROGRESS_INTERVAL_S
+from chanmesh.core.agent.attempt.state import MAX_PROGRESS_INTERVAL_S, AttemptState
 from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
 from chanmesh.core.agent.link.guard import satisfies_link
 from chanmesh.core.agent.link.state import build_end
@@ -258,4 +258,6 @@ class BatchSearch(BatchState):
             self._overlay.update_links(unreached)
             self.wake_at = now
         for peer in sorted(previous - detached):
+            self._returned_peers.discard(peer)  # It has ignored every frame so far.
+            AttemptState.on_reachability_changed(self, peer, now)
             self._include_returned_peer(peer, now)

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from msgspec import Raw
+from msgspec import Raw, Struct
 from msgspec.msgpack import encode
 
 from chanmesh.core.io import format_number
@@ -13,6 +13,17 @@ from chanmesh.wire.peer import AttemptId, AttemptKind
 
 MAX_GENERATION_COUNT = 64
 """The generation is stored for this many attempts whose rows are deleted."""
+_RESUMPTION_KEY = "resumption"
+
+
+class Resumption(Struct, frozen=True, array_like=True):
+    """What a restarted agent needs besides the rows of its search."""
+
+    age_s: float
+    """The attempt's age at the write, which is repeated whenever that age has doubled."""
+    fixed_peers: tuple[str, ...]
+    peer_values: dict[str, dict[str, int]]
+    """By peer: the moves that it had sent. Without them, a resumed search would undo its own."""
 
 
 def _get_prefix(number: int, generation: int = 0) -> str:
@@ -37,6 +48,15 @@ class AttemptRows:
             return {}
         prefix = f"{self._get_current_prefix(number)}state/"
         return {key[len(prefix) :]: data for key, data in self._transaction.store.scan(prefix)}
+
+    def load_resumption(self, number: int) -> Resumption | None:
+        if number not in self.stored:
+            return None
+        return self._transaction.load(self._get_current_prefix(number) + _RESUMPTION_KEY, Resumption)
+
+    def write_resumption(self, attempt: AttemptId, revision: Revision, resumption: Resumption) -> None:
+        self.write_rows(attempt, revision, {})
+        self._transaction.put(self._get_current_prefix(attempt.number) + _RESUMPTION_KEY, resumption)
 
     def load_derivation(self, number: int, nogood_id: bytes) -> Derivation | None:
         return self._transaction.load(

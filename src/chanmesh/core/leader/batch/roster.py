@@ -38,6 +38,7 @@ class SearchRoster:
         for name in due:
             del self._return_at[name]
             search.detached.pop(name, None)
+            search.attached_at[name] = now
             self._counters["reattached_count"] += 1
             self._notify_neighbours(search, name)
         self.return_counts.update(due)
