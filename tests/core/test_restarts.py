@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from chanmesh.wire.control import Progress
-from tests.support.cooperative import Cooperative, create_document, create_separation
+from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 from tests.support.towns import TownCooperative
 
 CHAIN = [f"n{index}" for index in range(161)]
@@ -117,3 +117,26 @@ def test_returned_member_is_not_detached_on_earlier_reports(monkeypatch):
     assert send_reports(6) == (1, 1)
     assert search.id.number in cooperative.agents["a3"].agent.attempts.open
     assert send_reports(5)[0] >= 2  # A member that stays silent after its return is detached again.
+
+
+@pytest.mark.parametrize("kind", ["variant", "deferred link"])
+def test_restarted_initiator_resumes_the_rest_of_a_refuted_revision(kind):
+    cooperative = create_chain(has_first_link=kind == "variant")
+    if kind == "variant":
+        cooperative.patch_document("n0", CONTRADICTION)
+        cooperative.run_for(5)
+        cooperative.set_channels("n0", [1])
+    else:
+        cooperative.stop_agent("n1")
+        cooperative.patch_document("n0", {"constraints": {"k": create_separation("x", "n1/x")}})
+        cooperative.run_for(5)
+        cooperative.patch_document("n0", CONTRADICTION)
+        cooperative.run_for(5)
+        cooperative.start_agent("n1")
+    wait_for_front(cooperative)
+    numbers = list_attempt_ids(cooperative)
+    restart_agents(cooperative, ["n0"], 2)
+    last = cooperative.agents[CHAIN[-1]].agent
+    assert cooperative.run_until(lambda: last.in_force.assignment == {"x": len(CHAIN)}, 10)
+    assert list_attempt_ids(cooperative) == numbers
+    cooperative.check_promises()

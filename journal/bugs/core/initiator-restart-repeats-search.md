@@ -10,3 +10,7 @@ Found by the `limits` tester (a model).
 ([decision](../../decisions/resuming-attempts.md)).
 
 **Test.** `test_chain_keeps_its_attempt` in `tests/core/test_restarts.py`.
+
+A resumed attempt at a variant or at deferred links was dropped too, because only memory recorded its purpose. `RemainderScheduler` now takes it back if
+its revision is still the goal of a group (`test_restarted_initiator_resumes_the_rest_of_a_refuted_revision`). The groups are not stored, so an attempt at
+one half of a split group still starts again.

@@ -79,6 +79,9 @@ class RemainderScheduler:
         self._variant_table, self._link_table, self._repair_table = self._tables
         self._start_at = dict.fromkeys(self._tables, -inf)
         self._open: dict[int, _OpenGoal] = {}
+        self._resumed_numbers = [
+            number for number, (each, _) in attempts.dormant.items() if each.initiators == (context.operator,)
+        ]
         self._summary = ChangeSummary()
         self._refuted: dict[GroupTable, tuple[Group, Conflicts]] = {}
         """The last refuted group of each table, until its source has left out what the proof names."""
@@ -285,6 +288,8 @@ class RemainderScheduler:
         if not self._is_converging:
             self._auditor.expire_dropped_proofs(now)
         self.update_parts(summary)
+        if self._resumed_numbers:
+            self._adopt_resumed_attempts()
         for number in filter(self.is_variant_attempt, previous if summary.is_cancelled else ()):
             self._attempts.leave_attempt(number)
         tables = self._tables[self._next_table_index :] + self._tables[: self._next_table_index]
@@ -300,6 +305,18 @@ class RemainderScheduler:
             is_prompt = group.attempt_count <= _MAX_PROMPT_COUNT or group.tried_parts != group.parts
             if is_prompt and not group.is_blocked and self._build_goal(table, group) is not None:
                 yield min(first_number, *(unit.number for unit in group.parts))
+
+    def _adopt_resumed_attempts(self) -> None:
+        """Continue each attempt from before a restart whose revision is still the goal of a group."""
+        numbers, self._resumed_numbers = self._resumed_numbers, []
+        epoch = self._context.committed.header.applied_epoch
+        for attempt in filter(None, map(self._attempts.open.get, numbers)):
+            for table in self._tables:
+                for group in table.iterate_groups():
+                    if self._build_goal(table, group) == attempt.revision:
+                        self._open[attempt.id.number] = _OpenGoal(table, group, group.parts, epoch)
+                        if attempt.id.kind is AttemptKind.CHANGE:
+                            group.tried_parts, group.attempt_count = group.parts, 1
 
     def _schedule_table(self, table: GroupTable, now: float) -> float:
         summary = self._summary
