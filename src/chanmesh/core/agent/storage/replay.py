@@ -59,6 +59,8 @@ class LogReplayer:
         self._history.bounds.record_plan(committed.restrictions.plan, max(update.epoch, applied))
         if update.epoch > applied or update.cluster_id != header.cluster_id:
             header.cluster_id, header.applied_epoch = update.cluster_id, update.epoch
+            if header.refuted != update.refuted:
+                self._pending.discard_entries()  # They show a refutation of a history that was lost.
             header.refuted = update.refuted
         if state != (header.state_epoch, header.refuted):
             # Otherwise a crash and a lost registry would take back a result that the operator acts on.
