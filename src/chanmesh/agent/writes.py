@@ -75,6 +75,8 @@ class DocumentWriter:
     def __init__(self, runner: AgentRunner, get_connectivity: Callable[[], Connectivity]) -> None:
         self._runner = runner
         self._get_connectivity = get_connectivity
+        self._check_lock = asyncio.Lock()
+        """Each save changes the inputs of the other saves' checks."""
 
     def has_unconfirmed_lock(self, core: Agent) -> bool:
         return core.has_unconfirmed_lock or (
@@ -107,6 +109,7 @@ class DocumentWriter:
                 raise MirrorError(f"{error}; nothing was saved") from None
         needs_links = runner.get_core().needs_current_links(limited)
         has_current_links = await refresh_links(runner) if needs_links else runner.get_core().is_ready
+        await self._solve_announcement_check(limited, has_current_links)
         core = runner.get_core()
         earlier, is_recovery = core.editor.list_pending_withdrawals(), core.needs_replacement
         previous, reply = core.document, core.submit_edit(limited, has_current_links)
@@ -134,6 +137,12 @@ class DocumentWriter:
         warnings += protections.describe_withdrawals(pending)
         warnings += protections.describe_pending_locks(core)
         return replace(reply, warning=" ".join(warnings[: protections.MAX_LISTED_COUNT]))
+
+    async def _solve_announcement_check(self, edit: Edit, has_current_links: bool) -> None:
+        """Return once `submit_edit` needs no SAT solve. A commit during the solve may change its inputs."""
+        async with self._check_lock:
+            while check := self._runner.get_core().editor.prepare_announcement_check(edit, has_current_links):
+                await asyncio.to_thread(check.solve_documents)
 
     async def _settle_votes(self, error_text: str) -> None:
         """Wait until the leader has withdrawn or committed the votes that would move a protected cell."""

@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
+from chanmesh.core.agent.announcement_check import AnnouncementCheck
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.statements import StatementFinder
 from chanmesh.core.agent.storage.revisions import IDEMPOTENCY_KEY_COUNT
@@ -24,7 +25,6 @@ from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError
 from chanmesh.model.document import Document
 from chanmesh.model.entries import EntryKey, iterate_changed_entries
 from chanmesh.model.glossary import FROZEN_REASON, MARKED_REASON
-from chanmesh.model.observation import apply_observation
 from chanmesh.model.replies import WriteReply
 
 if TYPE_CHECKING:
@@ -102,6 +102,7 @@ class DocumentEditor:
         context.committed.link_listeners.append(self._on_link_written)
         self._last_diff: tuple[DeclarationIndex, Document, GrantDiff] | None = None
         """From `needs_current_links`, for the check of the same edit."""
+        self._announcement_check: AnnouncementCheck | None = None
         self._effects = Table(context.transaction, EFFECTS_PREFIX, int, tuple[ConsentChange, ...])
         """By revision: the effects of a write with an idempotency key, for the reply to its repeat."""
 
@@ -127,8 +128,9 @@ class DocumentEditor:
             return WriteReply(agent.operator, revision, changes=self._effects.get(revision, ()))
         self._check_preconditions(edit)
         document, diff, changes, statements = self.check_edit(edit, has_current_links)
-        if self._restrictions.schedule.announcement is not None and not agent.is_frozen:
-            self._check_announcement(document)
+        if self._has_announcement:
+            self._find_announcement_check(document).require_unannounced_channels()
+        self._announcement_check = None
         if "accepted" in edit.kept_sections and agent.needs_replacement and not edit.defers_offline:
             self._require_known_acceptances(document)
         if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
@@ -214,18 +216,24 @@ class DocumentEditor:
         """Return the revision that the same request has saved."""
         return None if idempotency is None else self._agent.revisions.find_idempotent_revision(*idempotency)
 
-    def _check_announcement(self, document: Document) -> None:
-        """Raise if `document` needs an announced channel. A refutation would tell the coordinator that."""
-        saved = apply_observation(self._agent.document)
-        find, values = self._restrictions.find_announced_contradiction, self._committed.last_known_values
-        if (contradiction := find(apply_observation(document), values)) is not None and not find(
-            saved, values
-        ):
-            raise ConflictError(
-                f"one of the cells {', '.join(map(repr, contradiction.cells[:10]))} would have to move onto "
-                "a channel that the announced band plan withdraws; nothing was saved. "
-                "`chanmesh get withdrawals` shows that plan"
-            )
+    def prepare_announcement_check(self, edit: Edit, has_current_links: bool) -> AnnouncementCheck | None:
+        """Return the check that `submit_edit` would have to solve, or None if there is none to solve."""
+        if not self._has_announcement or self.find_repeat(edit.idempotency) is not None:
+            return None
+        self._check_preconditions(edit)
+        check = self._find_announcement_check(self.check_edit(edit, has_current_links).document)
+        return None if check.is_solved else check
+
+    @property
+    def _has_announcement(self) -> bool:
+        return self._restrictions.schedule.announcement is not None and not self._agent.is_frozen
+
+    def _find_announcement_check(self, document: Document) -> AnnouncementCheck:
+        values = self._committed.last_known_values
+        check = AnnouncementCheck(self._restrictions, self._agent.document, document, values)
+        if self._announcement_check is None or self._announcement_check.inputs != check.inputs:
+            self._announcement_check = check
+        return self._announcement_check
 
     def _check_replaceable(self, edit: Edit) -> None:
         if self._agent.needs_replacement and not edit.is_replacement:
