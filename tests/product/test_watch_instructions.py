@@ -11,6 +11,7 @@ from click.testing import CliRunner
 from chanmesh.cli.main import main
 from chanmesh.errors import InputError
 from chanmesh.model.instructions import InstructionRequest
+from tests.support.cooperative import create_separation
 from tests.support.event_log import read_events, run_once, run_watch, wait_for_event
 from tests.support.hook_radios import TIMEOUT_S, Radios, read_cell, wait_for_state
 from tests.support.live import poll_until
@@ -59,9 +60,13 @@ def test_example_hook_switches_no_radio_off_at_the_first_start(alder):
     assert Path("radios.log").read_text() == "x 1\ny 5\n"
 
 
-def test_failed_first_run_is_repeated_without_the_report_of_an_offline_neighbour(live, alder):
-    birch = live.add_operator("birch", cells={"z": {"channels": [9], "shared_with": ["alder"]}})
-    alder.run_command("add constraint k x birch/z --distance 1 --wait")
+def test_failed_first_run_is_repeated_without_the_report_of_an_offline_neighbour(live):
+    """A command that prints the cells' states would make the agent ask for that report."""
+    birch, alder = live.add_operator("birch"), live.add_operator("alder")
+    birch.send_patch({"cells": {"z": {"channels": [9], "current": 9, "shared_with": ["alder"]}}})
+    poll_until(lambda: birch.get_result().status == "solved")
+    alder.send_patch({"cells": CELLS, "constraints": {"k": create_separation("x", "birch/z")}})
+    poll_until(lambda: alder.get_result().status == "solved")
     birch.stop_agent()
     run_once(alder, is_failing=True)
     with run_watch(alder):
