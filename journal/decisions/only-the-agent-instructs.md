@@ -25,10 +25,10 @@ stated channel out of `transmit`.
 | The first start | A run with `[x, x]` for each cell on its target, which needs no neighbour's report. | A stored, lost instruction for each cell: every working cell would read `waiting` beside an offline neighbour. An empty `changes`: a hook that relies on being given every cell would stop working. |
 | Stops beside a hook that hangs, without `--per-cell` | Kill that hook after 5 s, or twice the longest success, and double that delay until one succeeds. | A second hook beside it: a hook that writes all channels would undo the stop, and 0.7.0 promised one at a time. |
 | Starts beside such a hook | They wait for up to `--exec-timeout`. This stays a known issue. | An early kill for each due cell would end slow radios that work. |
-| The processes of a hook | A supervisor leads a session, and exits once it is empty. | A process group, which `timeout` and shells leave. A subreaper, which would also wait for daemons such as a shared SSH connection. Killing the rest when the shell exits: the hook would be confirmed although its retuning was killed. |
+| The processes of a hook | A supervisor leads a session. After a timeout or a failure it exits only once that is empty. After a success it waits for up to 10 s, and takes what remains for a service. | A process group, which `timeout` and shells leave. A subreaper, which would also wait for daemons such as a shared SSH connection. Killing the rest when the shell exits: the hook would be confirmed although its retuning was killed. Waiting for the whole session after a success too: a hook that restarts a daemon with `nohup` then timed out on every retry. |
 | Cells that a hook stopped while the store could not record it | The agent stops an `unknown` one again. | Confirming them as off, which overwrote a person's later confirmation. |
 | A notifier | It takes no run, and leaves the mode alone. In the mode `per_cell` without a hook, its poll makes the agent clear cells for a person, as `get instructions` does. | Announcing `retune_due` there: that target is not claimed. Returning to `manual`: each restart of a confirming `watch` would claim every target. |
-| An event while the agent does not answer | It names no channel. | The last reply's channels, which a person may have released meanwhile. |
+| An event while the agent does not answer | It names no channel, unless the agent has stopped on the same machine since its last reply. | Always the last reply's channels: a person may have released them at an agent that only `watch` cannot reach. Never any: a hook that mutes the cells of a stale event would mute none. |
 | A leader that keeps its connections and answers nothing | An agent whose clock is past an unpublished step asks every 5 s, and follows that clock after 30 s of silence. | Asking every 30 s: the tester's case then ran for 69 s, because the first request was still answered. |
 
 ## Wrong guesses
@@ -56,7 +56,6 @@ from the epoch until the hook has run, in three alternating runs on four cores o
 Each hook takes about 10 ms longer, which is about what the supervisor's interpreter needs to start. These runs predate the rule that a start
 needs a fresh answer of the leader.
 
-- A hook's background processes now count as part of it, and it has no terminal.
+- A hook that leaves a background process is confirmed 10 s later. One that exits with 0, and retunes in the background for longer, is confirmed too early. No hook has a terminal.
 - A hook that switches every cell of `changes` off, and ignores `unchanged`, interrupts each radio at a first start.
 - After a readmission or a repaired disk, a stop is delivered twice.
-- The isolation timer starts again with each restart of the core. With a full disk and no leader together, a deadline may therefore not be kept.

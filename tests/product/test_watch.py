@@ -543,9 +543,9 @@ def test_command_is_told_when_its_channels_are_stale_and_when_they_are_confirmed
     }[stopped]
     with run_watch(alder, options="--confirm --stale-after 3"):
         wait_for_event(is_enforced=True)
+        wait_for_state(alder, "x", "on_air")
         stop()
-        transmit = {} if stopped == "agent" else {"x": 1}
-        event = wait_for_event(is_stale=True, status="unconfirmed", transmit=transmit, changes={})
+        event = wait_for_event(is_stale=True, status="unconfirmed", assignment={"x": 1}, changes={})
         assert "for 3 s" in event["reason"] and not event["is_enforced"]
         start()
         wait_for_event(is_stale=None, assignment={"x": 1}, changes={})
@@ -560,6 +560,7 @@ def test_staleness_counts_from_before_a_restart_without_an_agent(alder):
     Path("watch.json").write_text(json.dumps(state | {"confirmed_at": state["confirmed_at"] - 600}))
     alder.run_command(line)
     assert [event.get("is_stale") for event in read_events()] == [None, True]
+    assert read_events()[-1]["transmit"] == {}
 
 
 def test_stale_event_repeats_no_channel_that_was_released_while_watch_was_stopped(live, alder):

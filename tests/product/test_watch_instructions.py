@@ -300,3 +300,19 @@ def test_run_has_no_more_groups_than_free_hooks(live):
             Path("resume").touch()
         poll_until(lambda: len(read_events()) == 17, TIMEOUT_S)
     assert claims.count((7,)) == 16
+
+
+def test_one_delivery_has_every_cell_although_the_hooks_are_fewer(live):
+    birch = live.add_operator(
+        "birch", cells={f"c{index}": {"channels": [7], "current": 7} for index in range(17)}
+    )
+    birch.run_command("watch --exec 'cat >> events.jsonl' --confirm --per-cell --count 1")
+    assert len({cell for event in read_events() for cell in event["changes"]}) == 17
+
+
+def test_state_file_of_a_notifier_follows_the_sequence_of_the_store(alder):
+    alder.run_command("get instructions")
+    with run_watch(alder, options="--no-confirm"):
+        lock_cell(alder, "x", 2)
+        wait_for_event(changes={"x": [1, 2]})
+    assert json.loads(Path("watch.json").read_text())["sequence"] == 1

@@ -1,4 +1,4 @@
-"""A run of `watch --exec` ends only when every process of its hook has ended."""
+"""A run of `watch --exec` ends only when no process of its hook can still retune a radio."""
 
 import re
 import signal
@@ -59,6 +59,15 @@ def test_hook_succeeds_once_its_child_has_ended(alder):
         wait_for_child()
         Path("resume").touch()
         wait_for_state(alder, "x", "on_air", on_air=2)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("exit_code", "state"), [(0, "on_air"), (1, "failed")])
+def test_lasting_process_survives_only_a_hook_that_has_succeeded(alder, exit_code, state):
+    with run_watch(alder, f"nohup {CHILD} > /dev/null & exit {exit_code}", "--confirm --count 1") as watch:
+        pid = wait_for_child()
+        assert watch.wait(2 * TIMEOUT_S) == exit_code
+        assert (is_alive(pid), read_cell(alder, "x").state) == (exit_code == 0, state)
 
 
 def test_large_event_that_a_killed_hook_has_not_read_blocks_nothing(live):

@@ -743,10 +743,11 @@ class AgentRunner:
             wall_clock=time.time,
             has_failed_write=isinstance(self._error, StorageError),
         )
-        self._clearance = Clearance(self.core.view, self._store, self.request_step, time.monotonic, time.time)
+        clearance = Clearance(self.core.view, self._store, self.request_step, time.monotonic, time.time)
         if self._history is not None:
             self.core.history.keep_results(self._history, self.core.applied_epoch)
-        self._history = self.core.history
+            clearance.keep_timers(self._clearance)
+        self._clearance, self._history = clearance, self.core.history
         self.core.load.has_spare_disk_space = self._store.has_spare_disk_space
         engine_limit = EngineLimit(lambda: (self.get_core().document, self.get_core().document_in_force))
         self.core.load.get_max_engine_count = engine_limit.get_max_count

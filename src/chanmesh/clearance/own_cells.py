@@ -334,6 +334,11 @@ class OwnCells:
         if last_sequence > self.header.sequence:
             self.mark_unknown(max(last_sequence, self._read_clock_ms()))
 
+    def advance_sequence(self, min_sequence: int) -> None:
+        if min_sequence > self.header.sequence:
+            self.header.sequence = min_sequence
+            self._transaction.require_sync()
+
     def issue_instructions(self, channels: Mapping[str, int | None]) -> int:
         """Claim `channels` for a new run, and return its sequence."""
         sequence = self.header.sequence = self.header.sequence + 1

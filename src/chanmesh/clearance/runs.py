@@ -50,7 +50,7 @@ class RunScheduler:
     def record_hooks(self, hooks: HookStatus) -> tuple[str, ...]:
         """Return `HookQueue.recorded_cells`. Nothing that `hooks` says confirms a channel."""
         cells, busy = self._cells, collect_busy_channels(hooks)
-        cells.header.sequence = max(cells.header.sequence, hooks.last_unstored_sequence)
+        cells.advance_sequence(hooks.last_unstored_sequence)
         for hook in hooks.running:  # A confirmation by hand may have ended the run, but not its hook.
             for cell, channel in hook.channels.items():
                 row = cells.get_row(cell)

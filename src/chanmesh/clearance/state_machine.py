@@ -123,6 +123,10 @@ class Clearance:
             cells.header.has_had_state |= bool(view.saved_document.cells)  # That may have committed since.
             cells.record_loss()
 
+    def keep_timers(self, previous: "Clearance") -> None:
+        """Call it when a core restarts within its process, as it does after each write to a full disk."""
+        self._withdrawals.keep_timer(previous._withdrawals)
+
     # Events
 
     def receive_peer(self, sender: str, message: ClearanceMessage) -> None:

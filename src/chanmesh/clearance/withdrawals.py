@@ -32,6 +32,9 @@ class WithdrawalTracker:
         self.stops: dict[str, None] = {}
         """The cells that may be on a channel whose deadline has passed."""
 
+    def keep_timer(self, previous: "WithdrawalTracker") -> None:
+        self._isolated_at = previous._isolated_at
+
     def follow_session(self, now: float) -> bool:
         """Return whether `update_stops` may have another result, because a leader was lost or regained."""
         previous = self._isolated_at

@@ -134,7 +134,7 @@ class HookScheduler:
         self._has_reply = True
         self.state = replace(
             state,
-            sequence=max(state.sequence, reply.status.sequence if reply.is_stored and reply.run else 0),
+            sequence=max(state.sequence, reply.status.sequence if reply.is_stored else 0),
             assignment={cell: each for cell, each in state.assignment.items() if cell not in recorded},
             unstored_stops={
                 cell: each for cell, each in state.unstored_stops.items() if cell not in recorded
@@ -214,7 +214,7 @@ class HookScheduler:
         )
 
     def start_report(self, verdict: Verdict, reply: Instructions | None, now: float) -> Hook:
-        """`reply` must have just arrived. Without one, the event names no channel."""
+        """`reply` must have the agent's present state. Without one, the event names no channel."""
         changes = self._select_notices(reply, now)
         self.state = replace(self.state, is_report_due=self.state.is_report_due or not changes)
         if reply is None:

@@ -1,4 +1,4 @@
-"""The program that runs one hook, and exits only once all processes of that hook have ended.
+"""The program that runs one hook, and exits only once no process of that hook can still retune a radio.
 
 It leads a session, which the hook's processes keep when their parents exit or they change their process
 group. It starts for each hook, so it imports nothing of chanmesh.
@@ -12,6 +12,9 @@ import time
 
 KILL_SIGNAL = signal.SIGUSR1
 COMMAND_LOCK_OFFSET = 1
+BACKGROUND_TIMEOUT_S = 10.0
+"""How long the other processes may outlast the shell. They are then killed, unless the shell has succeeded:
+that says that the radios are retuned, so a process that still runs is a service."""
 _CHECK_INTERVAL_S = 0.02
 _PARENT_CHECK_INTERVAL_S = 0.5
 
@@ -80,12 +83,17 @@ def supervise_hook(
         setsigmask=(),
         setsigdef=(signal.SIGPIPE, signal.SIGXFSZ),
     )
-    exit_code = None
+    exit_code, background_deadline = None, float("inf")
     while True:
         if exit_code is None and (ended := os.waitpid(shell, os.WNOHANG))[0]:
             exit_code = os.waitstatus_to_exitcode(ended[1])
+            background_deadline = time.monotonic() + BACKGROUND_TIMEOUT_S
         if exit_code is not None and not (is_confirming and has_members(session)):
             return exit_code if exit_code >= 0 else 128 - exit_code
+        if time.monotonic() >= background_deadline:
+            if exit_code == 0:
+                return 0
+            break
         interval_s = _PARENT_CHECK_INTERVAL_S if exit_code is None else _CHECK_INTERVAL_S
         received = signal.sigtimedwait((signal.SIGCHLD, KILL_SIGNAL), interval_s)
         is_abandoned = os.getppid() != watch_pid and time.monotonic() >= deadline

@@ -223,7 +223,12 @@ def watch_command(endpoint: Endpoint, state_path: Path | None, **options: Any) -
     is_resumed = state_path is not None
     if options["is_confirming"] and state_path is None:  # Its lock outlasts a killed `watch`.
         state_path = _create_default_state_path(endpoint)
-    run_with_client(endpoint, _watch_operator, state_path=state_path, is_resumed=is_resumed, **options)
+    options |= {
+        "state_path": state_path,
+        "is_resumed": is_resumed,
+        "is_agent_local": endpoint.find_url is not None,
+    }
+    run_with_client(endpoint, _watch_operator, **options)
 
 
 async def _watch_operator(
@@ -238,6 +243,7 @@ async def _watch_operator(
     stale_after_s: float | None,
     state_path: Path | None,
     is_resumed: bool,
+    is_agent_local: bool,
     is_json: bool,
 ) -> ExitCode:
     """Unless `is_resumed`, the command first gets every cell, whatever `state_path` has recorded."""
@@ -265,6 +271,7 @@ async def _watch_operator(
             HookSettings(create_watcher_id(state_path), bool(is_confirming), is_per_cell, command_timeout_s),
             stale_after_s,
             result_count,
+            is_agent_local,
         )
         driver = HookDriver(AgentConnection(client), state_file, options)
         feed = Feed(client, initial.epoch, stale_after_s and stale_after_s / STALE_CHECK_COUNT)

@@ -11,7 +11,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from chanmesh.client import POLL_TIMEOUT_S, RETRY_INTERVAL_S, TRANSIENT_ERRORS, AgentClient
+from chanmesh.client import (
+    POLL_TIMEOUT_S,
+    RETRY_INTERVAL_S,
+    TRANSIENT_ERRORS,
+    AgentClient,
+    AgentUnreachableError,
+)
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedError
 from chanmesh.hooks.unstored_stops import UnstoredStops
 from chanmesh.model.instructions import LEASE_TIMEOUT_S, InstructionRequest, Instructions, RunReport
@@ -40,6 +46,8 @@ class AgentConnection:
         self._version: str | None = None
         self._reply: Instructions | None = None
         self._stops = UnstoredStops()
+        self.is_unreachable = False
+        """The last poll has found no agent."""
         self.unreported_channels: dict[str, int] = {}
         """`WatchState.assignment` while `WatchState.is_unreported`. The first poll reports them."""
 
@@ -96,7 +104,8 @@ class AgentConnection:
                 refused_at = refused_at or time.monotonic()
                 if time.monotonic() > refused_at + TAKEOVER_TIMEOUT_S:
                     raise
-            except TRANSIENT_ERRORS:
+            except TRANSIENT_ERRORS as error:
+                self.is_unreachable = isinstance(error, AgentUnreachableError)
                 self._version = self._version and _OUTDATED_VERSION
                 if self._reply and (
                     stops := self._stops.continue_removal(self._reply, request, time.monotonic())
@@ -105,5 +114,6 @@ class AgentConnection:
                     return stops
             else:
                 self._reply, self._version = instructions, instructions.version
+                self.is_unreachable = False
                 return instructions
             await asyncio.sleep(RETRY_INTERVAL_S)

@@ -41,6 +41,8 @@ class HookOptions:
     settings: HookSettings
     stale_after_s: float | None
     run_count: int | None
+    is_agent_local: bool
+    """The agent runs on this machine, so it records nothing while `watch` cannot reach it."""
 
 
 class HookDriver:
@@ -131,7 +133,9 @@ class HookDriver:
             hooks = scheduler.receive_reply(reply, self._find_verdict(), now)
         if not hooks and (report := self._take_report(reply, now)) is not None:
             hooks = [report]
-        self._started_count += bool(hooks)
+        # With --per-cell, the cells that lacked a free slot belong to the same delivery.
+        has_rest = reply is not None and (reply.queue.has_waiting_run or bool(reply.queue.waiting_stops))
+        self._started_count += bool(hooks) and not (has_rest and self._options.settings.is_per_cell)
         writer.submit_state(self.state)
         for hook in hooks:
             is_killed = asyncio.Event()
@@ -210,6 +214,8 @@ class HookDriver:
         if reply is None and not (has_loss and now >= self._reply_deadline):
             return None
         self._reply_deadline = inf
+        if self._options.is_agent_local and self._connection.is_unreachable and not scheduler.reports:
+            reply = reply or self._reply  # It is the last word of an agent that has stopped.
         return scheduler.start_report(verdict, reply, now)
 
     # Commands

@@ -86,7 +86,7 @@ def defer_signals(on_signal: Callable[[], object]) -> Iterator[list[int]]:
 class HookCommand(NamedTuple):
     line: str
     is_confirming: bool
-    """Its processes may retune radios, so it runs until the last of them has ended."""
+    """Its processes may retune radios, so those in the background are awaited too."""
     lock_descriptor: int | None
 
 

@@ -120,8 +120,9 @@ class AgentDriver(Process):
         self.pause()
         self.scheduler.call_later(_RESTART_BACKOFF.get_delay_s(self._failed_write_count), self.resume)
         self._failed_write_count += 1
-        history = self.agent.history
+        history, clearance = self.agent.history, self.clearance
         self.start(has_failed_write=True)
+        self.clearance.keep_timers(clearance)
         self.agent.history.keep_results(history, self.agent.applied_epoch)
 
     @property
