@@ -67,6 +67,12 @@ class BlockerTable:
         if not link.is_verified:
             yield from ((cell, Blocker(peer, "", "", "no_report")) for cell in link.own_cells if cell in rows)
             return
+        if self._neighbours.may_lack_tombstones(peer):
+            constrained = {each.own_cell for each in link.constraints}  # These wait for the same report.
+            unconstrained = (cell for cell in link.own_cells if cell in rows and cell not in constrained)
+            yield from (
+                (cell, Blocker(peer, "", "", "no_report")) for cell in unconstrained if cell in targets
+            )
         constraints: list[BoundConstraint | Tombstone] = [*link.constraints]
         for bound in constraints + list(self._neighbours.get_tombstones(peer)):
             if (cell := bound.own_cell) not in rows or cell not in targets:

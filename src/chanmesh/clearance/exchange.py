@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from chanmesh.backoff import Backoff
 from chanmesh.clearance.neighbour_claims import NeighbourClaims
 from chanmesh.clearance.own_cells import OwnCells
+from chanmesh.clearance.removed_constraints import RemovedConstraints
 from chanmesh.clearance.retries import RetryQueue
 from chanmesh.clearance.rows import UNACKNOWLEDGED_PREFIX
 from chanmesh.core.agent.committed_view import CommittedView
@@ -33,6 +34,7 @@ class ClaimExchange:
         """The peers that have not answered their first request, which is at most a second old."""
         self.disclosure_writes: dict[str, bytes] = {}
         """The writes of disclosure counts, until the step's output takes them."""
+        self.removed_constraints = RemovedConstraints(self._transaction, self._cells)
         self._requests = RetryQueue(RETRY_BACKOFF)
         self._repetitions = RetryQueue(RETRY_BACKOFF)
         self._unacknowledged = Table(self._transaction, UNACKNOWLEDGED_PREFIX, str, int)
@@ -122,4 +124,6 @@ class ClaimExchange:
                     self.disclosure_writes |= self._view.record_disclosure(peer, cell, channel)
         epoch, version = self._view.applied_epoch, cells.get_report_version(peer)
         is_complete, needs_ack = None not in claims.values(), peer in self._unacknowledged
-        self._send(peer, ClaimReport(epoch, version, claims, is_complete, needs_ack))
+        link = self._view.get_link(peer)
+        constraints = self.removed_constraints.list_constraints(peer, link) if link else ()
+        self._send(peer, ClaimReport(epoch, version, claims, is_complete, needs_ack, constraints))

@@ -15,6 +15,20 @@ from chanmesh.wire.clearance import ClaimReport
 _NO_ROW = PeerRow()
 
 
+def _list_returned_tombstones(
+    report: ClaimReport, link: LinkView, known: tuple[Tombstone, ...]
+) -> tuple[Tombstone, ...]:
+    names = {(each.peer_cell, each.name, each.is_own) for each in known}
+    return tuple(
+        Tombstone(report.epoch, each.receiver_cell, each.sender_cell, each.constraint, each.name, is_own)
+        for each in report.removed_constraints
+        if (each.sender_cell, each.name, is_own := not each.is_declared_by_sender) not in names
+        and each.sender_cell in report.claims
+        and each.sender_cell not in link.peer_targets
+        and each.receiver_cell in link.own_cells
+    )
+
+
 class NeighbourClaims:
     def __init__(self, transaction: Transaction, view: CommittedView) -> None:
         self._view = view
@@ -34,6 +48,11 @@ class NeighbourClaims:
         self._start_epoch, self._change_epochs = epoch, {}
         for peer, row in list(self._rows.items()):
             self._store_row(peer, replace(row, cells={}))
+        for peer in self._view.list_linked_peers():
+            self._store_row(peer, replace(self._rows.get(peer, _NO_ROW), may_lack_tombstones=True))
+
+    def may_lack_tombstones(self, peer: str) -> bool:
+        return self._rows.get(peer, _NO_ROW).may_lack_tombstones
 
     def get_change_epoch(self, peer: str) -> int:
         """Return an epoch after which no applied one has changed the link to `peer`."""
@@ -51,6 +70,8 @@ class NeighbourClaims:
         """Return whether a constrained cell of `peer` is unreported since it was added or removed."""
         row = self._rows.get(peer, _NO_ROW)
         known = {name for name in row.cells if self.get_claims(peer, name) is not None}
+        if row.may_lack_tombstones:
+            return True
         if any(each.peer_cell not in known or each.epoch > row.report[0] for each in row.tombstones):
             return True
         is_complete = link.peer_targets.keys() <= known
@@ -61,7 +82,7 @@ class NeighbourClaims:
         return any(each.channels.keys() - {link.peer_targets.get(name)} for name, each in cells.items())
 
     def _store_row(self, peer: str, row: PeerRow) -> None:
-        if not (row.cells or row.tombstones):
+        if not (row.cells or row.tombstones or row.may_lack_tombstones):
             self._rows.remove(peer)
         elif row != self._rows.get(peer):
             self._rows.put(peer, row)
@@ -113,6 +134,9 @@ class NeighbourClaims:
             for each in row.tombstones
             if each.peer_cell in report.claims or report.epoch < each.epoch or not report.is_complete
         )
+        may_lack_tombstones = row.may_lack_tombstones and report.epoch < self.get_change_epoch(peer)
+        if row.may_lack_tombstones and not may_lack_tombstones:
+            tombstones += _list_returned_tombstones(report, link, tombstones)
         named = {*report.claims, *link.peer_targets, *(each.peer_cell for each in tombstones)}
         cells = {name: each for name, each in cells.items() if name in named}
-        self._store_row(peer, PeerRow((report.epoch, report.version), cells, tombstones))
+        self._store_row(peer, PeerRow((report.epoch, report.version), cells, tombstones, may_lack_tombstones))

@@ -69,6 +69,7 @@ class Positions:
         else:
             for cell, channel in channels.items():
                 self._cells.add_stated_channel(cell, channel, self._is_target_barred(cell))
+            self._stamp_statements(channels)
         self._on_change()
 
     def record_stored_statements(self) -> None:
@@ -87,6 +88,15 @@ class Positions:
     def confirm_channels(self, channels: Mapping[str, int | None]) -> None:
         for cell, channel in channels.items():
             self._cells.confirm_channel(cell, channel, self._is_target_barred(cell))
+        if not self._view.is_observing:  # In that mode, the agent's save has a stamp.
+            self._stamp_statements(channels)
+
+    def _stamp_statements(self, channels: Mapping[str, int | None]) -> None:
+        """A store that goes back knows each target from the log. No message may depend on a private cell."""
+        state = self._cells.state
+        shared = {cell: channel for cell, channel in channels.items() if state.peers_by_cell.get(cell)}
+        if any(channel not in (None, state.targets.get(cell)) for cell, channel in shared.items()):
+            self._view.issue_statement_stamp()
 
     def _is_target_barred(self, cell: str) -> bool:
         """Return whether the band plan lacks the target of `cell`, or an undecided save replaces it."""

@@ -128,3 +128,5 @@ class PeerRow(Struct, frozen=True, array_like=True, gc=False):
     cells: dict[str, PeerCell] = {}
     """A cell that is missing may be on any channel."""
     tombstones: tuple[Tombstone, ...] = ()
+    may_lack_tombstones: bool = False
+    """The store was lost, and the neighbour has yet to report the constraints on its removed cells."""

@@ -411,11 +411,15 @@ class Clearance:
             cells.apply_state(state, epoch, had_link)
             for peer, old, new in links:
                 self._neighbours.apply_link(peer, old, new, epoch)
+                self._exchange.removed_constraints.apply_link(peer, old, new)
                 if cells.header.has_client:
                     self._changed_peers[peer] = True
             self._has_event = True
         if view.is_current or view.is_absent:
             cells.end_catch_up()
+        if view.take_lost_statement() and not cells.header.is_lost:
+            cells.mark_unknown(int(self._wall_clock() * 1000))
+            self._has_event = True
         if (lost_cells := view.take_lost_cells()) and cells.header.is_lost:
             cells.add_lost_cells(lost_cells)
         if cells.header.is_lost and view.is_current and (state := view.get_state()) is not None:

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh import limits
+from chanmesh.model.rules import Constraint
 from chanmesh.wire.fields import CellName, Channel, Counter
 
 Claims = Annotated[tuple[Channel, ...], Meta(max_length=2 * limits.MAX_CHANNEL_COUNT)]
@@ -14,6 +15,16 @@ class ClaimRequest(Struct, frozen=True, array_like=True, tag=32, gc=False):
     """Asks for a `ClaimReport` of `epoch` or later."""
 
     epoch: Counter
+
+
+class RemovedConstraint(Struct, frozen=True, array_like=True, gc=False):
+    """It bound until the sender removed its cell, so both operators have known it."""
+
+    sender_cell: CellName
+    receiver_cell: CellName
+    constraint: Constraint
+    name: CellName
+    is_declared_by_sender: bool
 
 
 class ClaimReport(Struct, frozen=True, array_like=True, tag=33, gc=False):
@@ -31,6 +42,8 @@ class ClaimReport(Struct, frozen=True, array_like=True, tag=33, gc=False):
 
     It is then repeated until a `ClaimAck`.
     """
+    removed_constraints: tuple[RemovedConstraint, ...] = ()
+    """Those on the removed cells in `claims`. Only a receiver that has lost its store reads them."""
 
 
 class ClaimAck(Struct, frozen=True, array_like=True, tag=34, gc=False):

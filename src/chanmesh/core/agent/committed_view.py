@@ -312,6 +312,17 @@ class CommittedView:
 
     # The only effects
 
+    def issue_statement_stamp(self) -> None:
+        """Let the registry reveal a store that goes back past this step."""
+        self._context.budget_stamp.issue_stamp()
+        self._context.has_event = True
+
+    def take_lost_statement(self) -> bool:
+        """Return whether the registry has shown, since the last call, that a statement may be lost."""
+        feed = self._committed.feed
+        is_lost, feed.may_lack_statement = feed.may_lack_statement, False
+        return is_lost
+
     def request_catch_up(self) -> None:
         """The next step asks the leader for the latest epoch."""
         self._session.request_catch_up()

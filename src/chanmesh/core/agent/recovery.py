@@ -67,6 +67,7 @@ class StoreRecovery:
             self.open_gap(header.applied_epoch + 1)
         is_origin_latest = self._disclosure_origin is not None and self._disclosure_origin.is_latest(update)
         lacks_budget = self._context.budget_stamp.check_stamp(update.budget_stamp)
+        self._committed.feed.may_lack_statement |= lacks_budget
         if lacks_budget or ((is_suspect or (was_marked and has_history)) and not is_origin_latest):
             self._record_disclosure_loss()
         self._is_checked, self._disclosure_origin = True, None

@@ -63,8 +63,9 @@ def _check_start(
         if key in relations.deferred and _is_unshared(start, relation, timeline.epochs[first].time, log):
             continue
         operators, removed_at = [operator for operator, _ in relation.cells], relation.removed_at or inf
-        if any(name in operators and removed_at <= time <= start.time for time, name in log.losses):
-            continue  # Only that store had the removed cell, or its constraint.
+        owner = operators[relation.cells[0] == start.cell]
+        if any(name == owner and removed_at <= time <= start.time for time, name in log.losses):
+            continue  # Only that store had the removed cell.
         if any(log.excluded_from.get(name, inf) <= start.time for name in operators):
             continue
         other = tunings.get(relation.cells[relation.cells[0] == start.cell])

@@ -28,6 +28,8 @@ class CommitFeed:
         """The new entries, until the reader takes them."""
         self.lost_cells: dict[str, list[str]] = {}
         """The shared cells of a lost state that a vote has replaced, with their neighbours. As `entries`."""
+        self.may_lack_statement = False
+        """The registry has a stamp of a statement or a what-if that the store lacks. As `entries`."""
         self._links: dict[str, Link | None] = {}
 
     @property

@@ -92,7 +92,10 @@ def build_loss_rows(wall_time: float) -> dict[str, bytes]:
 
 
 class BudgetStamp:
-    """A what-if commits nothing, so the registry keeps this stamp to reveal a store that lacks its charge."""
+    """A what-if's charge and a statement about a radio commit nothing, so the registry keeps their stamp.
+
+    It reveals a store that lacks either, and the leader cannot tell which of them it stands for.
+    """
 
     def __init__(self, transaction: Transaction, stamps: StampLog) -> None:
         self._transaction, self._stamps = transaction, stamps
@@ -105,17 +108,17 @@ class BudgetStamp:
         """Issue one stamp for each attempt, so that the registry does not learn the number of answers."""
         if attempt_number != self._attempt_number:
             self._attempt_number = attempt_number
-            self._issue_stamp()
+            self.issue_stamp()
 
     def check_stamp(self, stamp: bytes) -> bool:
         """Return whether the registry's `stamp` is of a charge that this store lacks. Each counts once."""
         is_foreign = stamp != self._checked and not self._stamps.contains(stamp)
         self._checked = stamp
         if is_foreign:
-            self._issue_stamp()  # Otherwise the next sync would put an old stamp into the registry.
+            self.issue_stamp()  # Otherwise the next sync would put an old stamp into the registry.
         return is_foreign
 
-    def _issue_stamp(self) -> None:
+    def issue_stamp(self) -> None:
         self.value = self._stamps.issue()
         self._transaction.put(_STAMP_KEY, self.value)
         self._transaction.require_sync(delays_report=True)
