@@ -78,3 +78,6 @@ dependence, but would make each restart with everybody online replay an `incompl
 The 404 of an `outdated` agent did not show as a fault of its own. With real processes of 0.6.0, an agent that was upgraded after the coordinator and after
 three changes of its neighbour answered every decided epoch, with and without `confirm-registry`. The promise check's seed 8206, which once showed it, did not do so again.
 That it was one of the cases above is an inference.
+
+The 404 after a single cold start with a vote or a verdict in flight was not reproduced either, so it is neither fixed nor shown to be necessary. 192 simulated
+runs varied the kind of change, the delay before the cold start and the member that was offline. Every intact agent answered every epoch.
