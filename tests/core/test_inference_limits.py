@@ -13,7 +13,7 @@ from chanmesh.model.consent import ConsentChangeError
 from chanmesh.model.rules import Separation
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.simulator.recorder import decode_message
-from chanmesh.wire.peer import CopyReply
+from chanmesh.wire.peer import CopyReply, Frame
 from tests.support.band_plans import publish_band_plan
 from tests.support.cooperative import LEADER, Cooperative, create_document, create_separation, create_star
 from tests.support.correlation import Observer
@@ -77,6 +77,24 @@ def test_blocked_change_shows_no_new_channels_after_its_first_minute():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new leader lacks the relaxed solution")
 def test_hard_relaxed_search_shows_no_new_channels_after_a_change_of_leader():
     assert not any(has_late_disclosure(channel, replaces_leader=True) for channel in range(1, 20))
+
+
+def test_new_leader_that_presumes_a_blocker_online_starts_no_search():
+    cooperative = Cooperative(
+        create_document("a", [5], "b", "z"),
+        create_document("b", [2, 3, 4], "a"),
+        create_document("z", [1, 9], "a"),
+    )
+    cooperative.stop_agent("z")
+    cooperative.set_channels("a", [1])
+    assert cooperative.run_until(lambda: cooperative.agents["a"].agent.get_status().state == "blocked", 10)
+    cooperative.run_for(10)
+    cooperative.network.sent.clear()
+    cooperative.replace_leader()
+    cooperative.run_for(8)
+    assert not cooperative.list_messages(Frame)
+    cooperative.start_agent("z")
+    assert cooperative.wait_for_commit("a", 5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the save is refuted, which is an epoch")

@@ -11,6 +11,8 @@ from chanmesh.wire.peer import AttemptId, Ping
 
 _PING_BACKOFF = Backoff(1.0, 30.0)
 """A slow or paused peer answers the first ping when it continues, so the others only cover a loss."""
+PRESUMED_PRESENCE_S = 10.0
+"""For this long after a reconnection, `ONLINE` may be what a new leader presumes of every member."""
 
 
 class RecordedEnd(NamedTuple):
@@ -38,6 +40,8 @@ class PeerDirectory:
         """The online peers that have timed out, each with the number of pings and the time of the next."""
         self._suspects: dict[str, float] = {}
         """The peers that have been sent a ping, each with the time at which it counts as unresponsive."""
+        self.has_new_session = False
+        self._presumed_until = -inf
         self._watched: set[str] = set()
         self.new_watched: list[str] = []
         """The newly watched peers, until the step's output takes them."""
@@ -52,8 +56,15 @@ class PeerDirectory:
     def is_complete(self) -> bool:
         return self._watched <= self.presence.keys()
 
-    def apply_changes(self, senders: Iterable[str], now: float) -> list[str]:
-        """Apply `pending`, and count `senders` as responsive. Return the changed peers."""
+    def apply_changes(self, senders: Iterable[str], now: float, blockers: Container[str] = ()) -> list[str]:
+        """Apply `pending`, and count `senders` as responsive. Return the changed peers.
+
+        One of `blockers` that may only be presumed online stays unreachable until it answers a ping. A search
+        that counts on it would show the other neighbours further channels in vain.
+        """
+        if self.has_new_session:
+            self.has_new_session, self._presumed_until = False, now + PRESUMED_PRESENCE_S
+        is_presumed = now < self._presumed_until
         responsive = dict.fromkeys(senders if self._unresponsive or self._suspects else ())
         changed = self._resolve_suspects(responsive, now) if self._suspects else []
         retried = dict.fromkeys(filter(self._unresponsive.__contains__, responsive))
@@ -72,6 +83,8 @@ class PeerDirectory:
                     self.unreachable.pop(peer, None)
                 if advice and advice is not Presence.ONLINE:
                     self.unreachable[peer] = now
+                elif advice and previous is Presence.OFFLINE and peer in blockers and is_presumed:
+                    self.mark_unresponsive(peer, now)
         return changed
 
     def try_suspect(self, peer: str, deadline: float) -> bool:

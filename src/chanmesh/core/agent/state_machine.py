@@ -617,7 +617,7 @@ class Agent:
 
     def _apply_reachability(self, now: float) -> None:
         peers, senders = self._context.peers, (each[0] for each in chain(self._messages, self._copy_messages))
-        for peer in peers.apply_changes(senders, now):
+        for peer in peers.apply_changes(senders, now, self._change.waiting_for if peers.pending else ()):
             if self._committed.is_in_force and peer in self.links and peers.is_absent(peer):
                 self.session.request_catch_up()  # An epoch may have removed it.
             self._change.on_reachability_changed(peer, now)
