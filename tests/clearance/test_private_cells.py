@@ -26,7 +26,6 @@ def test_plans_do_not_test_the_private_cells_of_a_blocked_member(seed):
     assert find_difference(seed, ["block_owner", "publish_plan", "publish_plan", "announce_plan"]) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a private move needs a second save")
 def test_plan_just_before_the_observation_mode_tests_no_private_cell():
     assert not any(find_difference(seed, ["toggle_mode_before_plan_check_is_applied"]) for seed in range(4))
 

@@ -37,6 +37,8 @@ class ObservationFollower:
         self._revisions = revisions
         self._committed = committed
         self._row = transaction.load(_ROW_KEY, _Row) or _Row()
+        self._saved_state_epoch: int | None = None
+        """The state in force at the last save since the start."""
         self._is_released = False
         """The leader has let the cut-over start."""
         self._needs_search: tuple[object, bool] = (None, False)
@@ -157,13 +159,17 @@ class ObservationFollower:
         inputs = (version, revisions.saved, committed.header.state_epoch, committed.restrictions.plan_version)
         if inputs == self._compared or not committed.is_in_force:
             return None
-        if (document := self.mark_cells(revisions.saved_document)) is not revisions.saved_document:
+        document = self.mark_cells(revisions.saved_document)
+        # A save follows every earlier vote, or it would show the coordinator that a private cell has moved.
+        has_voted = self._is_entering and self._saved_state_epoch not in (None, committed.header.state_epoch)
+        if has_voted or document is not revisions.saved_document:
             return document
         self._compared = inputs
         return None
 
     def record_save(self, revision: Revision) -> bool:
         """Return whether `revision` is the first of an observation, so that earlier ones must not commit."""
+        self._saved_state_epoch = self._committed.header.state_epoch
         if self.is_observing != bool(self._row.first_number):
             first_number = revision.number if self.is_observing else 0
             self._store_row(_Row(self._committed.restrictions.plan_version, first_number))
