@@ -6,7 +6,7 @@ document leaves no channel stays, and only the operator's results name it (`mode
 Any other move changes a shared cell. For that, the agent saves its document again, as an ordinary change.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.rows import PlanCheck
@@ -29,6 +29,19 @@ def find_private_moves(committed: CommittedState) -> Mapping[str, int]:
     """Return the channels in force, with those moves of private cells that need no shared cell to move."""
     values, plan = committed.header.values, committed.restrictions.plan
     return values if plan is None else move_private_cells(committed.index.document, plan, values)
+
+
+def find_holdable_moves(committed: CommittedState, refuted_cells: Iterable[str]) -> set[str]:
+    """Return the cells outside the plan whose moves a variant may hold. Proofs name `refuted_cells`.
+
+    Those that a plan check settles are left out, because an attempt for their moves would reveal them.
+    """
+    values, restrictions = committed.header.values if committed.is_in_force else {}, committed.restrictions
+    outside = restrictions.find_withdrawn(values).keys()
+    if private := outside - committed.index.peers_by_cell.keys() - set(refuted_cells):
+        unmoved = restrictions.find_withdrawn(find_private_moves(committed)).keys()
+        private -= unmoved - restrictions.find_immovable(committed.index.document, values).keys()
+    return outside - private
 
 
 def has_shared_cell_outside_plan(committed: CommittedState) -> bool:

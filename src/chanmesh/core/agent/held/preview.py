@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from chanmesh.core.agent.attempt.pins import find_withdrawn_channels
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
+from chanmesh.core.agent.band_plan_moves import find_holdable_moves
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.choice import HoldChooser
 from chanmesh.core.agent.held.protections import iterate_protections
@@ -72,7 +73,7 @@ class PreviewBuilder:
         base = self._context.revisions.find_document(committed.header.in_force.completed)
         assert base is not None
         units = self._context.pending_saves.preview_units(base, self._document)
-        outside = committed.restrictions.find_withdrawn(committed.header.values)
+        outside = find_holdable_moves(committed, (cell for core in cores for cell in core.cells))
         blocked = [
             each
             for each in self._blocked

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
-from chanmesh.core.agent.band_plan_moves import needs_shared_move
+from chanmesh.core.agent.band_plan_moves import find_holdable_moves, needs_shared_move
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.choice import HeldUnits, HoldChooser, ProgressCheck
 from chanmesh.core.agent.held.protections import iterate_protections
@@ -139,9 +139,7 @@ class VariantSelector:
         base = revisions.find_document(in_force.completed)
         assert base is not None
         units = self._pending_saves.list_units(base)
-        outside = committed.restrictions.find_withdrawn(
-            committed.header.values if committed.is_in_force else {}
-        )
+        outside = find_holdable_moves(committed, (cell for core in cores for cell in core.cells))
         # `CompletionSelector` adds the deferred members afterwards, since their entries may be in the proofs.
         revision = replace(revisions.saved, deferred=in_force.deferred, suspended=in_force.suspended)
         protections = list(
