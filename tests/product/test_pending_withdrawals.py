@@ -21,12 +21,29 @@ def test_withdrawal_behind_a_blocked_revision_says_that_the_consent_still_holds(
     constraints = {"k": create_separation("y", "alder/x")}
     birch = live.add_operator("birch", cells={"y": {"channels": [3]}}, constraints=constraints)
     cedar.stop_agent()
-    alder.run_command("add cell w --channels 5 --replace")
+    # The blocked save also edits x, so that the withdrawal cannot commit without it.
+    patch = {"cells": {"w": {"channels": [5]}, "x": {"retune_cost": 2}}}
+    alder.run_command("patch -", stdin=json.dumps(patch))
     poll_until(is_blocked)
     output = alder.run_command(f"{line} --force", exit_code=None)
     poll_until(is_blocked)
     assert "unbinds constraint 'k' of birch" in output and not birch.get_result().unbound
     assert "still holds" in output and "still holds" in alder.run_command("status", exit_code=None)
+
+
+def test_withdrawal_comes_into_force_beside_a_blocked_save_of_another_cell(live):
+    cedar = live.add_operator(
+        "cedar", cells={"c": {"channels": [5, 6], "current": 5, "shared_with": ["alder"]}}
+    )
+    cells = {"x": {"channels": [1, 2], "shared_with": ["birch"]}, "w": {"channels": [7]}}
+    alder = live.add_operator("alder", cells=cells, constraints={"m": create_separation("w", "cedar/c")})
+    constraints = {"k": create_separation("y", "alder/x")}
+    birch = live.add_operator("birch", cells={"y": {"channels": [3]}}, constraints=constraints)
+    cedar.stop_agent()
+    alder.run_command("add cell w --channels 5 --replace")
+    alder.run_command("unshare x birch --force", exit_code=None)
+    poll_until(lambda: birch.get_result().unbound == ("k",))
+    poll_until(lambda: "still holds" not in alder.run_command("status", exit_code=None))
 
 
 @pytest.mark.parametrize("line", ["unshare x birch", "remove cell x"])
