@@ -3,6 +3,7 @@
 import pytest
 
 from chanmesh.checkers.problem import merge_patch
+from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.parsing import parse_document
 from tests.support.cooperative import (
@@ -257,3 +258,21 @@ def test_save_that_is_separated_from_a_blocked_one_commits_during_faster_saves()
         cooperative.patch_document("a", patch)
     assert save_until(cooperative, lambda: get_channels(cooperative)["x"] == 1, 0.1)
     cooperative.check_promises()
+
+
+def test_acceptances_without_links_are_excluded_until_their_constraints_are_removed(monkeypatch):
+    """Only the acceptance of b takes part in the proof. That of c stays held, because no variant is tried."""
+    monkeypatch.setattr(VariantSelector, "select_variant", lambda *_: None)
+    cooperative = Cooperative(
+        *(create_document(name, [each], differs_from="a") for name, each in [("b", 1), ("c", 2)])
+    )
+    cooperative.add_member(create_document("a", [1]))
+    assert cooperative.wait_for_commit("a", 30)
+    accepted = {f"{peer}/a": create_separation("x", f"{peer}/x") for peer in "bc"}
+    cooperative.patch_document("a", {"accepted": accepted})
+    history = cooperative.agents["a"].agent.history
+    assert cooperative.run_until(lambda: history.last_entry.held, 5)
+    assert history.last_entry.excluded == ("b/a", "c/a")
+    cooperative.run_for(10)
+    save_patches(cooperative, "c", {"constraints": {"a": None}})
+    assert cooperative.read_latest("a").excluded == ("b/a",)

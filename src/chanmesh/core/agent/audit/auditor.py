@@ -93,6 +93,9 @@ class Auditor:
         self._retraction: Retraction | None = None
         self.sealer = ExclusionSealer(context)
         self.proofs: dict[int, Proof] = {}
+        self.unlinked_ends: dict[str, Declaration] = {}
+        """The ends that audited attempts have shown, each until an epoch writes the link to its peer."""
+        context.committed.link_listeners.append(self._on_link_written)
         self._dropped: list[_DroppedProof] = []
         self._drop_count, self._expire_at = 0, inf
         self._reports = DerivedValues[ProofReport]()
@@ -103,6 +106,15 @@ class Auditor:
             self.proofs[number] = Proof(*row, notice=ProofNotice(number, 0, ()))
             self._invalidate_proof(number)
             attempts.dormant.pop(number, None)
+            core = self.proofs[number].core
+            self.unlinked_ends |= {
+                peer: core.declarations[peer]
+                for peer in core.constraints
+                if peer not in context.committed.links
+            }
+
+    def _on_link_written(self, peer: str) -> None:
+        self.unlinked_ends.pop(peer, None)
 
     def _invalidate_proof(self, number: int) -> None:
         self._reports.invalidate(number)
@@ -119,6 +131,8 @@ class Auditor:
                 self._rows.remove(number)
                 self._reports.remove(number)
                 self._proofs_beyond_base.remove(number)
+        if not self.proofs:
+            self.unlinked_ends.clear()
 
     def _apply_notice(self, proof: Proof, notice: ProofNotice) -> None:
         previous, proof.notice = proof.notice, notice
@@ -190,7 +204,7 @@ class Auditor:
         root_id = state.empty_nogood_id
         trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, known, root_id)
         # The result names the held acceptances, also those that the proof does not use.
-        trace.core.declarations |= {
+        self.unlinked_ends |= {
             peer: each
             for peer, each in known.declarations.items()
             if state.index.get_declaration(peer).accepted and peer not in self._context.committed.links
@@ -290,11 +304,6 @@ class Auditor:
         """End the dropped proofs that an epoch may have invalidated, after a backoff. `inf` ends all."""
         for proof in self._dropped if now >= self._expire_at else ():
             proof.is_expired |= now == inf or proof.epoch != self._context.committed.header.applied_epoch
-
-    def collect_declarations(self, revision: Revision) -> dict[str, Declaration]:
-        """Return the neighbours' ends in the attempts whose proofs hold on `revision`."""
-        proofs = self._list_proofs_against(revision)
-        return {peer: end for proof in proofs for peer, end in proof.core.declarations.items()}
 
     def list_known_cores(self, revision: Revision) -> list[UnsatCore]:
         """Return `list_cores_against(revision)`, and the cores of the dropped proofs that still count."""

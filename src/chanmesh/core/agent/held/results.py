@@ -59,7 +59,7 @@ class HeldReporter:
             if name in refuted.document.accepted and split_reference(name)[0] not in committed.links:
                 yield name
         accepted = refuted.document.accepted.keys() - committed.index.document.accepted.keys()
-        shown = self._auditor.collect_declarations(committed.header.refuted)
+        shown = self._auditor.unlinked_ends
         for peer in refuted.find_changed_peers(committed.index):
             link, exclusion = committed.links.get(peer), committed.exclusions.get(peer)
             if link is None and exclusion is not None and exclusion.refuted is None:
