@@ -1,5 +1,6 @@
 """Options mean what columns mean, and what a command prints is complete and can be used again."""
 
+import csv
 import json
 import os
 import re
@@ -125,6 +126,14 @@ def test_lock_outside_the_list_is_named_by_its_frequency(planned_operator):
     Path("a.csv").write_text("cell,channels,locked\na,450 MHz,450.1 MHz\n")
     for line in ("apply a.csv", "set a --locked '450.1 MHz'"):
         assert "locked is 18004 (450.1 MHz), which" in planned_operator.run_command(line, 2)
+
+
+def test_dropped_lock_and_exported_radio_are_named_by_their_frequencies(planned_operator):
+    planned_operator.run_command("confirm a --channel 18000")
+    (row,) = csv.DictReader(planned_operator.run_command("export").splitlines()[-2:])
+    assert (row["on_air"], row["on_air (MHz)"]) == ("18000", "450")
+    output = planned_operator.apply_document(cells={"a": {"channels": [18_000]}})
+    assert "drops the lock of 'a' on channel 18000 (450 MHz)" in output
 
 
 def test_number_above_the_highest_channel_is_refused_as_text():

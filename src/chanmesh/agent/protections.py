@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from chanmesh.core.agent import Agent
 from chanmesh.core.consent.grants import GrantKey
-from chanmesh.model.band_plan import BandPlan, find_violations
+from chanmesh.model.band_plan import BandPlan, describe_channel, find_violations
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import split_reference
 
@@ -31,12 +31,13 @@ def describe_pending_acceptances(core: Agent) -> Iterator[str]:
             yield f"Your acceptance of constraint {name!r} of {peer} is not in force."
 
 
-def describe_pending_locks(core: Agent) -> Iterator[str]:
+def describe_pending_locks(core: Agent, plan: BandPlan | None) -> Iterator[str]:
     """Yield a sentence for each saved lock on another channel than that in force."""
     values = get_committed_values(core)
     for name, cell in core.document.cells.items():
         if cell.locked is not None and values.get(name, cell.locked) != cell.locked:
-            yield f"The lock of {name!r} on channel {cell.locked} is not in force: it is on {values[name]}."
+            locked, actual = (describe_channel(channel, plan) for channel in (cell.locked, values[name]))
+            yield f"The lock of {name!r} on channel {locked} is not in force: it is on {actual}."
 
 
 def describe_violations(plan: BandPlan, core: Agent) -> Iterator[str]:

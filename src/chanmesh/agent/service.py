@@ -145,7 +145,7 @@ class AgentService:
             protections.describe_withdrawals(
                 sorted({*withdrawals, *core.attempts.list_requested_withdrawals()})
             ),
-            protections.describe_pending_locks(core),
+            protections.describe_pending_locks(core, plan),
             protections.describe_pending_acceptances(core),
         )
         relayed, unreachable = self._describe_paths()

@@ -135,7 +135,7 @@ class DocumentWriter:
             warnings.append("An earlier lock is not confirmed: its cell may have moved.")
         warnings += map(describe_unconfirmed_pin, self.list_unconfirmed_pins(core))
         warnings += protections.describe_withdrawals(pending)
-        warnings += protections.describe_pending_locks(core)
+        warnings += protections.describe_pending_locks(core, runner.band_plan.plan)
         return replace(reply, warning=" ".join(warnings[: protections.MAX_LISTED_COUNT]))
 
     async def _solve_announcement_check(self, edit: Edit, has_current_links: bool) -> None:

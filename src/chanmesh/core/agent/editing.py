@@ -175,7 +175,7 @@ class DocumentEditor:
                 changes += guards.find_inherited_acceptances(diff)
             # An old store can have acknowledged a withdrawal before it learned that it was old.
             changes += self._find_repeats(self._diff_edit(document))
-        changes += guards.find_dropped_decisions(saved, document)
+        changes += guards.find_dropped_decisions(saved, document, self._restrictions.plan)
         if edit.is_revert:
             new_cells = {name for name, each in observation.collect_positions().items() if each.is_new}
             changes += guards.find_unprotected_starts(saved, document, self._collect_first_keys(), new_cells)

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Container, Iterator
 
 from chanmesh.core.consent.grants import Grant, GrantDiff, select_grants
+from chanmesh.model.band_plan import BandPlan, describe_channel
 from chanmesh.model.consent import ChangeKind, ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
@@ -46,12 +47,14 @@ def find_unbindings(
             yield ConsentChange("unbind", message)
 
 
-def find_dropped_decisions(saved: Document, new: Document) -> Iterator[ConsentChange]:
+def find_dropped_decisions(saved: Document, new: Document, plan: BandPlan | None) -> Iterator[ConsentChange]:
     """Yield the locks and decisions on remaining cells that `saved` has and `new` lacks."""
     for name in sorted(find_changed_names(saved.cells, new.cells).keys() & saved.cells.keys()):
         locked = saved.cells[name].locked
         if locked is not None and name in new.cells and new.cells[name].locked != locked:
-            yield ConsentChange("drop", f"drops the lock of {name!r} on channel {locked}")
+            yield ConsentChange(
+                "drop", f"drops the lock of {name!r} on channel {describe_channel(locked, plan)}"
+            )
     for noun, old_entries, new_entries in (
         ("acceptance", saved.accepted, new.accepted),
         ("refusal", saved.declined, new.declined),

@@ -1,6 +1,6 @@
 """The targets and the cells' states as CSV."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import Any
 
@@ -11,6 +11,14 @@ from chanmesh.model.frequencies import FrequencyUnit, format_decimal
 from chanmesh.model.instructions import RadioStatus
 from chanmesh.model.result import Result
 from chanmesh.model.tables.csv_files import format_csv
+
+
+def _list_frequencies(
+    channels: Iterable[int | None], plan: BandPlan, unit: FrequencyUnit
+) -> list[Decimal | str]:
+    return [
+        "" if each is None else Decimal(format_decimal(plan.get_frequency(each), unit)) for each in channels
+    ]
 
 
 def format_export(
@@ -27,10 +35,7 @@ def format_export(
     }
     if plan is not None:
         unit = unit or plan.display_unit
-        columns[f"frequency ({unit})"] = [
-            Decimal(format_decimal(plan.get_frequency(channels[name]), unit)) if name in channels else ""
-            for name in names
-        ]
+        columns[f"frequency ({unit})"] = _list_frequencies(map(channels.get, names), plan, unit)
     elif unit is not None:
         raise InputError(f"--unit is {unit}, but no band plan is known for epoch {result.epoch}")
     if radios is not None:
@@ -41,4 +46,6 @@ def format_export(
             "may_transmit": ["yes" if cell.may_transmit else "no" for cell in cells],
             "waiting_for": ["switch it off now" if cell.must_stop else describe_wait(cell) for cell in cells],
         }
+        if plan is not None and unit is not None:
+            columns[f"on_air ({unit})"] = _list_frequencies((cell.on_air for cell in cells), plan, unit)
     return format_csv(list(columns), zip(*columns.values(), strict=True))
