@@ -101,6 +101,17 @@ def swap_channels_on_the_air():
     cooperative.run_for(10)
 
 
+def remove_cell_on_the_air():
+    """The reports of b then have the constraint on its removed cell."""
+    document = create_cell_document("b", [scale_channel(2)], "a")
+    document["cells"]["y"] = {"channels": [scale_channel(3)], "shared_with": ["a"]}
+    cooperative = RadioCooperative(
+        create_cell_document("a", [scale_channel(1)], differs_from="b"), document, b="absent"
+    )
+    cooperative.patch_document("b", {"cells": {"x": None}})
+    cooperative.run_for(5)
+
+
 def refuse_a_batch():
     """The presence of b says that it is joining, but it has saved nothing."""
     cooperative = Cooperative(create_document("a", [scale_channel(1)], "b"), is_solved=False)
@@ -140,12 +151,13 @@ def test_every_message_names_only_held_values_and_nothing_of_a_rule(audit):
     cooperative.run_for(10)
     refuse_a_batch()
     swap_channels_on_the_air()
+    remove_cell_on_the_air()
     cooperative = create_star()
     cooperative.agents["h"].pause()  # Its timeout causes a ping.
     cooperative.set_channels("a", [2])
     cooperative.run_for(6)
     assert audit.leaks == []
-    expected = {"SealedEnd", "interval literal", "translated blocks"} | {
+    expected = {"SealedEnd", "RemovedConstraint", "interval literal", "translated blocks"} | {
         name
         for name, wire_type in list_wire_types().items()
         if getattr(wire_type, "tag", None) is not None or CONTENTS[name] is not Content.METADATA

@@ -66,7 +66,7 @@ CONTENTS = {
             BatchNotice Contention NonceMessage Ping Refusal TraceReply TraceRequest UsedConstraint
             Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
-            ClaimAck ClaimRequest CycleAnswer CycleWave LinkAnswer LinkQuery
+            ClaimAck ClaimRequest CycleAnswer CycleWave LinkAnswer LinkQuery RemovedConstraint
             Echo Plan Probe
             FollowedCell SpaceNogoods SpaceSubscription
             Abort AuditResult LinkReport LinkVote Progress ProofReport Rechecked Revision StateSummary Sync
