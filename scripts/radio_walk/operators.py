@@ -89,12 +89,25 @@ class Operator:
             self.person_kind = None
             self.watch.start()
 
+    def _read_document(self):
+        status, document = self._cooperative.send_request(self.name, "GET", "/document")
+        return status == 200 and document
+
+    def _resume_store(self, document):
+        """Return whether the agent takes confirmations. After a cold start, it needs `document` again."""
+        send_request = self._cooperative.send_request
+        if (send_request(self.name, "GET", "/status")[1] or {}).get("needs_replacement"):
+            self._log.append_record(kind="replacement", operator=self.name)
+            send_request(self.name, "PUT", "/document?force=true", document)
+        return send_request(self.name, "POST", "/confirm", {"channels": {}})[0] == 200
+
     def restore_store(self):
         """Restore the latest backup, and state each radio, as the state `unknown` asks."""
         cooperative, name = self._cooperative, self.name
         with self.person_lock:
             if is_watched := self.person_kind is None:
                 self._stop_watch()
+            document = wait_until(self._read_document, 60)
             cooperative.processes[name].kill(signal.SIGTERM)
             cooperative.require_command(
                 name, "backup", path := cooperative.directory / f"{time.time()}.backup"
@@ -103,10 +116,7 @@ class Operator:
             cooperative.start_processes(name)
             if is_watched:
                 self.watch.start()
-            request = (name, "POST", "/confirm", {"channels": {}})
-            require(
-                wait_until(lambda: cooperative.send_request(*request)[0] == 200, 60), "the store is in force"
-            )
+            require(wait_until(lambda: self._resume_store(document), 90), "the store is in force")
             air, cells = self._log.read_air(), cooperative.read_cells(name)
             unknown = {
                 cell: air.get((name, cell)) for cell, each in cells.items() if each["state"] == "unknown"
