@@ -131,3 +131,25 @@ def test_radio_that_hangs_delays_no_stop_until_its_timeout(live, alder, radios, 
             radios.wait_for_channels({"alder/x": None})
         finally:
             radios.set_fault("alder/broken", "slow", False)
+
+
+def test_cell_that_lacked_a_free_hook_does_not_start_after_the_deadline(live, radios):
+    live.publish_plan([{"first": 1, "last": 9}])
+    names = [f"c{index:02}" for index in range(17)]
+    birch = live.add_operator("birch", cells={"mast": {"channels": [1], "current": 1}})
+    with radios.run_watch(birch, "--confirm --per-cell"):
+        radios.wait_for_channels({"birch/mast": 1})
+        for name in names:
+            radios.set_fault(f"birch/{name}", "slow")
+        try:
+            birch.save_patch({"cells": {name: {"channels": [9]} for name in names}})
+            poll_until(lambda: len(radios.read_events(birch)) == 17, TIMEOUT_S)
+            started = [name for event in radios.read_events(birch)[1:] for name in event["changes"]]
+            withdraw_nine(live)
+            poll_until(lambda: read_cell(birch, started[0]).must_stop, TIMEOUT_S)
+        finally:
+            for name in names:
+                radios.set_fault(f"birch/{name}", "slow", False)
+        poll_until(lambda: not any(read_cell(birch, name).claims for name in names), TIMEOUT_S)
+    later = [change for event in radios.read_events(birch)[17:] for change in event["changes"].values()]
+    assert [new for _, new in later] == [None] * 16

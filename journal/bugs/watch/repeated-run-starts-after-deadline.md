@@ -8,4 +8,4 @@ Found by the `radios` tester (a model) and the `interfaces` tester (a model).
 
 **Fix.** There is no queue. A run has only the groups that can start at once, and the agent clears each retry anew.
 
-**Test.** `tests/product/test_watch_instructions.py::test_cells_of_a_failed_run_are_cleared_again_before_each_retry` and `test_run_has_no_more_groups_than_free_hooks`.
+**Test.** `tests/product/test_watch_instructions.py::test_cells_of_a_failed_run_are_cleared_again_before_each_retry` and `test_run_has_no_more_groups_than_free_hooks`, and `tests/product/test_watch_stops.py::test_cell_that_lacked_a_free_hook_does_not_start_after_the_deadline`.
