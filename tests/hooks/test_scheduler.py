@@ -61,6 +61,14 @@ def test_hook_that_delays_a_stop_is_killed_early(is_per_cell, stopped, longest_h
     assert find_kill_time(scheduler) == expected_s
 
 
+@pytest.mark.parametrize("is_per_cell", [True, pytest.param(False, marks=ONE_HOOK)])
+def test_stop_that_hangs_delays_no_stop_of_its_run(is_per_cell):
+    hooks = create_scheduler(is_per_cell).receive_reply(
+        create_reply(dict.fromkeys(CELLS, (1, None))), SOLVED, 0
+    )
+    assert [list(hook.event.changes) for hook in hooks] == [["slow"], ["other"]]
+
+
 def test_hook_with_several_stops_has_its_whole_timeout():
     scheduler = create_scheduler()
     scheduler.receive_reply(create_reply(dict.fromkeys(CELLS, (1, None))), SOLVED, 0)
