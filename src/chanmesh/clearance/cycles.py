@@ -173,7 +173,8 @@ class CycleBreaker:
         gate, rows = self._gate, self._cells.rows
         members: dict[frozenset[str], list[str]] = {}
         for cell in gate.stale if is_ready else ():
-            members.setdefault(gate.get_group(cell), []).append(cell)
+            if has_hook or not rows[cell].is_converted:  # Its operator's confirmation ends the wait.
+                members.setdefault(gate.get_group(cell), []).append(cell)
         if not members:
             self._peer_targets = {}
         waits = {group: self._find_wait(group) for group in members}

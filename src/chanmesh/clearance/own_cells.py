@@ -194,7 +194,7 @@ class OwnCells:
         was_staying &= all(_is_observed(cell, each) for each in (old, self.state))
         may_have_moved = not (row.is_target_barred or was_staying or old_target == row.confirmed)
         is_unplanned = _is_observed(cell, self.state) or (row.is_unplanned and self._view.is_observing)
-        row = replace(row, is_forced=False, is_target_barred=False)
+        row = replace(row, is_forced=False, is_target_barred=False, is_converted=False)
         is_inherited = self._take_inherited(cell)
         if old_target is None:  # It is added again before its removal was confirmed.
             if row.is_unknown or not (claims := tuple(sorted(row.collect_claims()))):
@@ -286,7 +286,10 @@ class OwnCells:
         for cell in sorted(targets.keys() & self.state.targets.keys()):
             if channels := tuple(sorted(set(targets[cell]) - {self.get_target(cell)})):
                 self._update_row(
-                    cell, CellRow(self.get_target(cell), self._wall_clock(), manual_targets=channels)
+                    cell,
+                    CellRow(
+                        self.get_target(cell), self._wall_clock(), manual_targets=channels, is_converted=True
+                    ),
                 )
 
     def regain_state(self, state: StateView, epoch: int) -> None:

@@ -82,6 +82,8 @@ class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
     """With `is_unknown`: the channels other than the target whose deadline switches the cell off."""
     removed_claims: tuple[int, ...] = ()
     """The cell was added again before its removal was confirmed. These are its claims for `peers`."""
+    is_converted: bool = False
+    """A release without confirmations has told the radio its target. Only its earlier claims are in doubt."""
 
     @property
     def last_instruction(self) -> Instruction | None:
