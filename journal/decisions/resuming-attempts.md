@@ -29,3 +29,15 @@ misses the transit, which is nearly all of a chain's time, so each hop adds 40 m
 A report could carry the number of the sender's last update. That does not cover presence, which reaches the sender on another path. The leader instead
 ignores reports for 8 s after a return, which is below the time that a neighbour needs to time out a connected peer. A member that reaches the leader
 but not its neighbours is detached up to 8 s later.
+
+## On real processes
+
+One run each, under the reference WAN, on three cores of a loaded machine.
+
+| Fault | Before | After | Without the fault |
+| --- | --- | --- | --- |
+| The initiator of a chain of 400 is killed | 47 s | 29 s | 29 s |
+| The host of 15 participants of a refutation is killed | 32 to 38 s | 21 s | 22 s |
+| The largest hub of a withdrawal among 2,000 is down for 8 s | over 260 s | 83 s from its return | 56 s |
+
+The columns "Before" and "Without the fault" are the tester's runs. The hub's regions are not stored, and its neighbours restart theirs when it is detached.
