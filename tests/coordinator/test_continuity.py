@@ -1,5 +1,7 @@
 """Only etcd processes that have kept running prove that a failover follows no rollback."""
 
+import shutil
+
 import pytest
 
 from chanmesh.coordinator.replica import continuity
@@ -66,3 +68,21 @@ async def test_connection_that_looks_open_proves_nothing_after_a_restart(tmp_pat
         private_etcd.start()
         await private_etcd.wait_until_ready()
         assert not await registry.probe_connections(connections)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the marker of add-replica is valid in any copy"
+)
+@run_async
+async def test_kept_directory_of_a_replica_trusts_no_empty_registry(tmp_path):
+    cooperative = RestorableCooperative(tmp_path)
+    kept = cooperative.directories[0].copy_to(tmp_path / "kept")
+    async with cooperative:
+        await cooperative.start_pair()
+        for operator in ("alder", "birch"):
+            await cooperative.stop_agent(operator)
+        await cooperative.stop_replica()
+        shutil.rmtree(cooperative.directories[0].path)
+        shutil.copytree(kept.path, cooperative.directories[0].path)
+        await cooperative.start_replica()
+        assert await read_registry_state(cooperative) != "confirmed"
