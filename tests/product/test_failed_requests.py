@@ -7,7 +7,9 @@ import pytest
 
 from chanmesh.agent import what_if
 from chanmesh.agent.store import StorageError, Store
+from chanmesh.clearance.own_cells import OwnCells
 from chanmesh.client import AgentClient
+from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.errors import UndecidedError
 
 
@@ -109,3 +111,24 @@ def test_listing_without_a_coordinator_is_unconfirmed(live, monkeypatch, resourc
     live.stop_coordinator()
     monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.2)
     assert "may be outdated" in alder.run_command(f"get {resource}", exit_code=4)
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "line"),
+    [
+        (RevisionLog, "save", "add cell n --channels 5"),
+        (OwnCells, "confirm_channel", "confirm x --channel 2"),
+    ],
+)
+def test_internal_error_in_a_request_commits_no_part_of_it(alder, monkeypatch, owner, name, line):
+    change_state = getattr(owner, name)
+
+    def fail_after_change(*arguments):
+        change_state(*arguments)
+        raise RuntimeError("a seeded bug")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(owner, name, fail_after_change)
+        assert "internal error" in alder.run_command(line, exit_code=None)
+    assert alder.read_json("get document")["cells"].keys() == {"x"}
+    assert alder.read_json("get")["cells"]["x"]["on_air"] == 1

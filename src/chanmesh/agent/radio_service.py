@@ -78,16 +78,19 @@ class RadioService:
         """Return once the confirmation is durable."""
         self._require_state(ConflictError)
         revision = self._runner.get_core().saved_revision
+        assignment = None
         if confirmation.epoch is not None:
-            result = await read_result(self._runner, confirmation.epoch, None, None, None)
-            if result.channels is None:
+            assignment = (await read_result(self._runner, confirmation.epoch, None, None, None)).channels
+            if assignment is None:
                 raise ConflictError(f"epoch {confirmation.epoch} gives this operator no channels")
-            self._runner.get_clearance().confirm_assignment(result.channels)
-        elif confirmation.sequence is not None:
+        with self._runner.guard_change():
             clearance = self._runner.get_clearance()
-            clearance.finish_run(confirmation.sequence, confirmation.outcome, confirmation.cells)
-        else:
-            self._runner.get_clearance().confirm_channels(confirmation.channels or {})
+            if assignment is not None:
+                clearance.confirm_assignment(assignment)
+            elif confirmation.sequence is not None:
+                clearance.finish_run(confirmation.sequence, confirmation.outcome, confirmation.cells)
+            else:
+                clearance.confirm_channels(confirmation.channels or {})
         status, core = await self._commit_change(), self._runner.get_core()
         if confirmation.sequence is not None or core.saved_revision == revision:
             return status
@@ -100,7 +103,8 @@ class RadioService:
     async def force_clearance(
         self, cell: str, target: int | None, idempotency_key: str | None
     ) -> RadioStatus:
-        self._runner.get_clearance().force_cell(cell, target, idempotency_key)
+        with self._runner.guard_change():
+            self._runner.get_clearance().force_cell(cell, target, idempotency_key)
         status = await self._commit_change()
         fields = {"operator": self._runner.operator, "epoch": status.epoch}
         logger.warning("clearance forced by the operator", extra=fields)
@@ -109,7 +113,8 @@ class RadioService:
     async def set_manual_mode(self) -> RadioStatus:
         if self._watchers.leases.find_recipient() is not None:
             raise ConflictError("a `chanmesh watch --exec` is running for this operator; stop it first")
-        self._runner.get_clearance().set_manual_mode()
+        with self._runner.guard_change():
+            self._runner.get_clearance().set_manual_mode()
         return await self._commit_change()
 
     async def _commit_change(self) -> RadioStatus:

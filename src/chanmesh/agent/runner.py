@@ -11,7 +11,7 @@ import logging
 import random
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
@@ -193,6 +193,18 @@ class AgentRunner:
         """After a change through it, await `wait_until_durable` before replying to the client."""
         self.get_core()
         return self._clearance
+
+    @contextlib.contextmanager
+    def guard_change(self) -> Iterator[None]:
+        """Discard the core if a request fails halfway through changing it. The block must not await."""
+        self.get_core()
+        try:
+            yield
+        except Exception as error:
+            if isinstance(error, ChanmeshError) and not isinstance(error, StorageError):
+                raise  # A refusal precedes any change.
+            self._handle_failure(error)
+            raise self._error from None
 
     def receive_peer(self, sender: str, payload: bytes) -> None:
         """`sender` is authenticated. The core retransmits whatever a full inbox drops."""

@@ -96,7 +96,8 @@ class WatcherService:
         run = None
         while self.leases.find_recipient() is None and self.find_refusal() is None:
             clearance = self._runner.get_clearance()
-            run = self._responder.clear_for_person(clearance, self.leases.is_hook_absent, is_paused=False)
+            with self._runner.guard_change():
+                run = self._responder.clear_for_person(clearance, self.leases.is_hook_absent, is_paused=False)
             is_waiting = any(cell.state == "waiting" for cell in clearance.get_status().cells.values())
             if run is not None or not (is_waiting and await self._wait_for_change(deadline)):
                 break
@@ -151,11 +152,12 @@ class WatcherService:
         reported, checked_inputs, hooks = None, None, request.hooks
         while True:
             clearance, core = self._runner.get_clearance(), self._runner.get_core()
-            if hooks is not None and reported is not clearance:
-                reported = clearance
-                self._responder.record_reports(clearance, hooks, time.monotonic())
-            standing = self._find_standing(request)
-            run, queue = dispatch = self._dispatch_run(clearance, request, lease, standing)
+            with self._runner.guard_change():
+                if hooks is not None and reported is not clearance:
+                    reported = clearance
+                    self._responder.record_reports(clearance, hooks, time.monotonic())
+                standing = self._find_standing(request)
+                run, queue = dispatch = self._dispatch_run(clearance, request, lease, standing)
             is_due = (
                 run is not None
                 or queue.recorded_cells

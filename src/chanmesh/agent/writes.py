@@ -112,7 +112,8 @@ class DocumentWriter:
         await self._solve_announcement_check(limited, has_current_links)
         core = runner.get_core()
         earlier, is_recovery = core.editor.list_pending_withdrawals(), core.needs_replacement
-        previous, reply = core.document, core.submit_edit(limited, has_current_links)
+        with runner.guard_change():
+            previous, reply = core.document, core.submit_edit(limited, has_current_links)
         withdrawn = set(core.editor.list_pending_withdrawals()).difference(earlier)
         is_repeat = bool(earlier) and core.document == previous
         warnings = [describe_recovery(core.document)] if is_recovery else []
