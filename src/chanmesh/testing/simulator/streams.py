@@ -77,7 +77,9 @@ class StreamRun:
         if "checkpoint" not in obstacles:
             scheduler.run_until(20.0)
         else:
-            scheduler.run_until(20.0, lambda: self.cluster.agents[_HUB].agent.in_force is not None)
+            scheduler.run_until(
+                20.0, lambda: all(each.agent.in_force for each in self.cluster.agents.values())
+            )
             self._time_request("the link that the checkpoint defers", lambda: self._get_channel("c1") == 2)
         self.cluster.agents["offline1"].crash(self.cluster.random)
         if "frozen" in obstacles:
