@@ -309,7 +309,7 @@ def test_restored_backup_clears_no_cell_without_a_coordinator(live, operators):
     birch.run_command("restore birch.backup --force")
     birch.start_agent(is_connected=False)
     assert "cells" not in birch.read_json("status")
-    assert "restored" in birch.run_command("confirm y --off", exit_code=4)
+    assert "restored" in birch.run_command("confirm y --off", exit_code=1)
     live.start_coordinator()
     assert poll_until(lambda: birch.read_json("status").get("cells"))["y"]["state"] == "unknown"
 

@@ -1,6 +1,7 @@
 """`confirm`, `clear`, `mode` and `get instructions`: retuning without a hook."""
 
-from collections.abc import Iterable
+import contextlib
+from collections.abc import Awaitable, Iterable, Mapping
 
 import click
 
@@ -9,7 +10,7 @@ from chanmesh.cli.operator.connection import pass_client, refresh_local_state
 from chanmesh.cli.operator.files import add_comma_option
 from chanmesh.cli.parameters import add_json_option
 from chanmesh.client import AgentClient
-from chanmesh.errors import ExitCode, InputError
+from chanmesh.errors import ChanmeshError, ExitCode, InputError, UndecidedError
 from chanmesh.model import notation
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.cell_texts import describe_wait
@@ -90,6 +91,23 @@ def _has_other_target(cell: CellStatus, channel: int) -> bool:
     return cell.target != channel and not is_replaced
 
 
+async def _await_confirmation(
+    client: AgentClient, request: Awaitable[RadioStatus], channels: Mapping[str, int | None]
+) -> RadioStatus:
+    """The exit code of `UndecidedError` means that a write is saved, so the agent must have `channels`."""
+    try:
+        return await request
+    except UndecidedError as error:
+        is_recorded = False
+        with contextlib.suppress(ChanmeshError):
+            cells = (await client.radios.get_status()).cells
+            stated = {name: cells[name] for name in channels if name in cells}
+            is_recorded = all(
+                cell.state != "unknown" and cell.on_air == channels[name] for name, cell in stated.items()
+            )
+        raise error if is_recorded else ChanmeshError(f"{error}; repeat the command") from None
+
+
 @click.command("confirm")
 @click.argument("cells", metavar="[CELL]...", nargs=-1)
 @click.option("--channel", "channel_text", metavar="CHANNEL", help="The cells transmit on this channel.")
@@ -119,21 +137,26 @@ async def confirm_command(
         raise click.UsageError("expected exactly one of --channel, --off and --epoch")
     if is_all and channel_text is not None:
         raise click.UsageError("--all takes --epoch or --off, not --channel")
-    before, plan = await client.radios.get_status(), await client.get_band_plan()
+    try:
+        before, plan = await client.radios.get_status(), await client.get_band_plan()
+        targets = {} if epoch is None else (await client.get_assignment(epoch=epoch)).channels or {}
+    except UndecidedError as error:
+        raise ChanmeshError(f"{error}; nothing was confirmed") from None
     for name in cells if before.cells else ():  # Without any, the agent says why it has none.
         _get_cell(before, name)
     names = list(cells) or sorted(before.cells)
-    if epoch is not None and is_all:
-        after = await client.radios.confirm_epoch(epoch)
-    elif epoch is not None:
-        channels = (await client.get_assignment(epoch=epoch)).channels or {}
-        if missing := [name for name in names if name not in channels]:
-            raise InputError(f"epoch {epoch} has no channel for {output.format_names(missing)}")
-        after = await client.radios.confirm_channels({name: channels[name] for name in names})
-    else:
+    channels = {name: targets.get(name) for name in names}
+    if epoch is None:
         numbers = notation.NumberFormat(plan, comma=comma, allows_withdrawn=True)
         channel = None if channel_text is None else notation.parse_channel("--channel", channel_text, numbers)
-        after = await client.radios.confirm_channels(dict.fromkeys(names, channel))
+        channels = dict.fromkeys(names, channel)
+    elif not is_all and (missing := [name for name in names if name not in targets]):
+        raise InputError(f"epoch {epoch} has no channel for {output.format_names(missing)}")
+    radios = client.radios
+    request = (
+        radios.confirm_epoch(epoch) if epoch is not None and is_all else radios.confirm_channels(channels)
+    )
+    after = await _await_confirmation(client, request, channels)
     _warn_of_uncleared_cells(before, after, plan)
     await _warn_of_locked_cells(client, after, names)
     if is_json:

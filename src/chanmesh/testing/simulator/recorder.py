@@ -10,7 +10,7 @@ from itertools import groupby, takewhile
 from msgspec import msgpack
 
 from chanmesh.checkers.neighbours import remove_neighbours
-from chanmesh.checkers.problem import SUPERSEDED
+from chanmesh.checkers.problem import SUPERSEDED, merge_patch
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.agent.storage.variants import VARIANT_PREFIX, Variant
 from chanmesh.core.io import AgentOutput, format_number
@@ -79,6 +79,8 @@ class Recorder(Observer):
         """The time and the channels of each stored vote that no epoch has committed, by its stamp."""
         self._held_entries: dict[tuple[str, int], dict[str, int]] = {}
         """`SavedRevision.held`, by the operator and the number of the variant."""
+        self._marks: dict[tuple[str, int], dict[str, int | None]] = {}
+        """`Variant.marks`, whose effects `checkers/observation.py` checks."""
         self._reported: dict[tuple[str, int], Read] = {}
         self._revoked: set[str] = set()
         """Revoked members that no epoch has taken out of force yet."""
@@ -286,6 +288,9 @@ class Recorder(Observer):
         index = self._save_indexes[operator, revision.number, revision.identifier]
         held = self._held_entries[operator, revision.variant] if revision.variant else {}
         saved = self._terms.get_variant(operator, index, held)._replace(variant=revision.variant)
+        if marks := self._marks.get((operator, revision.variant)):
+            patch = {"cells": {name: {"observed": channel} for name, channel in marks.items()}}
+            saved = saved._replace(document=merge_patch(saved.document, patch))
         if not revision.deferred:
             return saved
         return saved._replace(
@@ -294,6 +299,7 @@ class Recorder(Observer):
 
     def _record_variant(self, operator: str, number: int, variant: Variant) -> None:
         """Take only the names and numbers that the results will show, as `checkers/validity.py` confirms."""
+        self._marks[operator, number] = variant.marks
         ancestors = self.history.iterate_ancestors(operator, self._served_indexes[operator])
         indexes = {each.revision.number: each.revision.save_index for each in ancestors} | {0: -1}
         self._held_entries[operator, number] = {key: indexes[each] for key, each in variant.held.items()}

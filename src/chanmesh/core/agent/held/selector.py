@@ -16,6 +16,7 @@ from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.band_plan_moves import find_holdable_moves, needs_shared_move
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.choice import HeldUnits, HoldChooser, ProgressCheck
+from chanmesh.core.agent.held.marks import apply_marks, find_new_marks
 from chanmesh.core.agent.held.protections import iterate_protections
 from chanmesh.core.agent.held.units import MOVE_NUMBER, Unit
 from chanmesh.core.agent.held.variants import (
@@ -151,6 +152,8 @@ class VariantSelector:
         def is_progress(keys: list[EntryKey], kept_cells: list[str]) -> bool:
             if committed.is_newcomer:
                 return not {f"cells.{name}" for name in saved.cells}.issubset(keys)
+            if find_new_marks(self._context, keys):
+                return True
             # Results name the held entries of the variant in force, also those that a later save has undone.
             has_undone_entry = last is not None and bool(last.held.keys() - keys)
             return len(keys) < key_count or has_undone_entry or needs_shared_move(committed, kept_cells)
@@ -189,7 +192,7 @@ class VariantSelector:
     def _build_variant(self, keys: Collection[EntryKey], kept_cells: Collection[str]) -> Variant:
         context = self._context
         source = context.committed.header.in_force.completed
-        return build_variant(context, context.revisions.saved, keys, source, kept_cells)
+        return apply_marks(context, build_variant(context, context.revisions.saved, keys, source, kept_cells))
 
     def _build_index(
         self, revision: Revision, keys: Collection[EntryKey], kept_cells: Collection[str]

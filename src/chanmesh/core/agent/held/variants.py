@@ -45,6 +45,12 @@ def build_variant(
     assert document is not None and source_document is not None
     numbers = source_variant.held if source_variant else {}
     held = (base.held if base else {}) | {key: numbers.get(key, source.number) for key in keys}
+    marks = {name: each for name, each in (base.marks if base else {}).items() if f"cells.{name}" not in keys}
+    marks |= {
+        name: each
+        for name, each in (source_variant.marks if source_variant else {}).items()
+        if f"cells.{name}" in keys
+    }
     own_terms, source_terms = map(context.committed.superseded.get_revision_entries, (revision, source))
     superseded = combine_superseded(keys, (document, source_document), own_terms, source_terms)
     return Variant(
@@ -53,6 +59,7 @@ def build_variant(
         replace_entries(base.versions if base else empty, keys, source_document),
         (base.superseded if base else {}) | superseded,
         tuple(sorted(kept_cells)),
+        marks=marks,
     )
 
 
@@ -184,7 +191,9 @@ def store_variant(
     number = next((each for each, row in rows.items() if each >= first + is_move and row == variant), 0)
     if not number:
         counter = (max([first, *rows]) >> _CHECKSUM_BIT_COUNT) + 1
-        number = _compute_number(context, counter, _hash_entries(variant.held.items()))
+        # A restored store cannot derive the marks, so it must not find such a variant by its held entries.
+        entry_hash = _hash_entries(variant.held.items()) + bool(variant.marks)
+        number = _compute_number(context, counter, entry_hash)
         rows.put(number, variant)
     return replace(revision, variant=number)
 

@@ -25,6 +25,8 @@ class Variant(Struct, frozen=True, array_like=True):
     """The cells that may stay on their channels in force, although the band plan has withdrawn those."""
     unlinked: tuple[str, ...] = ()
     """The neighbours' constraints whose acceptances are held, and that only a proof has shown so far."""
+    marks: dict[str, int | None] = {}
+    """The `observed` of each cell in `versions` that has another one in the revision that `held` names."""
 
     @property
     def is_partial(self) -> bool:

@@ -1,0 +1,62 @@
+"""A cell whose edit or removal is held enters and leaves the observation mode with the others."""
+
+import pytest
+
+from tests.support.cooperative import create_separation
+from tests.support.observation import read_conflicts, set_mode
+from tests.support.radios import RadioCooperative, create_cell_document
+
+
+def create_pair():
+    """a/x is on channel 1 and b/x on channel 2, under the constraint `a` of b."""
+    documents = (create_cell_document("a", [1, 3], "b"), create_cell_document("b", [2, 1], differs_from="a"))
+    return RadioCooperative(*documents, a="absent", b="absent")
+
+
+def hold_edit(cooperative, edit):
+    cells = {"x": edit, "p": {"channels": [7]}, "q": {"channels": [7]}}
+    cooperative.patch_document("a", {"cells": cells, "rules": {"never": create_separation("p", "q")}})
+    cooperative.run_for(10)
+    assert "cells.x" in cooperative.read_latest("a").held
+
+
+def confirm_channel(cooperative, operator, channel):
+    station, epoch = cooperative.fleet.stations[operator], cooperative.agents[operator].agent.applied_epoch
+    station.retune_by_hand("x", channel, epoch + 1)
+    cooperative.set_client(operator, "person")
+    cooperative.run_for(15)
+
+
+@pytest.mark.parametrize("edit", [{"retune_cost": 2}, None], ids=["edit", "removal"])
+def test_conflict_with_a_held_cell_is_listed(edit):
+    cooperative = create_pair()
+    hold_edit(cooperative, edit)
+    set_mode(cooperative, "observe")
+    confirm_channel(cooperative, "b", 1)
+    assert read_conflicts(cooperative) == {"a": ("b/a",), "b": ("a",)}
+    assert cooperative.read_latest("a").channels == {"x": 1}
+    cooperative.check_promises()
+
+
+def test_neighbour_is_told_of_a_held_cell_that_is_confirmed_on_its_channel():
+    cooperative = create_pair()
+    hold_edit(cooperative, {"retune_cost": 2})
+    set_mode(cooperative, "observe")
+    confirm_channel(cooperative, "a", 2)
+    result = cooperative.read_latest("b")
+    assert (result.status, result.excluded) == ("incomplete", ("a",))
+    cooperative.check_promises()
+
+
+def test_held_cell_without_a_conflict_can_move_after_the_cut_over():
+    cooperative = create_pair()
+    set_mode(cooperative, "observe")
+    hold_edit(cooperative, {"retune_cost": 2})
+    set_mode(cooperative, "enforce")
+    cooperative.move_cell("b", 1)
+    cooperative.run_for(15)
+    assert (cooperative.read_latest("b").channels, cooperative.read_latest("a").channels) == (
+        {"x": 1},
+        {"x": 3},
+    )
+    cooperative.check_promises()
