@@ -268,6 +268,8 @@ class History:
     """From each time on: whether the cooperative is in the observation mode."""
     heard_modes: dict[str, list[tuple[float, bool]]] = field(default_factory=dict)
     """For each agent, from each time on: whether its copy of the policy has the observation mode."""
+    applied_epochs: dict[str, list[tuple[float, int]]] = field(default_factory=dict)
+    """For each agent, from each time on: its applied epoch."""
     verdicts: dict[int, tuple[str, int]] = field(default_factory=dict)
     """The cooperative's verdict and number of conflicts in each epoch."""
     epoch_records: dict[int, EpochRecord] = field(default_factory=dict)

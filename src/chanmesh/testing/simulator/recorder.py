@@ -264,6 +264,9 @@ class Recorder(Observer):
             self.history.freezes.setdefault(operator, []).append(self._scheduler.now)
         if self._applied_epochs.get(operator) != agent.applied_epoch:
             self._applied_epochs[operator] = agent.applied_epoch
+            self.history.applied_epochs.setdefault(operator, []).append(
+                (self._scheduler.now, agent.applied_epoch)
+            )
             for epoch, retunings in groupby(agent.history.list_retunings(), lambda each: each.epoch):
                 self.history.retunings[operator, epoch] = list(retunings)
             self.read_past_epochs(driver, output.writes)

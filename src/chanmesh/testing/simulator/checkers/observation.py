@@ -201,8 +201,12 @@ def _may_be_unstarted(history: History, operator: str, cell: str, epoch: Epoch) 
 
 
 def _was_added_in_observation(history: History, operator: str, cell: str, epoch: Epoch) -> bool:
-    """Return whether an epoch has lacked `cell` since the present observation began."""
+    """Return whether an epoch has lacked `cell` since the present observation began for its agent."""
     started_at = max(time for time, _ in history.modes if time <= epoch.time)
+    if heard := [time for time, _ in history.heard_modes.get(operator, ()) if time <= epoch.time]:
+        applied = [number for time, number in history.applied_epochs[operator] if time <= heard[-1]]
+        known = (each.time for each in history.epochs if applied and each.number <= applied[-1])
+        started_at = min(started_at, max(known, default=0.0))
     earlier = [each for each in history.epochs if each.time < epoch.time]
     first_index = max(sum(each.time <= started_at for each in earlier) - 1, 0)
     return (

@@ -5,7 +5,7 @@ from functools import partial
 from random import Random
 
 from chanmesh.checkers.problem import JsonObject
-from chanmesh.testing.air.log import AirEpoch, AirLog, Cell
+from chanmesh.testing.air.log import AirEpoch, AirLog, Cell, Confirmation
 from chanmesh.testing.air.progress import check_targets
 from chanmesh.testing.air.relations import Timeline
 from chanmesh.testing.simulator.attempt_recorder import convert_document
@@ -86,7 +86,7 @@ class Fleet:
             self._save_counts[operator] = len(saves)
 
     def _follow_save(self, operator: str, parent: JsonObject, save: Save) -> None:
-        """Any other edit of `current` stands for an old file, which says nothing true about the radio."""
+        """Any other edit of `current` stands for an old file, which states a channel that is not true."""
         station = self._get_station(operator)
         for name in parent["cells"].keys() - save.revision.document["cells"].keys():
             self._corrections.pop((operator, name), None)
@@ -97,6 +97,9 @@ class Fleet:
                 self._corrections[operator, name] = current
             elif current == entry.get("observed") or station.air.get(name) is None:
                 station.retune_by_hand(name, current, self._history.epochs[-1].number + 1)
+            else:
+                epoch = self._history.epochs[-1].number
+                self.log.statements.append(Confirmation(save.time, (operator, name), current, epoch))
 
     def replace_client(self, operator: str) -> None:
         self._get_station(operator).behaviour = self._get_behaviour(operator)
