@@ -104,7 +104,7 @@ def _find_earlier_statement(
     """Return each new `current` that was saved before the mode, and after `cell` was given its channel."""
     started_at = max(time for time, _ in history.modes if time <= epoch.time)
     heard_at = min(
-        (time for time, _ in history.heard_modes.get(operator, ()) if time >= started_at), default=inf
+        (time for time, _ in history.heard_modes.get(operator, ()) if time >= started_at), default=started_at
     )
     since, saves = _find_decision_time(history, previous, operator, cell), history.saves[operator]
     pairs = (
