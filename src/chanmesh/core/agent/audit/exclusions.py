@@ -81,7 +81,7 @@ class ExclusionSealer:
     def _collect_corrections(self, index: DeclarationIndex) -> dict[str, dict[str, int]]:
         """Return `Exclusion.corrections` by neighbour, and record their disclosure."""
         committed, corrections = self._context.committed, dict[str, dict[str, int]]()
-        in_force = collect_observed(committed.index.document)
+        in_force = committed.header.values if committed.is_in_force else {}  # A held cell is observed there.
         for cell, channel in collect_observed(index.document).items() if in_force else ():
             if in_force.get(cell, channel) != channel:
                 for peer in filter(committed.links.__contains__, index.peers_by_cell.get(cell, ())):

@@ -206,7 +206,7 @@ def _check_status(history: History, epoch: Epoch, result: Result, view: _View) -
         if (name.split("/")[0] if "/" in name else get_neighbour(declared[name])) not in inexact
     )
     left_out = _list_constraints(view.whole, operator) - _list_constraints(view.in_force, operator)
-    left_out |= _list_hidden_conflicts(view, epoch, result)
+    left_out |= _list_hidden_conflicts(history, view, epoch, result)
     expected = sorted(name for peer, name, _ in left_out if peer not in inexact)
     # An acceptor may not know that the declarer's refuted revision removes the constraint. Until the two
     # have a link, it does not learn that of any revision.
@@ -236,7 +236,9 @@ def _check_status(history: History, epoch: Epoch, result: Result, view: _View) -
         yield f"the status of {result} contradicts its lists"
 
 
-def _list_hidden_conflicts(view: _View, epoch: Epoch, result: Result) -> set[tuple[str, str, Hashable]]:
+def _list_hidden_conflicts(
+    history: History, view: _View, epoch: Epoch, result: Result
+) -> set[tuple[str, str, Hashable]]:
     """Return the constraints on the cells of `result` that only a refuted `observed` channel violates."""
     observed, corrected = (
         {
@@ -247,6 +249,9 @@ def _list_hidden_conflicts(view: _View, epoch: Epoch, result: Result) -> set[tup
         }
         for revisions in (epoch.in_force, epoch.refuted)
     )
+    for owner, name in corrected.keys() - observed.keys():  # Its first mark is refuted too.
+        if (channel := (_find_channels(history, owner, epoch) or {}).get(name)) is not None:
+            observed[owner, name] = channel
     own, problem = (
         {(result.operator, name): each for name, each in (result.channels or {}).items()},
         view.in_force,
