@@ -112,20 +112,6 @@ def test_later_changes_enter_and_each_town_commits_alone(create_towns):
     cooperative.check_promises()
 
 
-def test_hub_leaves_a_channel_in_each_solved_town_beside_an_undecidable_one(create_towns):
-    cooperative = create_towns(a1=inf, a2=inf, b1=10, c1=20)
-    hub = cooperative.agents["h"].agent
-    cooperative.move_leaves("a1")
-    cooperative.patch_document(
-        "h", {"cells": {name: {"channels": [3], "current": None} for name in ("a2", "b1", "c1")}}
-    )
-    cooperative.run_for(20)
-    assert (hub.in_force.revision, hub.in_force.assignment) == (1, {"a1": 2, "a2": 2, "b1": 3, "c1": 2})
-    cooperative.run_for(10)
-    assert (hub.in_force.revision, hub.in_force.assignment) == (1, {"a1": 2, "a2": 2, "b1": 3, "c1": 3})
-    cooperative.check_promises()
-
-
 def test_easy_change_in_an_undecidable_town_does_not_wait(create_towns):
     cooperative = save_until_yielded(create_towns(a1=inf, a2=inf, a3=1), "a1", "a2")
     cooperative.move_leaves("a3")

@@ -7,6 +7,7 @@ from functools import partial
 from math import inf
 
 from chanmesh.core.agent.attempt import search_pool
+from chanmesh.model.restrictions import BAND_PLAN_RULE_PREFIX
 from chanmesh.search.engine import SearchEngine
 from tests.support.cooperative import Cooperative, create_document, create_separation
 
@@ -29,9 +30,12 @@ class TownSearch:
         self._engine.rebase(document, preferred)
 
     def _read_cells(self, document):
-        """A cell of the hub that loses channel 2 takes as long as its leaf's move."""
+        """A cell of the hub that loses its channel takes as long as its leaf's move."""
         self._cells = list(document.cells)
-        self._forced_cells = [name for name, cell in document.cells.items() if 2 not in cell.channels]
+        self._lost_channels = {name: 2 for name, cell in document.cells.items() if 2 not in cell.channels}
+        self._lost_channels |= {
+            name: 4 for name in self._cells if BAND_PLAN_RULE_PREFIX + name in document.rules
+        }
 
     def set_view(self, peer, values):
         self._views[peer] = values
@@ -70,7 +74,11 @@ class TownSearch:
             moved = [
                 peer for peer, view in views if self._context.has_peer_moved(peer, "x", view.get("x", 1))
             ]
-            moved += [cell for cell in self._forced_cells if self._context.preferred.get(cell) == 2]
+            moved += [
+                cell
+                for cell, each in self._lost_channels.items()
+                if self._context.preferred.get(cell) == each
+            ]
             self._moved_at = {peer: self._moved_at.get(peer, now) for peer in moved}
             busy = {peer[0] for peer, at in self._moved_at.items() if now < at + self._durations_s[peer]}
             self._busy_towns[self._context.tag] = busy
@@ -85,11 +93,13 @@ class TownSearch:
 
 
 class TownCooperative(Cooperative):
-    def __init__(self, monkeypatch, is_busy=True, **durations_s):
+    def __init__(self, monkeypatch, is_busy=True, cells_on_channel_4=(), **durations_s):
         """With `is_busy`, the hub reports that its CPU limits its searches."""
         self._busy_towns = {}
         monkeypatch.setattr(search_pool, "SearchEngine", partial(TownSearch, durations_s, self._busy_towns))
         cells = {name: {"channels": [2, 3], "shared_with": [name], "current": 2} for name in durations_s}
+        for name in cells_on_channel_4:
+            cells[name] |= {"channels": [3, 4], "current": 4}
         leaves = [
             create_document(name, [1]) | {"constraints": {"h": create_separation("x", f"h/{name}")}}
             for name in durations_s

@@ -1,7 +1,8 @@
-"""Moves a member's cells off the channels that its goal forbids, town by town, before that goal can commit.
+"""Moves a member's cells off the channels that the band plan lacks, town by town, before its goal commits.
 
 A hub has cells in many towns. Each move is a completion at the revision in force, so a solved town keeps its
 result whatever happens to the search, and the goal finally commits with the moves of the last town alone.
+A move that only the goal needs waits for that goal, which may yet be refuted or reverted.
 """
 
 from math import inf
@@ -51,15 +52,17 @@ class EarlyMoveScheduler:
             )
 
     def _list_settled_moves(self, search: BatchSearch) -> list[tuple[str, int]]:
-        """Return the settled candidates that the revision in force permits, of the cells that must move."""
-        committed, goal_cells = self._context.committed, search.index.document.cells
-        values, unsettled = committed.header.values, search.list_unsettled_cells()
-        cells = committed.index.document.cells if committed.is_in_force else {}
+        """Return the settled candidates that the revision in force permits, of the cells outside the plan."""
+        committed = self._context.committed
+        if not committed.is_in_force:
+            return []
+        withdrawn = committed.restrictions.find_withdrawn(committed.header.values)
+        cells, unsettled = committed.index.document.cells, search.list_unsettled_cells()
         return [
             (name, channel)
             for name, channel in search.candidate.items()
-            if name in cells and name not in unsettled
-            if values[name] not in goal_cells[name].domain and channel in cells[name].domain
+            if name in withdrawn and name not in unsettled
+            if channel != withdrawn[name] and channel in cells[name].domain
         ]
 
     def _start_completion(self, cells: list[str], search: BatchSearch, now: float) -> None:
