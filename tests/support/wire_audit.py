@@ -64,7 +64,7 @@ CONTENTS = {
         Content.METADATA: """
             AttemptId Datagram Declaration EndOrigin LinkHandshake
             BatchNotice Contention NonceMessage Ping Refusal TraceReply TraceRequest UsedConstraint
-            Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
+            Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe YieldReply YieldRequest
             ClaimedCell CountingReply CountingRequest
             ClaimAck ClaimRequest CycleAnswer CycleWave LinkAnswer LinkQuery RemovedConstraint
             Echo Plan Probe

@@ -51,7 +51,7 @@ class AttemptContext:
     saved: Mapping[str, bytes]
     """After a restart: this attempt's surviving rows, except those whose key starts with "log/"."""
     has_peer_moved: Callable[[str, str, int | None], bool] = lambda peer, cell, channel: True
-    """Whether the committed link gives that cell of `peer` another channel."""
+    """Whether the committed link, or else the first view of a cold attempt, has another channel."""
     clock_offset_s: float = 0.0
     """The wall clock minus the time of the steps. It aligns the agents' ticks, and affects only speed."""
     load: Load | None = None

@@ -19,7 +19,7 @@ MAX_SOLVER_CALL_COUNT = 64
 """The slices of the local solver that the unforced moves of one attempt may use."""
 
 
-def _is_awaiting_declarer(scope: AttemptScope, arc: Arc) -> bool:
+def is_awaiting_declarer(scope: AttemptScope, arc: Arc) -> bool:
     """Return whether `arc` is the constraint of a peer that can move, on a cell that has not moved."""
     return not (arc.is_own or arc.peer in scope.offline_peers) and bool(
         scope.assignment.values[arc.cell] & arc.cell.initial_value
@@ -67,7 +67,7 @@ class UnforcedMoves:
                 return repair
         if not is_resumed and any(self._scope.get_priority(arc.peer) != UNKNOWN_PRIORITY for arc in arcs):
             return None
-        accepted: set[Reason] = {arc for arc in arcs if _is_awaiting_declarer(self._scope, arc)}
+        accepted: set[Reason] = {arc for arc in arcs if is_awaiting_declarer(self._scope, arc)}
         self._accepted_arcs = [arc for arc in arcs if arc in accepted]
         return self._repair_alone(conflicts + [(arc.cell,) for arc in arcs if arc not in accepted], accepted)
 
@@ -87,7 +87,7 @@ class UnforcedMoves:
             self._accepted_arcs = pending
         return repair
 
-    def _must_yield(self, arc: Arc) -> bool:
+    def must_yield(self, arc: Arc) -> bool:
         return bool(
             arc.is_own
             and arc.mask & self._scope.assignment.values[arc.cell] & arc.cell.initial_value
@@ -97,7 +97,7 @@ class UnforcedMoves:
 
     def yield_as_declarer(self, arc: Arc) -> Repair | None:
         """Return a repair of `arc`, if it is own and violated, and its cells have not moved."""
-        if self._must_yield(arc):
+        if self.must_yield(arc):
             repair = self._repair_alone([(arc.cell,)], set())
             if repair is not None and not repair.remaining_conflicts:
                 repair = self._extend_repair(arc.cell, repair)
@@ -112,14 +112,14 @@ class UnforcedMoves:
         return [
             cell
             for cell, value in repair.values.items()
-            if value != values[cell] and any(arc.mask & value and self._must_yield(arc) for arc in cell.arcs)
+            if value != values[cell] and any(arc.mask & value and self.must_yield(arc) for arc in cell.arcs)
         ]
 
     def _extend_repair(self, first: Cell, repair: Repair) -> Repair:
         """Extend the `repair` of `first` to its unrepaired cells: all at once, or else one by one."""
         if not self._list_unrepaired_cells(repair):
             return repair
-        arcs = filter(self._must_yield, self._scope.assignment.changed_arcs)
+        arcs = filter(self.must_yield, self._scope.assignment.changed_arcs)
         joint = self._repair_alone([(arc.cell,) for arc in arcs], set())
         if joint is not None and not joint.remaining_conflicts:
             return joint
@@ -178,7 +178,7 @@ class UnforcedMoves:
         """
         scope, cells = self._scope, {}
         for arc in scope.assignment.changed_arcs if scope.preferred or not scope.context.is_cold else ():
-            if _is_awaiting_declarer(scope, arc) and not scope.context.is_cold:
+            if is_awaiting_declarer(scope, arc) and not scope.context.is_cold:
                 continue
             is_cheap = scope.get_priority(arc.peer) == UNKNOWN_PRIORITY or not arc.cell.initial_value
             if is_cheap and scope.ranks[arc.peer] < scope.rank and arc not in self._optional_move_arcs:

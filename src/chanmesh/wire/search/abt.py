@@ -50,7 +50,21 @@ class Eviction(Struct, frozen=True, array_like=True, tag=4, gc=False):
     """The sender has evicted nogoods, so the receiver sends again those that are still violated."""
 
 
-BacktrackingItem = PriorityUpdate | Backtrack | Subscribe | LiteralValues | Eviction
+class YieldRequest(Struct, frozen=True, array_like=True, tag=6, gc=False):
+    """In a cold attempt, the sender's `current` channels violate constraints that the receiver declares."""
+
+    number: Counter
+
+
+class YieldReply(Struct, frozen=True, array_like=True, tag=7, gc=False):
+    """The sender has moved its cells where it could, for the `YieldRequest` with `number` and all before."""
+
+    number: Counter
+
+
+BacktrackingItem = (
+    PriorityUpdate | Backtrack | Subscribe | LiteralValues | Eviction | YieldRequest | YieldReply
+)
 
 
 class Divergence(Struct, frozen=True, array_like=True, tag=5, gc=False):

@@ -149,8 +149,11 @@ class SearchRun:
         return bool(link.state) or not self._context.peers.is_reachable(peer, self._attempt)
 
     def _has_peer_moved(self, peer: str, cell: str, channel: int | None) -> bool:
-        link = self._context.committed.links.get(peer)
-        return link is not None and map_values(link.peer).get(cell, channel) != channel
+        link, overlay = self._context.committed.links.get(peer), self._overlay
+        end = None if link is None else link.peer
+        if end is None and overlay.is_cold and peer in overlay.links:
+            end = overlay.links[peer].first_end
+        return end is not None and map_values(end).get(cell, channel) != channel
 
     def _get_preferred(self) -> Mapping[str, int]:
         if self._start_values is not None:

@@ -2,7 +2,11 @@
 
 from collections.abc import Iterable, Mapping
 
+from chanmesh.core.agent.link.state import LinkEnd, map_values
+from chanmesh.core.consent.binding import list_enforced
 from chanmesh.model.document import Document
+from chanmesh.model.feasibility import solve_document
+from chanmesh.wire.declaration import Declaration
 
 
 def follow_candidate(
@@ -40,3 +44,33 @@ def select_checkpoint_values(document: Document, candidate: Mapping[str, int]) -
     }
     is_whole = len(values) == len(cells)
     return follow_candidate(document, values, usable, ()) if is_whole and values != usable else values
+
+
+def list_new_cells(document: Document) -> list[str]:
+    """Return the cells that cannot stay on a `current` channel, so that no choice of theirs is a retuning."""
+    return [name for name, cell in document.cells.items() if cell.current not in cell.domain]
+
+
+def select_free_channels(
+    document: Document, values: Mapping[str, int], ends: Iterable[tuple[Declaration, LinkEnd]]
+) -> Mapping[str, int]:
+    """Return `values` with each new cell on a channel that the peers' `ends` permit, where there is one.
+
+    No other cell moves. `ends` has the own declaration and the other end of each link.
+    """
+    free = {name: document.cells[name].domain for name in list_new_cells(document)}
+    for own, end in ends:
+        if free.keys().isdisjoint(own.cells):
+            continue
+        peer_values = map_values(end)
+        for bound in list_enforced(own, end.declaration):
+            if bound.own_cell in free:
+                holds, other = bound.constraint.holds, peer_values[bound.peer_cell]
+                free[bound.own_cell] = tuple(
+                    each
+                    for each in free[bound.own_cell]
+                    if holds((each, other) if bound.is_own else (other, each))
+                )
+    fixed = {name: (channel,) for name, channel in values.items() if name not in free}
+    solution = solve_document(document, values, fixed | {name: each for name, each in free.items() if each})
+    return solution if isinstance(solution, dict) and solution != values else values

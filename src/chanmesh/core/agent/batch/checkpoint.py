@@ -3,6 +3,9 @@
 Each member fixes its channels and sends its ends once. Where a link is violated, the smaller end defers the
 other, so that a hub defers almost nobody. A joiner always defers a member in force, whose cells never move
 here. The deferred sets only grow, so the votes converge.
+
+Without a search before it, the channels of a member's new cells are *provisional* until it has all the other
+ends, and has moved those cells to free channels. Neither end defers a link while one of them is provisional.
 """
 
 from collections.abc import Iterable, Mapping
@@ -10,7 +13,11 @@ from math import inf
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.batch.candidates import select_checkpoint_values
+from chanmesh.core.agent.batch.candidates import (
+    list_new_cells,
+    select_checkpoint_values,
+    select_free_channels,
+)
 from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.state import build_end
@@ -34,7 +41,14 @@ class Checkpoint(BatchState):
     ) -> None:
         super().__init__(overlay, incarnation, revision, now)
         self._candidate = candidate
-        self._priority: Priority = (compute_weight(overlay.index.document),) if self.is_member else ()
+        index = overlay.index
+        self._weight = compute_weight(index.document) if self.is_member else 0
+        is_unsearched = self.is_member and not candidate
+        self._is_provisional = is_unsearched and any(
+            cell in index.peers_by_cell for cell in list_new_cells(index.document)
+        )
+        self._provisional_receivers = set(index.declarations) if self._is_provisional else set()
+        """The peers that may take this agent's channels for provisional."""
         self._peer_priorities: dict[str, Priority] = {}
         self._solver: SearchEngine | None = None
         """A search of only the own rules, for when neither `current` nor the candidate satisfies them."""
@@ -43,7 +57,8 @@ class Checkpoint(BatchState):
         self._reported: tuple[str, ...] | None = None
 
     def _get_priority(self) -> Priority:
-        return self._priority
+        """It only rises: a provisional member has 0 as its first field."""
+        return (int(not self._is_provisional), self._weight) if self.is_member else ()
 
     def _is_needed(self, peer: str) -> bool:
         """Only the leader can tell a silent peer from a busy one, so no timeout applies here."""
@@ -60,7 +75,7 @@ class Checkpoint(BatchState):
         return 0.0
 
     def receive_frame(self, peer: str, frame: Frame, now: float) -> None:
-        self._peer_priorities[peer] = frame.priority
+        self._peer_priorities[peer] = max(frame.priority, self._peer_priorities.get(peer, ()))
         super().receive_frame(peer, frame, now)
         self._postponed.clear()
 
@@ -86,7 +101,13 @@ class Checkpoint(BatchState):
             return wake_at
         assert overlay.values is not None
         violated = self._list_violated_peers(overlay.values)
-        self._defer_peers(filter(self._must_defer, violated))
+        if self._is_provisional and not overlay.awaited:
+            self._is_provisional = False
+            violated = self._move_new_cells(overlay.values) if violated else violated
+        if not self._is_provisional:
+            self._exchange.resend_ends(peer for peer in violated if peer in self._provisional_receivers)
+            self._provisional_receivers.difference_update(violated)
+            self._defer_peers(filter(self._must_defer, violated))
         self._propagate_changes()
         if not overlay.awaited and self._builder.check_candidate(overlay.values):
             return self._try_vote(now)
@@ -94,6 +115,14 @@ class Checkpoint(BatchState):
             return inf
         waiting = (*(peer for peer in violated if peer not in self.revision.deferred), *overlay.awaited)
         return self._report_peers(waiting[:MAX_WAITING_FOR_COUNT], now)
+
+    def _move_new_cells(self, values: Mapping[str, int]) -> list[str]:
+        """Return the peers whose links are still violated."""
+        ends = ((link.own, link.end) for link in self._overlay.links.values() if link.end is not None)
+        values = select_free_channels(self.index.document, values, ends)
+        self._overlay.set_values(values)
+        self._propagate_changes()
+        return self._list_violated_peers(values)
 
     def _report_peers(self, peers: tuple[str, ...], now: float) -> float:
         if peers == self._reported:
@@ -141,8 +170,9 @@ class Checkpoint(BatchState):
         return violated
 
     def _must_defer(self, peer: str) -> bool:
+        """A provisional peer has the lower priority, so this agent waits for its final channels."""
         other = self._peer_priorities.get(peer)
-        return not other or (self._priority, self._context.operator) < (other, peer)
+        return not other or (self._get_priority(), self._context.operator) < (other, peer)
 
     def _on_vote_blocked(self, blockers: tuple[str, ...]) -> None:
         """The links to those members in force cannot be created now."""
