@@ -385,6 +385,7 @@ class ChangeScheduler:
             change.state = _SEARCHING
             return inf
         start_at = max(change.retry_at, compute_overtake_time(options, own[-1], number) if own else -inf)
+        start_at = max(start_at, self._attempts.batches.get_cut_over_start_time(now))
         # Without a session, a vote could rest on peers that only seem offline, or commit after it is undone.
         may_start = self._has_session and not (self.awaits_batch or self._context.observation.awaits_cut_over)
         if now < start_at or not may_start:

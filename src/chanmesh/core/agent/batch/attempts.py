@@ -7,6 +7,7 @@ from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.batch.audit import SearchAudit
 from chanmesh.core.agent.batch.checkpoint import Checkpoint
 from chanmesh.core.agent.batch.completion import Completion, find_search
+from chanmesh.core.agent.batch.cut_over_order import CutOverOrder
 from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.batch.state import BatchOverlay
 from chanmesh.core.agent.context import AgentContext
@@ -28,11 +29,17 @@ class BatchAttempts:
         self.postponed_frames: list[tuple[str, Frame]] = []
         self._candidate: Mapping[str, int] = {}
         """The last candidate of a search that has ended before the checkpoint."""
+        self._cut_over_order = CutOverOrder(context)
 
     @property
     def is_joining(self) -> bool:
         """Whether this agent is a member of a batch that has yet to put its members into force."""
         return self.notice is not None and self.notice.phase < BatchPhase.COMPLETING
+
+    def get_cut_over_start_time(self, now: float, search: BatchSearch | None = None) -> float:
+        """Return when an own attempt, or a completion of `search`, has waited enough for the declarers."""
+        member_count = self.notice.member_count if self.notice else 0
+        return self._cut_over_order.get_start_time(member_count, search, now)
 
     def is_member(self, attempt: AttemptId) -> bool:
         """Return whether this agent takes part in `attempt` with a pending revision, as a member."""

@@ -14,6 +14,7 @@ from math import expm1, inf, log, log1p
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.batch.completion import Completion, select_start_values
+from chanmesh.core.agent.batch.cut_over_order import CUT_OVER_DOUBLING_S
 from chanmesh.core.agent.batch.early_moves import EarlyMoveScheduler
 from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.context import AgentContext
@@ -35,7 +36,6 @@ _TOWN_PEER_COUNT = 8
 """A cell with fewer neighbours moves few others, so its first completion does not wait."""
 _WAIT_EXPONENT = 5.0
 """The density of the waits grows by e to this power, from 0 to their limit."""
-CUT_OVER_DOUBLING_S = 1.5
 _WHOLE_GOAL = ""
 """Stands for a goal with a new document, as the name of a deferred peer stands for its link."""
 
@@ -122,7 +122,8 @@ class CompletionScheduler:
             link_cells = {cell for part in ready if part != _WHOLE_GOAL for cell in cells_by_part[part]}
             if link_cells and self._advance_wait(link_cells, elapsed_s):
                 ready = [part for part in ready if not cells_by_part[part]]
-            if ready and self._awaits_cut_over_delay(now):
+            awaits_declarer = now < self._attempts.batches.get_cut_over_start_time(now, search)
+            if ready and (self._awaits_cut_over_delay(now) or awaits_declarer):
                 self.stuck_since = inf  # A probe would move cells to other channels than the search's.
             elif ready:
                 self._start_completion(goal, batch_number, ready, now)

@@ -327,8 +327,11 @@ class RemainderScheduler:
         # Without a session, a vote could rest on peers that only seem offline, or commit after it is undone.
         if table is self._variant_table and not summary.has_session:
             return inf
-        if now < self._start_at[table]:
-            return self._start_at[table]
+        start_at = self._start_at[table]
+        if table is self._variant_table:
+            start_at = max(start_at, self._attempts.batches.get_cut_over_start_time(now))
+        if now < start_at:
+            return start_at
         wake_at = inf
         for group in list(self._iterate_due_order(table)):
             group.waiting_since = min(group.waiting_since, now) if now >= group.due_at else inf
