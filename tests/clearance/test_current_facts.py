@@ -98,3 +98,24 @@ def test_probes_for_a_future_epoch_stop_no_report_to_another_neighbour():
     cooperative.set_client("a", "per_cell")
     cooperative.run_for(10)
     assert cooperative.get_air()["a"] == 5
+
+
+@pytest.mark.parametrize("neighbour", ["offline", "online", "without a document"])
+def test_swap_without_a_leader_stops_a_radio_only_if_the_cells_can_start(neighbour):
+    documents = (
+        create_cell_document("a", [1], "c", "b", window=CLOSED_WINDOW),
+        create_cell_document("b", [2, 1], "ac"),
+    )
+    cooperative = RadioCooperative(*documents)
+    if neighbour == "without a document":
+        cooperative.cluster.add_agent("c")
+    else:
+        cooperative.add_member(create_cell_document("c", [9]))
+    cooperative.run_for(10)
+    cooperative.move_cell("a", 2)
+    if neighbour == "offline":
+        cooperative.stop_agent("c")
+    cooperative.cluster.leader.crash()
+    cooperative.run_for(700)
+    air = cooperative.get_air()
+    assert (air["a"], air["b"]) == ((1, 2) if neighbour == "offline" else (2, 1))

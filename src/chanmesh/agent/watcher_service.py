@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from chanmesh.agent.clearance_reads import read_cells
+from chanmesh.agent.clearance_reads import check_links, read_cells
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.store import StorageError
 from chanmesh.agent.watchers import Lease, WatcherLeases
@@ -177,6 +177,8 @@ class WatcherService:
                 checked_inputs = inputs
                 is_due = self._compute_version(clearance.get_status(), reason, queue) != request.version
             if is_due or asyncio.get_running_loop().time() >= deadline:
+                if request.is_notifier and run is None and standing == Standing():
+                    await check_links(self._runner)
                 return self._build_reply(request, standing, dispatch)
             await self._wait_for_change(deadline)
 

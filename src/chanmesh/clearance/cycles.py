@@ -275,7 +275,7 @@ class CycleBreaker:
         elif probe.cell in self._stopping:
             # The persons of one cycle go off together, but no working radio goes off to wait for them.
             self._send(sender, agreement if wave.token >= _UNRELIABLE_TOKEN else refusal)
-        elif node is None or node.change_epoch > wave.epoch:
+        elif node is None or node.change_epoch > wave.epoch or not self._gate.expects_start(probe.cell, now):
             self._send(sender, refusal)
         elif self._get_token(node) > wave.token:
             self._send(sender, refusal)
@@ -320,7 +320,7 @@ class CycleBreaker:
             self._send(peer, visit.answer)
         elif is_current and node.own_visit is visit:
             self._end_wave(visit, self.timers.get_try_count(node.name), now)
-            if answer.is_agreed:
+            if answer.is_agreed and self._gate.expects_start(node.name, now):
                 max_duration_s = max(MAX_AGREEMENT_AGE_S, 2 * node.wave_duration_s)
                 node.wave_duration_s = now - visit.started_at
                 if node.wave_duration_s <= max_duration_s:

@@ -22,6 +22,8 @@ LEADER_TIMEOUT_S = 1.0
 """After this long without the leader's answer, the neighbours are asked."""
 PEER_TIMEOUT_S = 1.5
 """After this long without a neighbour's answer too, the cells' states name that neighbour."""
+READINESS_VALIDITY_S = 60.0
+"""How long a neighbour's answer lets a cell agree to the waves of a cycle, which are up to 30 s apart."""
 QUERY_BACKOFF = Backoff(0.5, 5.0)
 
 
@@ -89,6 +91,14 @@ class Freshness:
             self._view.request_catch_up()
         return not outdated
 
+    def expects_answers(self, cells: Collection[str], now: float) -> bool:
+        """Return whether `cells` would pass `check_cells` once they are clear. Without a leader, it asks."""
+        if now < self._get_isolation_time() + 2 * min(self._leader.delay_s, MAX_ANSWER_DELAY_S):
+            return True
+        self.check_cells(cells, now)
+        sources = (self._peers.get(peer) for cell in cells for peer in self._view.list_declared_peers(cell))
+        return all(each is not None and now <= each.answered_at + READINESS_VALIDITY_S for each in sources)
+
     @property
     def is_waiting(self) -> bool:
         """Whether an answer that `check_cells` needs may still arrive in time."""
@@ -121,7 +131,7 @@ class Freshness:
 
     def receive_query(self, sender: str, query: LinkQuery) -> None:
         view = self._view
-        is_settled = view.is_current and not view.has_open_vote(sender)
+        is_settled = (view.is_current or view.is_absent) and not view.has_open_vote(sender)
         is_unchanged = is_settled and query.digest == view.compute_link_digest(sender)
         self._send(sender, LinkAnswer(query.number, is_unchanged))
 

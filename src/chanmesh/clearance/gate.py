@@ -176,6 +176,10 @@ class Gate:
             (each for each in starting if not self._cells.rows[each].is_forced), now
         )
 
+    def expects_start(self, cell: str, now: float) -> bool:
+        """Return whether the links of the group of `cell` can be checked once it is clear."""
+        return self._freshness.expects_answers(self.get_group(cell), now)
+
     def list_held_cells(self) -> list[str]:
         """Return the new cells that may not start and claim an old channel. Only going off releases it."""
         return [

@@ -460,6 +460,7 @@ class Clearance:
                 self._evaluate(now)
         self._cycles.start_waves(now)
         self._exchange.send_messages(now)
+        query_at = self._freshness.send_queries(self._collect_waiting_peers, now)
         self._evaluate(now)
         self._wake_at = min(
             self._evaluate_at, query_at, self._exchange.get_wake_time(), self._cycles.timers.get_next_time()

@@ -1,7 +1,7 @@
 """`confirm`, `clear`, `mode` and `get instructions`: retuning without a hook."""
 
 import contextlib
-from collections.abc import Awaitable, Iterable, Mapping
+from collections.abc import Awaitable, Iterable, Iterator, Mapping
 
 import click
 
@@ -20,6 +20,15 @@ from chanmesh.model.instructions import RadioStatus
 from chanmesh.model.separators import CommaMeaning
 
 
+@contextlib.contextmanager
+def _fail_if_undecided() -> Iterator[None]:
+    """The exit code of `UndecidedError` would mean that the write is saved."""
+    try:
+        yield
+    except UndecidedError as error:
+        raise ChanmeshError(f"{error}; repeat the command") from None
+
+
 def _get_cell(radios: RadioStatus, name: str) -> CellStatus:
     if name not in radios.cells:
         raise InputError(f"cell {format_value(name)} is not in force{suggest_name(name, radios.cells)}")
@@ -36,7 +45,7 @@ def _is_cleared(cell: CellStatus, channel: int | None) -> bool:
     """A cell in the state `unknown` has no clearance to compare with."""
     if channel in (None, cell.on_air) or cell.state == "unknown":
         return True
-    return channel in cell.cleared or (channel == cell.target and cell.may_transmit)
+    return cell.may_transmit if channel == cell.target else channel in cell.cleared
 
 
 def _warn_of_uncleared_cells(before: RadioStatus, after: RadioStatus, plan: BandPlan | None) -> None:
@@ -137,11 +146,9 @@ async def confirm_command(
         raise click.UsageError("expected exactly one of --channel, --off and --epoch")
     if is_all and channel_text is not None:
         raise click.UsageError("--all takes --epoch or --off, not --channel")
-    try:
+    with _fail_if_undecided():
         before, plan = await client.radios.get_status(), await client.get_band_plan()
         targets = {} if epoch is None else (await client.get_assignment(epoch=epoch)).channels or {}
-    except UndecidedError as error:
-        raise ChanmeshError(f"{error}; nothing was confirmed") from None
     for name in cells if before.cells else ():  # Without any, the agent says why it has none.
         _get_cell(before, name)
     names = list(cells) or sorted(before.cells)
@@ -177,14 +184,16 @@ async def clear_command(client: AgentClient, cell: str, is_forced: bool, is_json
 
     Use it if you know that the other cell has left the channel, and its operator cannot confirm that.
     """
-    status = _get_cell(await client.radios.get_status(), cell)
+    with _fail_if_undecided():
+        status = _get_cell(await client.radios.get_status(), cell)
     wait = describe_wait(status)
     if not is_forced:
         raise InputError(
             f"{cell!r} is {status.state}{wait and f', and waits for {wait}'}; "
             "pass --force to clear it although it may start into a conflict"
         )
-    radios = await client.radios.force_clearance(cell, status.target)
+    with _fail_if_undecided():
+        radios = await client.radios.force_clearance(cell, status.target)
     remaining = describe_wait(_get_cell(radios, cell))
     if is_json:
         output.print_json(radios)
@@ -207,7 +216,8 @@ async def mode_command(client: AgentClient, mode: str | None, is_json: bool) -> 
 
     `watch --confirm` and `get instructions` select the mode per_cell.
     """
-    radios = await (client.radios.set_manual_mode() if mode else client.radios.get_status())
+    with _fail_if_undecided() if mode else contextlib.nullcontext():
+        radios = await (client.radios.set_manual_mode() if mode else client.radios.get_status())
     if is_json:
         output.print_json({"mode": radios.mode, "watcher": radios.watcher})
     else:

@@ -1,0 +1,26 @@
+"""A notifier is told of a start only once the cell's links are known to be current."""
+
+from datetime import UTC, datetime, timedelta
+
+from chanmesh.model.instructions import InstructionRequest
+
+
+def test_notifier_gets_no_start_while_neither_a_coordinator_nor_the_neighbour_answers(live):
+    opens_at = datetime.now(UTC) + timedelta(hours=2)
+    window = f"{opens_at:%H}:00-{opens_at:%H}:59 UTC"
+    cell = {"channels": [1, 2], "current": 1, "shared_with": ["birch"], "window": window}
+    alder = live.add_operator("alder", cells={"x": cell})
+    alder.run_command("set x --locked 2 --wait")
+
+    def poll_agent(version):
+        request = InstructionRequest(watcher="notifier", is_notifier=True, version=version)
+        return alder.call_client(lambda client: client.radios.request_instructions(request, 5))
+
+    version = poll_agent(None).version
+    live.stop_coordinator()
+    alder.send_patch({"cells": {"x": {"window": None}}})
+    reply = poll_agent(version)
+    assert (reply.notices, [each.cause for each in reply.status.cells["x"].waiting_for]) == (
+        (),
+        ["no_coordinator"],
+    )
