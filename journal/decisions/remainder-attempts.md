@@ -25,11 +25,15 @@ Testers showed twelve starvations and deadlocks on real processes. The simulator
 - The first stream run timed the deferred links by the agent's table of links. That check could not fail: the neighbours had created the links themselves, and nothing was deferred. The hub now joins while they are offline, and the run asserts the deferral.
 - Separated groups first waited for every young attempt. Saves faster than one commit always have one, so a group never started. Found by reading, since the streams' shortest interval is above the round trip.
 - Committing variants during a stream would have dropped the refutation for a round trip each time, because the syncs in flight name the previous state. The leader now accepts the exclusions of a sync that lists the committed vote.
+- The first version held any blocked save. A held constraint was then violated in an epoch with the saved revision's number, and the neighbour read `solved`
+  ([bug](../bugs/core/blocked-held-constraint-reported-solved.md)). Reporting such an epoch as `pending` by number was built and dropped: 29 of 60 seeds with held saves pass through that state when a
+  refutation ends, and 0.7.0 answers `incomplete` there. Exclusions without a refutation would be the full fix, and were not built.
 
 ## Costs
 
 - A later save can now commit before a blocked earlier one, and the earlier one or a neighbour's can then be the one that is refuted.
 - A blocked band plan or cut-over commits in parts, so a cell can move twice. That was already so for refuted ones.
+- Beside a blocked save that is held, the cooperative's verdict is `solved`, as beside any pending change. Its status lists the change as blocked and partly in force.
 - A group in which every part is blocked takes about two attempts for each part, and each part then has its own backoff.
 - The protocol has two new fields, `Vote.is_remainder` and `Sync.joint_variant`. No stored format has changed.
 

@@ -46,10 +46,11 @@ SHORT_POLL_TIMEOUT_S = 1.0
 RETRY_INTERVAL_S = 0.25
 
 
-def _has_blocked_entries(pending: Result, verdict: Result) -> bool:
-    """Return whether the epoch of both results holds entries that no refutation accounts for."""
+def _has_blocked_entries(pending: Result, verdict: Result, revision: int) -> bool:
+    """Return whether the epoch of both results may hold a save up to `revision` without a refutation."""
     is_refuted = verdict.status == "unsatisfiable" or (verdict.refuted_count and verdict.excluded)
-    return bool(verdict.held) and (pending.saved_revision == verdict.revision or not is_refuted)
+    is_held = min(verdict.held.values(), default=revision) < revision
+    return is_held and (pending.saved_revision == verdict.revision or not is_refuted)
 
 
 class AgentUnreachableError(ChanmeshError):
@@ -251,7 +252,9 @@ class AgentClient:
                     if is_covered and result.status == "pending":  # Only a later revision is pending.
                         with contextlib.suppress(EpochUnavailableError):
                             verdict = await self.get_assignment(epoch=result.epoch)
-                            result = result if _has_blocked_entries(result, verdict) else verdict
+                            result = (
+                                result if _has_blocked_entries(result, verdict, minimum_revision) else verdict
+                            )
             except (*TRANSIENT_ERRORS, TimeoutError) as error:
                 reason = str(error) or f"no response from the agent at {self.url}"
             else:

@@ -276,3 +276,34 @@ def test_acceptances_without_links_are_excluded_until_their_constraints_are_remo
     cooperative.run_for(10)
     save_patches(cooperative, "c", {"constraints": {"a": None}})
     assert cooperative.read_latest("a").excluded == ("b/a",)
+
+
+def block_constraint():
+    """a/x and c/x are both on channel 1. The saved constraint between them needs the offline b to move."""
+    document = create_document("a", [1, 2], differs_from="b")
+    document["cells"]["x"]["current"] = 1
+    cooperative = Cooperative(document, create_document("b", [2, 3], "a"), create_document("c", [1], "a"))
+    cooperative.stop_agent("b")
+    save_patches(cooperative, "a", {"constraints": {"c": create_separation("x", "c/x")}})
+    return cooperative
+
+
+def test_no_epoch_covers_a_blocked_constraint_of_which_the_neighbour_is_not_told():
+    cooperative = block_constraint()
+    document = parse_document(merge_patch(cooperative.documents["a"], NEW_CELL))
+    assert cooperative.agents["a"].agent.preview_save(document).held == ()
+    result = save_patches(cooperative, "a", NEW_CELL)
+    assert result.revision == 1 or cooperative.read_latest("c").excluded == ("a/c",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a refutation has exclusions")
+def test_later_save_commits_beside_a_blocked_constraint_on_a_cell_in_force():
+    assert "y" in save_patches(block_constraint(), "a", NEW_CELL).channels
+
+
+def test_preview_keeps_a_blocked_save_that_the_edit_may_release():
+    cooperative = block_move()
+    cooperative.patch_document("a", NEW_CELL)
+    cooperative.run_for(3)
+    document = parse_document(merge_patch(cooperative.documents["a"], {"constraints": {"b": None}}))
+    assert cooperative.agents["a"].agent.preview_save(document).held == ()

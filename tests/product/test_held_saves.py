@@ -245,6 +245,10 @@ def test_wait_for_a_blocked_save_outlasts_the_commit_of_a_later_one(operators):
     poll_until(lambda: alder.get_result().channels == {"x": 1, "z": 7})
     with pytest.raises(UndecidedError):
         alder.call_client(lambda client: client.wait_for_assignment(revision=revision, timeout_s=2))
+    earlier = alder.call_client(
+        lambda client: client.wait_for_assignment(revision=revision - 1, timeout_s=30)
+    )
+    assert (earlier.status, earlier.channels) == ("incomplete", {"x": 1, "z": 7})
     assert "Held, so not in force as saved: cell x." in alder.run_command("get", exit_code=4)
     birch.start_agent()
     assert alder.read_json("get --wait")["assignment"] == {"x": 2, "z": 7}

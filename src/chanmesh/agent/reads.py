@@ -116,7 +116,7 @@ async def _find_result(
     def is_covered(core: Agent) -> bool:
         if not revision or core.applied_epoch <= (after or 0):
             return False
-        if core.is_searching_variant(revision) or core.has_blocked_entries:
+        if core.is_searching_variant(revision) or core.has_blocked_entries(revision):
             return False
         result = core.history.find_result(core.applied_epoch)
         return result is not None and result.revision >= revision

@@ -336,10 +336,10 @@ class Agent:
             return True
         return is_plan_check_due(committed) and bool(committed.restrictions.find_withdrawn(header.values))
 
-    @property
-    def has_blocked_entries(self) -> bool:
-        """Whether the revision in force holds entries that wait for another member, or for a new verdict."""
-        return bool(self.history.last_entry.held) and not self._committed.header.refuted.number
+    def has_blocked_entries(self, revision: int) -> bool:
+        """Return whether a save up to `revision` may be held without a refutation, so it has no verdict."""
+        versions = self.history.last_entry.held.values()
+        return not self._committed.header.refuted.number and min(versions, default=revision) < revision
 
     def is_searching_variant(self, revision: int) -> bool:
         """Return whether a search is about to put more of the saves up to `revision` into force."""

@@ -5,7 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from chanmesh.core.agent.attempt.pins import find_withdrawn_channels
-from chanmesh.core.agent.audit.unsat_core import UnsatCore
+from chanmesh.core.agent.audit.unsat_core import UnsatCore, list_usable_constraints
 from chanmesh.core.agent.band_plan_moves import find_holdable_moves
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.choice import HoldChooser
@@ -48,6 +48,17 @@ class PreviewBuilder:
         changes = committed.superseded.derive_changes(document, committed.header)
         self._superseded = derive_dict(self._saved.superseded, changes)
         self._whole = Preview(self._build_index(document, None), document)
+        if blocked and self._relaxes_saved():
+            self._blocked = ()
+
+    def _relaxes_saved(self) -> bool:
+        """No proof names what a blocked save depends on, so any relaxed entry may let the whole commit."""
+        saved, links = self._saved, self._context.committed.links
+        changed = filter(links.__contains__, self._whole.declarations.find_changed_peers(saved))
+        ends = {peer: links[peer].peer.declaration for peer in changed}
+        used = {peer: list_usable_constraints(saved.get_declaration(peer), end) for peer, end in ends.items()}
+        entries = UnsatCore(saved.document.cells, saved.document.rules, used, ends)
+        return not entries.is_contained_in(self._whole.declarations)
 
     def build_preview(self, cores: Sequence[UnsatCore]) -> Preview:
         """Return the variant on which none of `cores` holds, except for those that would hold the edit.

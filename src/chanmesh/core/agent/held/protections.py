@@ -4,7 +4,7 @@ One save can add a constraint or consent, and a later one remove what it replace
 removal with the saved document, so they report no loss. It therefore has to be held with the first save.
 """
 
-from collections.abc import Hashable, Iterator, Mapping
+from collections.abc import Container, Hashable, Iterator, Mapping
 from typing import NamedTuple
 
 from chanmesh.core.agent.link.state import Link
@@ -47,3 +47,19 @@ def iterate_protections(
     for peer in filter(links.__contains__, saved.find_changed_peers(in_force)):
         other = links[peer].peer.declaration
         yield Protection(peer, other, in_force.get_declaration(peer), saved.get_declaration(peer))
+
+
+def omits_protection(
+    variant: DeclarationIndex, whole: DeclarationIndex, links: Mapping[str, Link], in_force: Container[str]
+) -> bool:
+    """Return whether `variant` lacks terms of `whole` that may bind a cell in `in_force` or on the air."""
+    for peer in whole.find_changed_peers(variant):
+        own, reduced = whole.get_declaration(peer), variant.get_declaration(peer)
+        if (link := links.get(peer)) is None or link.state:
+            cells = set() if own == reduced else set(own.cells)  # The neighbour's terms are unknown.
+        else:
+            terms, kept = (_map_terms(each, peer, link.peer.declaration) for each in (own, reduced))
+            cells = {each.own_cell for key, each in terms.items() if key not in kept}
+        if any(cell in in_force or whole.document.cells[cell].current is not None for cell in cells):
+            return True
+    return False

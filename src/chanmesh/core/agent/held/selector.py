@@ -15,9 +15,9 @@ from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.band_plan_moves import find_holdable_moves, needs_shared_move
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.held.choice import HeldUnits, HoldChooser, ProgressCheck
+from chanmesh.core.agent.held.choice import Choice, HeldUnits, HoldChooser, ProgressCheck
 from chanmesh.core.agent.held.marks import apply_marks, find_new_marks
-from chanmesh.core.agent.held.protections import iterate_protections
+from chanmesh.core.agent.held.protections import iterate_protections, omits_protection
 from chanmesh.core.agent.held.units import MOVE_NUMBER, Unit
 from chanmesh.core.agent.held.variants import (
     build_trial_index,
@@ -81,7 +81,9 @@ class VariantSelector:
             self._plan = self._plan_key = None
             return None
         cores = self._auditor.list_known_cores(saved)
-        key = (saved, committed.header.state_epoch, committed.restrictions.plan_version, cores)
+        # Without a refutation, `_may_hold` depends on the links.
+        epoch = None if committed.header.refuted.number else committed.header.applied_epoch
+        key = (saved, committed.header.state_epoch, committed.restrictions.plan_version, cores, epoch)
         if key != self._plan_key:
             self._plan, self._plan_key = self._derive_plan(cores), key
         if (plan := self._plan) is None:
@@ -173,11 +175,28 @@ class VariantSelector:
             revision = plan.goals[parts] = self._store_goal(plan, parts)
         return revision and self._attempts.defer_offline_peers(revision)
 
+    def can_hold_units(self, units: Collection[Unit]) -> bool:
+        """Return whether a later save could come into force without `units`."""
+        if (plan := self._plan) is None:
+            return False
+        choice = plan.chooser.choose_variant(
+            plan.cores, plan.held, plan.parts.difference(units), lambda *_: True
+        )
+        return choice is not None and self._may_hold(plan, choice)
+
+    def _may_hold(self, plan: _Plan, choice: Choice) -> bool:
+        """Only a refutation tells the neighbours what a variant leaves out, so that they are not `solved`."""
+        committed = self._context.committed
+        if committed.header.refuted.number or not choice[0]:
+            return True
+        variant, whole = self._build_index(plan.revision, *choice), committed.get_index(plan.revision)
+        return not omits_protection(variant, whole, committed.links, committed.header.values)
+
     def _store_goal(self, plan: _Plan, parts: frozenset[Unit]) -> Revision | None:
         committed = self._context.committed
         holds_free = not parts.isdisjoint(plan.held.units) and self.build_goal(plan.parts) is not None
         choice = plan.chooser.choose_variant(plan.cores, plan.held, parts, plan.is_progress, holds_free)
-        if choice is None:
+        if choice is None or not self._may_hold(plan, choice):
             return None
         variant = self._build_variant(*choice)
         used = (

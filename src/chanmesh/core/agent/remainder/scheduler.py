@@ -113,7 +113,9 @@ class RemainderScheduler:
         return tuple(sorted(names))[:MAX_WAITING_FOR_COUNT]
 
     def list_blocked_units(self) -> list[Unit]:
-        return [unit for group in self._variant_table.separated if group.is_blocked for unit in group.parts]
+        """Return the blocked units that a later save would leave out."""
+        units = [unit for group in self._variant_table.separated if group.is_blocked for unit in group.parts]
+        return units if units and self._variants.can_hold_units(units) else []
 
     def select_completion(self) -> Revision | None:
         """Return the revision in force with the deferred links that no proof holds on."""
