@@ -3,6 +3,7 @@
 from datetime import UTC, datetime, timedelta
 
 from chanmesh.model.instructions import InstructionRequest
+from tests.support.live import poll_until
 
 
 def test_notifier_gets_no_start_while_neither_a_coordinator_nor_the_neighbour_answers(live):
@@ -18,6 +19,7 @@ def test_notifier_gets_no_start_while_neither_a_coordinator_nor_the_neighbour_an
 
     version = poll_agent(None).version
     live.stop_coordinator()
+    poll_until(lambda: alder.call_client(lambda client: client.get_status()).state == "connecting")
     alder.send_patch({"cells": {"x": {"window": None}}})
     reply = poll_agent(version)
     assert (reply.notices, [each.cause for each in reply.status.cells["x"].waiting_for]) == (

@@ -77,7 +77,7 @@ class Freshness:
 
     def check_cells(self, cells: Iterable[str], now: float) -> bool:
         """Return whether the links of `cells` are current. Otherwise ask, and `version` grows later."""
-        if now <= self._leader.answered_at + LEADER_VALIDITY_S:
+        if self._view.has_leader and now <= self._leader.answered_at + LEADER_VALIDITY_S:
             return True
         peers = {peer for cell in cells for peer in self._view.list_declared_peers(cell)}
         outdated = {
