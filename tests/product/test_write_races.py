@@ -154,3 +154,17 @@ def test_agent_whose_session_another_process_has_confirms_no_protection(operator
     patch = {"cells": {"x": cell}}
     with pytest.raises(UndecidedError, match="may have moved"):
         alder.call_client(lambda client: client.write_document("PATCH", "document", patch, is_forced=True))
+
+
+def test_removal_of_a_request_waits_for_a_sent_vote_that_mirrors_it(live, monkeypatch):
+    terms = {"type": "separation", "cells": ["x", "birch/y"], "distance": 1}
+    birch = live.add_operator("birch", cells={"y": {"channels": [1]}})
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 9], "current": 1}})
+    alder.send_patch({"constraints": {"k": terms}})
+    poll_until(lambda: birch.read_json("status", None)["consent_requests"] and alder.get_result().unbound)
+    sent = []
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(alder.host, "send_control", lambda _, message: sent.append(message))
+    birch.send_patch({"constraints": {"m": terms | {"cells": ["y", "alder/x"]}}})
+    poll_until(lambda: any(isinstance(each, Vote) for each in sent))
+    assert "may have moved 'x'" in alder.run_command("remove constraint k --force", exit_code=4)

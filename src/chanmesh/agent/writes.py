@@ -112,15 +112,17 @@ class DocumentWriter:
         await self._solve_announcement_check(limited, has_current_links)
         core = runner.get_core()
         earlier, is_recovery = core.editor.list_pending_withdrawals(), core.needs_replacement
+        earlier_pins = set(self.list_unconfirmed_pins(core))
         with runner.guard_change():
             previous, reply = core.document, core.submit_edit(limited, has_current_links)
         withdrawn = set(core.editor.list_pending_withdrawals()).difference(earlier)
-        is_repeat = bool(earlier) and core.document == previous
+        pins = self.list_unconfirmed_pins(core)
+        is_withdrawal = pins and (withdrawn or not earlier_pins.issuperset(pins) or core.document == previous)
         warnings = [describe_recovery(core.document)] if is_recovery else []
         await runner.wait_until_durable(f"revision {reply.revision}")
         if self.has_unconfirmed_lock(core) and may_state_lock(edit.apply, core.document):
             await self._settle_votes(describe_unconfirmed_lock(reply.revision))
-        if (cells := self.list_unconfirmed_pins(core)) and (withdrawn or is_repeat):
+        if is_withdrawal and (cells := self.list_unconfirmed_pins(core)):
             await self._settle_votes(
                 f"revision {reply.revision} is saved. {describe_unconfirmed_pin(cells[0])}"
             )
