@@ -9,7 +9,7 @@ from chanmesh.core.leader.status import EpochSummary
 from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ChanmeshError, InputError
 from tests.support.control_plane import wait_until
-from tests.support.coordinator import RestorableCooperative, solve_channels
+from tests.support.coordinator import RestorableCooperative, solve_channels, wait_for_result
 from tests.support.transport import run_async
 
 CHANGES = {"nightly_time": "04:30", "timezone": "Europe/Oslo", "relays": ("alder",)}
@@ -76,3 +76,16 @@ async def test_backup_is_not_replaced_by_a_worse_one(tmp_path, fault):
     with pytest.raises(ChanmeshError if fault == "damage" else InputError, match=r"damaged|has lost"):
         write_backup(path, worse)
     assert path.read_bytes() == content
+
+
+@run_async
+async def test_backup_with_records_that_the_registry_has_lost_is_kept(tmp_path):
+    path = tmp_path / "daily"
+    async with RestorableCooperative(tmp_path) as cooperative:
+        alder, _ = await cooperative.start_pair()
+        write_backup(path, content := await cooperative.client.download_backup())
+        await cooperative.restart_after_loss("registry")
+        await wait_for_result(alder, "solved")
+        for _ in range(2):
+            write_backup(path, await cooperative.client.download_backup())
+    assert [each.read_bytes() for each in tmp_path.glob("daily.*")] == [content]

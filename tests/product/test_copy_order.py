@@ -9,8 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.mirror.file import MirrorFile
+from chanmesh.agent.recovery_key import load_key_file
 from chanmesh.agent.store import open_existing
+from chanmesh.agent.store_setup import find_stored_key
 from chanmesh.cli import membership
 from chanmesh.errors import ChanmeshError
 from chanmesh.net import pki
@@ -284,3 +287,40 @@ def test_refresh_without_a_change_writes_nothing(alder, monkeypatch):
         return get_mirror_path(alder).read_bytes() == content
 
     poll_until(is_refresh_idle)
+
+
+def test_mirror_of_a_damaged_store_replaces_no_restored_backup(live, tmp_path):
+    cedar = live.add_operator("cedar", cells={"x": {"channels": [1, 2], "current": 1}})
+    cedar.run_command("backup cedar.backup")
+    cedar.stop_agent()
+    replace_channel_list(cedar)
+    cedar.mirror_directory = tmp_path / "second disk"
+    cedar.start_frozen_agent()
+    poll_until(lambda: cedar.host.runners["cedar"].mirror.copy)
+    cedar.stop_agent()
+    cedar.run_command("restore --force cedar.backup")
+    cedar.start_agent(is_connected=False)
+    poll_until(lambda: cedar.read_json("status", None)["state"] not in ("connecting", "recovering"))
+    assert not cedar.read_json("status", None)["needs_replacement"]
+    assert cedar.read_json("get document")["cells"]["x"]["channels"] == [1, 2]
+
+
+def test_damaged_store_replaces_no_recovery_key(live):
+    cedar = live.add_operator("cedar", cells={"x": {"channels": [1, 2]}})
+    cedar.stop_agent()
+    key = load_key_file(cedar.directory, "cedar")
+    with open_existing(cedar.directory / "store.sqlite") as store:
+        (header,) = store.execute("SELECT value FROM entries WHERE key = ?", (b"header",)).fetchone()
+        query = "UPDATE entries SET value = ? WHERE key = ?"
+        store.execute(query, (header.replace(key, bytes([key[0] ^ 1]) + key[1:]), b"header"))
+    cedar.start_frozen_agent()
+    assert (
+        load_key_file(cedar.directory, "cedar") == find_stored_key(OperatorDirectory(cedar.directory)) == key
+    )
+
+
+def test_backup_that_fails_on_a_damaged_file_sets_a_warning(live, tmp_path):
+    cedar = live.add_operator("cedar", cells={"x": {"channels": [1, 2]}})
+    (tmp_path / "cedar.backup").write_bytes(b"damaged")
+    cedar.run_command("backup cedar.backup", exit_code=2)
+    assert "the last backup failed" in cedar.run_command("status")

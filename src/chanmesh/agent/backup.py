@@ -151,7 +151,7 @@ def create_backup(directory: OperatorDirectory, backup_path: Path) -> WrittenBac
     """Write a backup, also while the agent runs. The agent's status tells of a failure."""
     try:
         written = _write_backup(directory, backup_path)
-    except (StorageError, ConflictError) as error:
+    except ChanmeshError as error:
         with contextlib.suppress(OSError):
             text = f"the last backup failed: {error}"
             write_private_file(directory.backup_error_path, text.encode(errors="replace"), is_durable=False)

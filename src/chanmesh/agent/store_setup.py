@@ -41,7 +41,11 @@ def open_store(directory: OperatorDirectory, operator: str, is_first: bool = Fal
     try:
         if store.was_damaged:
             logger.error("the store's rows do not match their checksum", extra={"operator": operator})
-            store.stage((), build_damage_rows())
+            file_key = None
+            with contextlib.suppress(InputError):  # The file has a checksum of its own.
+                file_key = load_key_file(directory.path, operator)
+            with report_damage("the store"):
+                store.stage((), build_damage_rows(store, file_key))
             store.commit()
         if (key := read_store_key(store)) is None:
             key = load_key_file(directory.path, operator) or create_recovery_key(os.urandom)

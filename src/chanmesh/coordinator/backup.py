@@ -25,10 +25,16 @@ from chanmesh.coordinator.leadership.tables import (
 )
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
 from chanmesh.core.leader import Leader, StartKind, TermStart, mark_restored
-from chanmesh.core.leader.archive import merge_archives
+from chanmesh.core.leader.archive import has_last_record, merge_archives
 from chanmesh.core.leader.rows import CORE_PREFIX
 from chanmesh.errors import ChanmeshError, ConflictError, InputError
-from chanmesh.files import create_temporary_file, publish_file, resolve_output_path
+from chanmesh.files import (
+    create_temporary_file,
+    find_unused_path,
+    publish_file,
+    resolve_output_path,
+    sync_path,
+)
 from chanmesh.migration.registry import convert_registry, read_stored_epoch
 from chanmesh.net.pki import Authority, parse_cooperative_id
 
@@ -57,9 +63,12 @@ def encode_backup(rows: dict[str, bytes], authority: Authority) -> bytes:
     return gzip.compress(msgspec.msgpack.encode(backup), compresslevel=1)
 
 
-def write_backup(path: Path, content: bytes) -> None:
-    """Write the encoded backup `content`. An existing file must be a backup that `content` supersedes."""
-    path = resolve_output_path(path)
+def write_backup(path: Path, content: bytes) -> Path | None:
+    """Write the encoded backup `content`. An existing file must be a backup that `content` supersedes.
+
+    If only that file has some records of epochs, it is kept, and its new path is returned.
+    """
+    path, kept_path = resolve_output_path(path), None
     backup = _decode_backup(io.BytesIO(content), "the coordinator's reply")
     try:
         rows = _convert_rows(backup.rows)
@@ -82,9 +91,16 @@ def write_backup(path: Path, content: bytes) -> None:
             )
         if later := _find_later_data(existing, rows):
             raise InputError(f"{path} holds {later} that the running registry has lost; restore it, {advice}")
+        with contextlib.suppress(*_LOAD_ERRORS):
+            if not has_last_record(select_core_rows(rows), select_core_rows(existing.rows)):
+                kept_path = find_unused_path(path)
     with create_temporary_file(path.parent) as temporary_path:
         temporary_path.write_bytes(content)
+        if kept_path is not None:
+            sync_path(temporary_path)
+            path.replace(kept_path)
         publish_file(temporary_path, path)
+    return kept_path
 
 
 def _find_rotation_progress(rows: dict[str, bytes]) -> tuple[int, int]:

@@ -41,6 +41,8 @@ def compare_with_mirror(store: StoreCopy, content: MirrorContent, has_written: b
         return Relation.STORE_IS_LATER
     if store.may_lack_saves:
         return Relation.MIRROR_IS_LATER
+    if mirrored.may_lack_saves and not mirrored.contains(store):  # It may be a copy of damaged rows.
+        return Relation.UNRELATED
     if not mirrored.has_last_save_of(store) or (has_written and store.has_last_save_of(mirrored)):
         return Relation.UNRELATED
     return Relation.MIRROR_IS_LATER

@@ -76,10 +76,14 @@ async def backup_command(client: CooperativeClient, output_path: Path) -> None:
     """Write a consistent copy of the running registry to FILE. It does not hold the authority's key."""
     content = await client.download_backup()
     try:
-        write_backup(output_path, content)
+        kept_path = write_backup(output_path, content)
     except OSError as error:
         raise InputError(f"{output_path}: {error.strerror}") from error
     print_line(f"Wrote {len(content)} bytes to {output_path}.")
+    if kept_path is not None:
+        print_line(
+            f"The earlier backup has records of epochs that the registry lacks, and is kept as {kept_path}."
+        )
 
 
 @click.command()

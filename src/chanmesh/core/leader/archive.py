@@ -134,6 +134,10 @@ class EpochArchive:
             self._page_bytes -= len(page.compressed_rows)
             is_expired = False
 
+    def find_last_epoch(self) -> int | None:
+        last_page = [self._pages[max(self._pages)].decode_rows()[-1].epoch] if self._pages else []
+        return max((*last_page, *self._rows), default=None)
+
     def find_record(self, epoch: int) -> EpochRecord:
         """`epoch` must be decided. Raise ConflictError if the archive does not have it."""
         row = self._rows.get(epoch)
@@ -152,3 +156,14 @@ def merge_archives(rows: Mapping[str, bytes], other: Mapping[str, bytes]) -> dic
     transaction = Transaction(MemoryRows(rows))
     EpochArchive(transaction, float).merge_records(EpochArchive(Transaction(MemoryRows(other)), float))
     return transaction.take_writes()
+
+
+def has_last_record(rows: Mapping[str, bytes], other: Mapping[str, bytes]) -> bool:
+    """Return whether the core's `rows` continue the archive in its rows `other`."""
+    own, earlier = (EpochArchive(Transaction(MemoryRows(each)), float) for each in (rows, other))
+    if (epoch := earlier.find_last_epoch()) is None:
+        return True
+    try:
+        return own.find_record(epoch) == earlier.find_record(epoch)
+    except ConflictError:
+        return False

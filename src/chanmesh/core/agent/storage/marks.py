@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, RECOVERY_KEY_BYTES, Header
 from chanmesh.core.io import StoreReader
@@ -25,9 +26,15 @@ def build_restore_rows() -> dict[str, bytes]:
     return {MARK_KEY: encode(True)}
 
 
-def build_damage_rows() -> dict[str, bytes]:
-    """Return the rows that freeze a store with a damaged row, until its operator confirms a document."""
-    return {STATE_KEY: encode((Suspect(lacks_revision=True),))} | build_restore_rows()
+def build_damage_rows(store: StoreReader, recovery_key: bytes | None) -> dict[str, bytes]:
+    """Return the rows that freeze a store with a damaged row, until its operator confirms a document.
+
+    `recovery_key` is from an intact copy, and replaces the store's.
+    """
+    rows = {STATE_KEY: encode((Suspect(lacks_revision=True),))} | build_restore_rows()
+    if recovery_key is not None and (header := Transaction(store).load(HEADER_KEY, Header)) is not None:
+        rows[HEADER_KEY] = encode(replace(header, secret=recovery_key))
+    return rows
 
 
 def build_join_rows(recovery_key: bytes, is_first: bool) -> dict[str, bytes]:
