@@ -27,6 +27,19 @@ restricts by rules. A withdrawal by the band plan therefore gains its town-by-to
 
 ## Costs
 
+Measured with `chanmesh simulate` under the reference WAN, in simulated seconds. Nothing was run at full size, where a hub has ten times the towns.
+
+| Case | Before | After |
+| --- | --- | --- |
+| `withdrawal-sectors`, 250 operators, `--regions 1`, steps of 10 ms, one seed: median, 99%, slowest | 0.14, 24.1, 36.4 | 0.14, 31.1, 35.8 |
+| The same: until the end, retuned cells, early moves | 51.6, 615, 16 | 58.3, 597, 0 |
+| First night, `medium`, 300 operators without `current`, one seed | 2.21 | 2.21 |
+| The same with `current`, except at up to 12 cells, three seeds | 1.42, 1.44, 1.47 | The same |
+| First night, 90 operators, 2% of the `current` channels drawn at random, three seeds | 1.39, 5.40, 5.30 | 1.44, 5.37, 5.60 |
+| The same: retuned cells | 9 | 11 |
+
+The last two rows are the only case with a `YieldRequest`. The declarers move first even where one move of their acceptor would do, which probably explains the two cells.
+
 - A hub that shortens its own lists keeps all its channels until its hardest town is solved. In the scripted towns of `test_early_moves.py`, its cell in a town
   of 10 s used to move within 20 s, and now stays while another town is undecidable.
 - In a cut-over, an acceptor whose declarer cannot move alone waits for up to 5 s + 1.5 s × log2(1 + members of the search). Its other saves wait too. While a
