@@ -119,3 +119,23 @@ def test_swap_without_a_leader_stops_a_radio_only_if_the_cells_can_start(neighbo
     cooperative.run_for(700)
     air = cooperative.get_air()
     assert (air["a"], air["b"]) == ((1, 2) if neighbour == "offline" else (2, 1))
+
+
+def test_own_unanswered_vote_lets_no_cell_start():
+    b = create_cell_document("b", [2, 3], "a", window=LATER_WINDOW)
+    cooperative = RadioCooperative(create_cell_document("a", [1], "b", window=CLOSED_WINDOW), b)
+    cooperative.move_cell("a", 2)
+    cooperative.move_cell("b", 3)
+    cooperative.hold_messages(LEADER, None)
+    cooperative.patch_document("a", {"constraints": {"k": create_separation("x", "b/x")}})
+    cooperative.run_for(640)
+    assert cooperative.get_air() == {"a": 1, "b": 2}
+
+
+def test_neighbour_with_a_later_band_plan_lets_no_cell_start():
+    cooperative = schedule_retuning()
+    cooperative.hold_messages(LEADER, "a")
+    cooperative.agents["a"].agent.set_band_plan = lambda *_: None
+    schedule_withdrawal(cooperative, frozenset({2}), None, None)
+    cooperative.run_for(640)
+    assert cooperative.get_air()["a"] == 1

@@ -5,7 +5,7 @@ import pytest
 from chanmesh.wire.clearance import CycleProbe
 from tests.support.cooperative import create_separation
 from tests.support.observation import set_mode
-from tests.support.radios import RadioCooperative, create_cell_document, create_radio_pair
+from tests.support.radios import CLOSED_WINDOW, RadioCooperative, create_cell_document, create_radio_pair
 
 
 def create_route(operator_count):
@@ -104,3 +104,32 @@ def test_persons_that_swap_with_one_hooked_cell_are_told_to_go_off_together(leaf
         {(leaf, "x") for leaf in leaves},
         0,
     )
+
+
+@pytest.mark.parametrize("event", ["window", "agent", "hook"])
+def test_stop_of_a_person_is_recalled_once_the_other_cell_cannot_move(event):
+    cooperative = create_radio_pair((2, 1), b="absent")
+    list_stopped_cells(cooperative)
+    cooperative.move_cell("a", 2)
+    cooperative.run_for(100)
+    assert cooperative.get_cell("b").must_stop
+    if event == "window":
+        cooperative.patch_document("a", {"cells": {"x": {"window": CLOSED_WINDOW}}})
+    elif event == "agent":
+        cooperative.stop_agent("a")
+    else:
+        cooperative.set_client("a", "absent")
+    cooperative.run_for(70)
+    assert not cooperative.get_cell("b").must_stop
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_no_cell_goes_off_for_a_hook_that_has_stopped(is_released):
+    cooperative = create_radio_pair((2, 1), a="person")
+    cooperative.set_client("b", "absent")
+    if is_released:
+        cooperative.get_clearance("b").on_hook_stopped()
+    else:
+        cooperative.run_for(15)
+    cooperative.move_cell("a", 2)
+    assert cooperative.count_stops() == 0

@@ -1,4 +1,4 @@
-"""A notifier is told of a start only once the cell's links are known to be current."""
+"""A notifier or a person is told of a start only once the cell's links are known to be current."""
 
 from datetime import UTC, datetime, timedelta
 
@@ -26,3 +26,11 @@ def test_notifier_gets_no_start_while_neither_a_coordinator_nor_the_neighbour_an
         (),
         ["no_coordinator"],
     )
+
+
+def test_confirmation_advises_no_start_while_nobody_answers(live):
+    cells = {"x": {"channels": [1, 2], "current": 1, "shared_with": ["birch"]}}
+    alder = live.add_operator("alder", cells=cells)
+    live.stop_coordinator()
+    poll_until(lambda: alder.call_client(lambda client: client.get_status()).state == "connecting")
+    assert not alder.read_json("confirm x --off")["cells"]["x"]["may_transmit"]

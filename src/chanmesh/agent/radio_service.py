@@ -6,7 +6,7 @@ import logging
 from collections.abc import Callable
 from pathlib import Path
 
-from chanmesh.agent.clearance_reads import read_cells
+from chanmesh.agent.clearance_reads import check_links, read_cells
 from chanmesh.agent.reads import read_result
 from chanmesh.agent.runner import COMMIT_TIMEOUT_S, AgentRunner
 from chanmesh.agent.watcher_service import WatcherService
@@ -73,6 +73,8 @@ class RadioService:
 
     def release_watcher(self, watcher: str) -> None:
         self._watchers.leases.release_lease(watcher)
+        if self._watchers.leases.find_recipient() is None and self._runner.core is not None:
+            self._runner.get_clearance().on_hook_stopped()
 
     async def confirm_radios(self, confirmation: Confirmation) -> RadioStatus:
         """Return once the confirmation is durable."""
@@ -91,21 +93,24 @@ class RadioService:
                 clearance.finish_run(confirmation.sequence, confirmation.outcome, confirmation.cells)
             else:
                 clearance.confirm_channels(confirmation.channels or {})
-        status, core = await self._commit_change(), self._runner.get_core()
-        if confirmation.sequence is not None or core.saved_revision == revision:
-            return status
-        if core.is_ready and core.observation.is_observing:  # The agent has saved the confirmed channels.
+        if confirmation.sequence is not None:
+            return await self._commit_change()
+        await self._runner.wait_until_durable()
+        core = self._runner.get_core()
+        # The agent may have saved the confirmed channels.
+        if core.saved_revision != revision and core.is_ready and core.observation.is_observing:
             with contextlib.suppress(ChanmeshError, TimeoutError):
                 async with asyncio.timeout(OBSERVATION_TIMEOUT_S):
                     await read_result(self._runner, None, None, core.saved_revision, None)
-        return await self._commit_change()
+        return await self._read_checked_status()
 
     async def force_clearance(
         self, cell: str, target: int | None, idempotency_key: str | None
     ) -> RadioStatus:
         with self._runner.guard_change():
             self._runner.get_clearance().force_cell(cell, target, idempotency_key)
-        status = await self._commit_change()
+        await self._runner.wait_until_durable()
+        status = await self._read_checked_status()
         fields = {"operator": self._runner.operator, "epoch": status.epoch}
         logger.warning("clearance forced by the operator", extra=fields)
         return status
@@ -115,6 +120,12 @@ class RadioService:
             raise ConflictError("a `chanmesh watch --exec` is running for this operator; stop it first")
         with self._runner.guard_change():
             self._runner.get_clearance().set_manual_mode()
+        await self._runner.wait_until_durable()
+        return await self._read_checked_status()
+
+    async def _read_checked_status(self) -> RadioStatus:
+        """A person may act on the reply, so its starts need current links."""
+        await check_links(self._runner)
         return await self._commit_change()
 
     async def _commit_change(self) -> RadioStatus:

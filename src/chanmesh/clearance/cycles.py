@@ -91,6 +91,10 @@ class _Node:
         return self.wait.edges
 
     @property
+    def max_wave_duration_s(self) -> float:
+        return max(MAX_AGREEMENT_AGE_S, 2 * self.wave_duration_s)
+
+    @property
     def is_wide(self) -> bool:
         return len(self.edges) > MAX_NARROW_EDGE_COUNT
 
@@ -188,10 +192,13 @@ class CycleBreaker:
                 if stops.get(cell) in valid_visits and self._is_still_needed(cell, stops[cell])
             }
         told = (cell for cell in gate.stale if rows[cell].stage is Stage.DELIVERED)
-        self._stopping = {cell for cell in told if rows[cell].last_channel is None}.union(self.stops)
+        delivered = {cell for cell in told if rows[cell].last_channel is None}
+        self._stopping = delivered.union(self.stops)
         previous, self._nodes, self._nodes_by_cell = self._nodes, {}, {}
         for group, cells in members.items():
-            if waits[group].edges and self._stopping.isdisjoint(group):
+            # A person may read a stop hours later, so its node goes on with waves, and a refusal recalls it.
+            is_renewing = delivered.isdisjoint(group) and not self.stops.keys().isdisjoint(cells)
+            if waits[group].edges and (is_renewing or self._stopping.isdisjoint(group)):
                 name = min(cells)
                 node = self._nodes[name] = self._update_node(name, waits[group], previous.get(name), now)
                 node.is_unreliable = not has_hook or any(rows[each].instructions for each in group)
@@ -226,11 +233,16 @@ class CycleBreaker:
                 node.own_visit, node.refusal_count = self._forward_wave(wave, node, None, now), 0
                 self.timers.start_timer(name, now + RETRANSMISSION_BACKOFF.get_delay_s(1), wave_count)
             elif visit.id in self._open_visits:
+                if now > visit.started_at + node.max_wave_duration_s:
+                    self._recall_stops(node)
                 self._send_probes(visit)
                 delay_s = RETRANSMISSION_BACKOFF.get_delay_s(visit.send_count)
                 self.timers.start_timer(name, now + delay_s, wave_count - 1)
             else:
                 self._end_wave(visit, wave_count - 1, now)
+
+    def _recall_stops(self, node: _Node) -> None:
+        self.stops = {cell: visit for cell, visit in self.stops.items() if visit.node is not node}
 
     def _end_wave(self, visit: _Visit, wave_count: int, now: float) -> None:
         visit.node.own_visit = None
@@ -272,7 +284,7 @@ class CycleBreaker:
         refusal, agreement = (CycleAnswer(probe.visit_id, probe.cell, each) for each in (False, True))
         if not self._is_blocking(sender, probe):
             self._send(sender, refusal)
-        elif probe.cell in self._stopping:
+        elif probe.cell in self._stopping and not (node and node.own_visit and node.own_visit.wave == wave):
             # The persons of one cycle go off together, but no working radio goes off to wait for them.
             self._send(sender, agreement if wave.token >= _UNRELIABLE_TOKEN else refusal)
         elif node is None or node.change_epoch > wave.epoch or not self._gate.expects_start(probe.cell, now):
@@ -320,8 +332,9 @@ class CycleBreaker:
             self._send(peer, visit.answer)
         elif is_current and node.own_visit is visit:
             self._end_wave(visit, self.timers.get_try_count(node.name), now)
+            self._recall_stops(node)
             if answer.is_agreed and self._gate.expects_start(node.name, now):
-                max_duration_s = max(MAX_AGREEMENT_AGE_S, 2 * node.wave_duration_s)
+                max_duration_s = node.max_wave_duration_s
                 node.wave_duration_s = now - visit.started_at
                 if node.wave_duration_s <= max_duration_s:
                     self.stops |= dict.fromkeys(sorted(visit.reached_cells), visit)

@@ -127,20 +127,22 @@ class Freshness:
         source = self._peers.setdefault(peer, _Source())
         if source.asked_at == inf:
             source.asked_at, source.number = now, int.from_bytes(self._random_bytes(7))
-        self._send(peer, LinkQuery(source.number, self._view.compute_link_digest(peer)))
+        self._send(
+            peer, LinkQuery(source.number, self._view.compute_link_digest(peer), self._view.plan_version)
+        )
 
     def receive_query(self, sender: str, query: LinkQuery) -> None:
         view = self._view
         is_settled = (view.is_current or view.is_absent) and not view.has_open_vote(sender)
         is_unchanged = is_settled and query.digest == view.compute_link_digest(sender)
-        self._send(sender, LinkAnswer(query.number, is_unchanged))
+        self._send(sender, LinkAnswer(query.number, is_unchanged and view.plan_version <= query.plan_version))
 
     def receive_answer(self, sender: str, answer: LinkAnswer, now: float) -> None:
         if (source := self._peers.get(sender)) is None or source.asked_at == inf:
             return
         if source.number != answer.number or sender not in self._awaited:
             return
-        if not answer.is_unchanged:
+        if not answer.is_unchanged or self._view.has_open_vote(sender):
             self.version += sender not in self.silent_peers
             self.silent_peers.add(sender)
             source.asked_at = inf

@@ -55,6 +55,8 @@ from chanmesh.wire.clearance import (
 
 CLIENT_TIMEOUT_S = 60.0
 """For this long after a client has asked for a run, the cells count as ready to follow an instruction."""
+HOOK_TIMEOUT_S = 10.0
+"""The same for a confirming watcher, whose poll asks every second."""
 MAX_WINDOW_SLEEP_S = 60.0
 """The wall clock can jump, so a window or a deadline is checked at least this often."""
 MAX_WAITING_MESSAGE_COUNT = 50_000
@@ -110,7 +112,9 @@ class Clearance:
         self._has_event = True
         self._seen: object = None
         self._evaluated: object = None
-        self._client_deadline = self._hook_deadline = self._evaluate_at = -inf
+        self._client_deadline = self._evaluate_at = -inf
+        self._has_hook = False
+        """The last client that asked for a run confirms by itself."""
         self._wake_at = inf
         view.attach_radios(self._positions)
         if not cells.is_stored:  # Only the rows that are written with a state can say otherwise.
@@ -139,6 +143,12 @@ class Clearance:
         if self._cells.header.has_client:
             self._exchange.on_peer_reconnected(peer, self._clock())
             self._has_event = True
+
+    def on_hook_stopped(self) -> None:
+        """No radio follows an instruction until the next client asks, so no neighbour may go off for one."""
+        if self._has_hook:
+            self._client_deadline = -inf
+            self._schedule_step()
 
     # The operator's requests
 
@@ -209,8 +219,9 @@ class Clearance:
             if not self._withdrawals.stops:
                 return dispatch
         now, cells = self._clock(), self._cells
-        self._client_deadline = self._client_deadline if is_paused else now + CLIENT_TIMEOUT_S
-        self._hook_deadline = now + CLIENT_TIMEOUT_S if is_confirming else self._hook_deadline
+        if not is_paused:
+            self._client_deadline = now + (HOOK_TIMEOUT_S if is_confirming else CLIENT_TIMEOUT_S)
+            self._has_hook = is_confirming
         cells.set_mode("per_cell")
         # A deadline needs no leader. Until one has answered, the gate clears no cell.
         if may_instruct := self._is_current or (bool(self._withdrawals.stops) and not cells.header.is_lost):
@@ -530,7 +541,7 @@ class Clearance:
             )
             self._exchange.set_report_needed(peer, is_needed, is_new_need, now)
         is_ready = self._is_current and (cells.header.mode == "manual" or now < self._client_deadline)
-        has_hook = cells.header.mode != "manual" and now < self._hook_deadline
+        has_hook = cells.header.mode != "manual" and self._has_hook
         inputs = (
             has_hook,
             cells.change_count,

@@ -86,12 +86,13 @@ class LinkQuery(Struct, frozen=True, array_like=True, tag=37, gc=False):
     """Random."""
     digest: Annotated[bytes, Meta(max_length=16)]
     """Of the link as the sender has it. Empty if it has none."""
+    plan_version: Counter
 
 
 class LinkAnswer(Struct, frozen=True, array_like=True, tag=38, gc=False):
     number: Counter
     is_unchanged: bool
-    """The sender has the same link, and no vote of its own can have changed that."""
+    """The sender has the same link and no later band plan, and no open vote on that link."""
 
 
 ClearanceMessage = ClaimRequest | ClaimReport | ClaimAck | CycleProbe | CycleAnswer | LinkQuery | LinkAnswer

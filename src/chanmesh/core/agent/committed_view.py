@@ -169,6 +169,10 @@ class CommittedView:
         return self._session.answered_sequence
 
     @property
+    def plan_version(self) -> int:
+        return self._committed.restrictions.plan_version
+
+    @property
     def sent_sequence(self) -> int:
         """That of the last sync."""
         return self._session.sequence
