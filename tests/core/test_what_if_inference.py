@@ -124,3 +124,42 @@ def test_budget_that_has_no_times_of_its_charges_lasts_for_the_window_from_its_s
     budget = WhatIfBudget(start, {"x": {1}}, 8)
     assert not budget.try_charge(document, ["x"], [("x", 2)], 0, start + BUDGET_WINDOW_S - 1)
     assert budget.try_charge(document, ["x"], [("x", 2)], 8, start + BUDGET_WINDOW_S + 1)
+
+
+def probe_with_nested_ranges(cooperative, asker):
+    """Nested ranges, padded with unused channels, make the explanation name a section's highest channel."""
+    sections, found = [range(start, start + 40) for start in BAND[::40]], set()
+    for _ in range(6):
+        constraints = {
+            f"k{last}": {
+                "type": "forbidden",
+                "cells": ["x", "a/x"],
+                "tuples": [[1, each] for each in (*range(section.start, last + 1), *found, *range(900, 940))],
+            }
+            for section in sections
+            for last in section
+            if last not in found
+        }
+        answer = ask_what_if(cooperative, asker | {"constraints": asker["constraints"] | constraints})
+        names = answer.explanation.constraints if answer.explanation else ()
+        found |= {int(name[1:]) for name in names if name[1:].isdigit()}.intersection(CHANNELS)
+    return found
+
+
+def test_each_answer_that_shows_an_unnamed_channel_is_charged_for_another():
+    """The section with the channel in force is left to the next test."""
+    cooperative, asker = create_cooperative()
+    section_index = (cooperative.read_latest("a").channels["x"] - BAND.start) // 40
+    found = {
+        each
+        for each in probe_with_nested_ranges(cooperative, asker)
+        if (each - BAND.start) // 40 != section_index
+    }
+    assert 0 < len(found) <= min(CHANNEL_LIMIT, cooperative.agents["a"].agent.get_disclosure()["x"]["m"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a range with the channel in force costs no channel"
+)
+def test_nested_ranges_around_the_channel_in_force_stay_within_the_budget():
+    assert len(probe_with_nested_ranges(*create_cooperative())) <= CHANNEL_LIMIT + 1

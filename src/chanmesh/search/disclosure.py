@@ -99,6 +99,8 @@ class DisclosureBudget:
             if 2 * mask.bit_count() < sum(stop - start for start, stop in list_intervals(excluded)):
                 if mask & (known | values.get(cell, 0)):
                     continue
+                candidates = tuple(cell.channels[index] for index in iterate_bits(mask))
+                self._outbox.output.unnamed_channels.append((arc.peer.name, cell.name, candidates))
                 mask &= -mask
             self._inferred_masks[key] = known | mask
             channels = tuple(cell.channels[index] for index in iterate_bits(mask & ~known))

@@ -93,6 +93,8 @@ class SearchOutput:
     """Rows of this attempt. None deletes. A restart may lose them."""
     disclosed: list[tuple[str, str, tuple[int, ...]]] = field(default_factory=list)
     """(peer, own cell, channels) that a neighbour is shown or can infer, beyond `Search.values`."""
+    unnamed_channels: list[tuple[str, str, tuple[int, ...]]] = field(default_factory=list)
+    """For each item of `disclosed` that stands for one of several channels: (peer, cell, those channels)."""
     refutation: Refutation | None = None
     wake_at: float | None = None
     """When to step again without new input. `now` continues a bounded slice of local solving."""

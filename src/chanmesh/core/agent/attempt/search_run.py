@@ -238,6 +238,15 @@ class SearchRun:
         """Charge what a step shows the asker of a what-if to that operator's durable budget."""
         context, index = self._context, self._overlay.index
         cells, committed = index.get_declaration(asker).cells, context.committed.header.values
+        wall_time = context.wall_clock() or 0.0
+        previous = encode(budget := context.disclosure.load_budget(asker, wall_time))
+        charged: dict[str, set[int]] = {}
+        for peer, cell, candidates in output.unnamed_channels:
+            # The asker may have learned any of them, so a channel that is already charged does not pay.
+            known = charged.setdefault(cell, set(budget.channels.get(cell, ())))
+            if peer == asker and (channel := min(set(candidates) - known, default=None)) is not None:
+                known.add(channel)
+                output.disclosed.append((peer, cell, (channel,)))
         values = self.search.values or committed
         shown = [(cell, values[cell]) for cell in cells if values.get(cell) != committed.get(cell)]
         shown += [(cell, each) for peer, cell, row in output.disclosed if peer == asker for each in row]
@@ -252,8 +261,6 @@ class SearchRun:
         ]
         items += [item for peers, datagram in output.datagrams if asker in peers for item in datagram]
         answer_count = sum(not isinstance(item, PriorityUpdate) for item in items) + bool(output.refutation)
-        wall_time = context.wall_clock() or 0.0
-        previous = encode(budget := context.disclosure.load_budget(asker, wall_time))
         is_allowed = budget.try_charge(index.document, cells, shown, answer_count, wall_time)
         if (shown or answer_count) and encode(budget) != previous:
             context.disclosure.save_budget(asker, budget)
