@@ -65,6 +65,8 @@ class Model:
             return None
         else:
             new = self.put_in_force(plan, deadline_at or self.deadline_at)
+            if deadline_at and plan == self.plan and self.plan_before_start:
+                new = replace(new, plan_before_deadline=self.plan_before_start)
             new = new if plan == self.plan else new.drop_announcement()
             needs_confirmation = self.plan - plan or new.start_at != self.start_at
         is_out_of_order = new.start_at and new.deadline_at and new.start_at < new.deadline_at

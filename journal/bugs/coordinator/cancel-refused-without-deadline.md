@@ -9,3 +9,5 @@ Found by the `radios` and `interfaces` testers (models).
 **Fix.** A start without a deadline records it as `revocable_plan`, until the next publication.
 
 **Test.** `tests/coordinator/test_schedule_model.py`.
+
+The `copies` tester (a model) then found that a deadline which was added after the start dropped that plan, so that `--cancel` removed only the deadline. The deadline now takes the plan over.

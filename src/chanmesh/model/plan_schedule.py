@@ -164,7 +164,9 @@ class ScheduledPlan(NamedTuple):
         )
         state = self if is_unchanged else self._set_announcement(None)
         if deadline_at is not None:
-            state = state._set_deadline(deadline_at)._check_order()
+            if is_unchanged and self.schedule.revocable_plan is not None:  # The withdrawal began earlier.
+                state = state._replace(plan=self.schedule.revocable_plan)
+            state = state._set_deadline(deadline_at)._replace(plan=self.plan)._check_order()
         return state._set_plan(plan)
 
     def _check_order(self) -> "ScheduledPlan":

@@ -31,6 +31,8 @@ class Administrator:
         self._history = recorder.history
         self._announced = self._previous = _NO_CHANNELS
         self._start_at = self._announced_deadline_at = self._deadline_at = inf
+        self._is_revocable = False
+        """The last event was a start without a deadline."""
 
     @property
     def _state(self) -> ScheduledPlan:
@@ -57,9 +59,12 @@ class Administrator:
         else:
             announcement = self._announced, self._start_at
             is_unchanged = self._state.plan is not None and withdrawn == self._history.band_plans[-1][1]
+            previous, keeps_previous = self._previous, is_unchanged and self._is_revocable
             self._start_plan(withdrawn, deadline_at or self._deadline_at)
+            self._previous = previous if keeps_previous else self._previous
             if is_unchanged:
                 self._announced, self._start_at = announcement
+        self._is_revocable = False
         self._publish_state(state)
         self._scheduler.call_later(STEP_INTERVAL_S, self._advance_schedule)
 
@@ -77,6 +82,7 @@ class Administrator:
             self._announced, self._start_at = _NO_CHANNELS, inf
         else:
             self._start_plan(self._previous & self._history.band_plans[-1][1], inf)
+            self._is_revocable = False
         self._publish_state(state)
 
     def _start_plan(self, withdrawn: frozenset[int], deadline_at: float) -> None:
@@ -105,6 +111,7 @@ class Administrator:
                 assert self._start_at <= now, "the schedule has taken a step before its time"
                 self._recorder.log("START of the withdrawal")
                 self._start_plan(self._announced, self._announced_deadline_at)
+                self._is_revocable = self._deadline_at == inf
             self._publish_state(state)
         if not self.is_idle:
             self._scheduler.call_later(STEP_INTERVAL_S, self._advance_schedule)
