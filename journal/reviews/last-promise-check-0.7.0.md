@@ -65,7 +65,7 @@ In 16, `watch` had last delivered channel 1 for a cell, and its operator had the
 The next report gave the cell its last confirmed channel, and listed 1 to 2 in `changes`. The hook put it on 2, beside the other cell, until the run was repeated 1.2 s later. Channel 2 was still claimed,
 so no neighbour could be there. The cause is in `_select_channel` and `_compute_changes` of `cli/operator/watch_events.py`.
 
-The simulator also found the [known issues](../../docs/known-issues.md) of a held acceptance without a link and of mirrored old terms.
+The simulator also found the [known issues](../../README.md#known-issues) of a held acceptance without a link and of mirrored old terms.
 The scripts that reproduce 1 to 5, 7 to 9, 11 and 14 were run again on 6e01646c, and showed the right behaviour.
 
 Two walks ended in this limit. Conflicts are computed from targets. If the mode begins during a retuning, and an own conflict then halts it, a conflict on its old channel is not listed.

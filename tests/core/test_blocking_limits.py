@@ -1,4 +1,4 @@
-"""Changes that wait although they could have a verdict. docs/known-issues.md lists them."""
+"""Changes that wait although they could have a verdict. The README lists them."""
 
 from math import inf
 

@@ -1,4 +1,4 @@
-"""Cases in which a change retunes cells that could have stayed. docs/known-issues.md lists them."""
+"""Cases in which a change retunes cells that could have stayed. The README lists them."""
 
 import pytest
 
