@@ -4,8 +4,12 @@ import asyncio
 
 import pytest
 
+from chanmesh.core.agent.announcement_check import AnnouncementCheck
 from chanmesh.errors import ConflictError
 from chanmesh.model import restrictions
+from chanmesh.model.band_plan import Band, BandPlan
+from chanmesh.model.document import Cell, Document
+from chanmesh.model.plan_schedule import ScheduledPlan
 from tests.support.live import poll_until
 
 
@@ -26,3 +30,12 @@ def test_save_during_an_announcement_is_solved_outside_the_event_loop(live, monk
         alder.send_patch({"cells": {"y": {"channels": [1]}}})
     alder.save_patch({"cells": {"y": {"channels": [1, 3]}}})
     assert set(is_on_loop) == {False}
+
+
+def test_retuning_between_remaining_channels_repeats_no_check():
+    wide, narrow = (BandPlan(1, (Band(first, 9),)) for first in (1, 2))
+    limits = restrictions.Restrictions()
+    limits.plan, limits.schedule = ScheduledPlan(wide).publish_plan(narrow, 10, None, 0)
+    document = Document("alder", {"x": Cell((1, 2, 3))})
+    inputs = [AnnouncementCheck(limits, document, document, {"x": each}).inputs for each in (1, 2, 3)]
+    assert inputs[0] != inputs[1] == inputs[2]

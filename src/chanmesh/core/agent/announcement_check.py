@@ -18,7 +18,19 @@ class AnnouncementCheck:
         self._restrictions = Restrictions()
         self._restrictions.plan, self._restrictions.schedule = restrictions.plan, restrictions.schedule
         self._saved, self._document, self._values = saved, document, dict(values)
-        self.inputs = (restrictions.plan_version, saved, document, self._values)
+        announcement = restrictions.schedule.announcement
+        plans = list(filter(None, (restrictions.plan, announcement.plan if announcement else None)))
+        kept = {
+            cell: each for cell, each in values.items() if not all(plan.has_channel(each) for plan in plans)
+        }
+        self.inputs = (
+            restrictions.plan_version,
+            saved,
+            document,
+            kept,
+            values.keys() & document.cells.keys(),
+        )
+        """Only the channels in `kept` affect the answer, and no cell moves onto one of those."""
         self.is_solved = False
         self._contradiction: Contradiction | None = None
 
