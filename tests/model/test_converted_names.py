@@ -53,6 +53,8 @@ def test_saved_name_needs_no_escape():
         ("1.10", "1,1"),
         ("12", "12.0"),
         ("1E2", "100"),
+        ("101.001", "101001"),
+        ("1 000", "1000"),
         ("true", "TRUE"),
         ("1-2", "02-Ion"),
         ("1-2", "02.01"),
@@ -98,3 +100,21 @@ def test_row_that_describes_the_table_is_no_cell(rows, cause):
     with pytest.raises(InputError, match=cause):
         merge_rows(*rows)
     assert len(merge_rows(("1", "2"), ("2", "3")).cells) == 2
+
+
+def test_saved_name_that_is_no_date_refuses_no_padded_name():
+    assert "north-01" in merge_rows(("north-01", "2"), saved=["1001-1"]).cells
+
+
+def test_neighbours_cell_is_compared_with_that_neighbours_names_only():
+    constraints = {"k": Separation(("x", "birch/007"), 1), "m": Separation(("x", "cedar/7"), 1)}
+    saved = Document("alder", {"x": Cell((1,))}, constraints=constraints)
+    header = ("constraint", "type", "cell", "neighbour", "neighbour_cell", "distance")
+    rows = [(name, "separation", "x", peer, "7", "1") for name, peer in (("k", "birch"), ("m", "cedar"))]
+    with pytest.raises(InputError, match="converted the saved name '007'"):
+        merge_rows(*rows, saved=saved, header=header)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="'dub' abbreviates a Czech month")
+def test_site_code_that_resembles_a_foreign_month_is_read():
+    assert merge_rows(("Dub-01", "2"), ("Lon-01", "3")).cells.keys() == {"Dub-01", "Lon-01"}

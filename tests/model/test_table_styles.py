@@ -62,6 +62,10 @@ def test_conditional_strike_through_is_refused(tmp_path):
         read_pier(tmp_path, "B2:C1048576", conditional_font=Font(strike=True))
 
 
+def test_conditional_format_that_can_hide_only_the_header_refuses_nothing(tmp_path):
+    assert read_pier(tmp_path, "A1:C1", conditional_font=Font(color="FFFFFFFF")) == ((1, 6, 11), ("birch",))
+
+
 def test_text_that_its_number_format_hides_is_refused(tmp_path):
     with pytest.raises(InputError, match=r"row 2: shared_with has a number format that hides it"):
         read_pier(tmp_path, "C2", number_format=";;;")

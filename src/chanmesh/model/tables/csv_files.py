@@ -34,6 +34,10 @@ class EscapedText(str):
     """Text that had the apostrophe of `escape_text`, so that no spreadsheet has converted it."""
 
 
+FAINT_TEXT = "text in the colour of its background"
+CONDITIONAL_PREFIX = "a conditional format that can give it "
+
+
 class StyledText(str):
     """A workbook's text with a `style` that changes what a person reads, such as "struck-through text"."""
 
@@ -43,6 +47,10 @@ class StyledText(str):
         styled = super().__new__(cls, text)
         styled.style = style
         return styled
+
+    @property
+    def may_be_faint(self) -> bool:
+        return self.style == CONDITIONAL_PREFIX + FAINT_TEXT
 
 
 def escape_text(text: str) -> str:

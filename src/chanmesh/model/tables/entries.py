@@ -1,10 +1,11 @@
 """Turns the rows of tables into the entries of a document."""
 
 import re
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from datetime import timedelta
-from functools import partial
+from functools import cache, partial
 
 import msgspec
 
@@ -186,7 +187,7 @@ def _list_names(row: Row) -> Iterator[tuple[str, str, str]]:
     if section == "constraints":
         operator, _, cell = _get_reference(row).partition("/")
         yield "operators", "neighbour" if row.fields.get("neighbour") else "neighbour_cell", operator
-        yield "neighbour_cells", "neighbour_cell", cell
+        yield f"{operator}/cells", "neighbour_cell", cell
     elif (text := row.fields.get("shared_with", "")).casefold() not in NOBODY_WORDS and "[" not in text:
         yield from (("operators", "shared_with", name) for name in notation.split_operator_names(text))
 
@@ -200,14 +201,24 @@ def _create_name_checkers(saved: Document, tables: Sequence[Table]) -> dict[str,
         "operators": {each[0] for each in references}.union(
             *(each.shared_with for each in saved.cells.values())
         ),
-        "neighbour_cells": {each[2] for each in references},
     }
+    cells_by_neighbour: defaultdict[str, set[str]] = defaultdict(set)
+    for operator, _, cell in references:
+        cells_by_neighbour[f"{operator}/cells"].add(cell)
+    names |= cells_by_neighbour
+
+    @cache
+    def group_listed_names() -> Mapping[str, list[str]]:
+        listed = defaultdict(list)
+        for kind, _, name in (each for table in tables for row in table.rows for each in _list_names(row)):
+            listed[kind].append(name)
+        return listed
 
     def list_names(kind: str) -> list[str]:
-        rows = (row for table in tables for row in table.rows)
-        return [name for row in rows for each, _, name in _list_names(row) if each == kind]
+        return group_listed_names().get(kind, [])
 
-    return {kind: NameChecker(names[kind], partial(list_names, kind)) for kind in names}
+    checkers = {kind: NameChecker(names[kind], partial(list_names, kind)) for kind in names}
+    return defaultdict(lambda: NameChecker((), list), checkers)
 
 
 def _check_names(row: Row, checkers: Mapping[str, NameChecker]) -> None:

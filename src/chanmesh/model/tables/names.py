@@ -44,6 +44,7 @@ _SCIENTIFIC_NUMBER = re.compile(r"\d(?:[.,]\d+)?E[-+]\d\d+", re.IGNORECASE)
 _FORMULA_OR_COMMENT = re.compile(r"=.+|#(?!\s*\d).*|//.*|Err:\d+", re.DOTALL)
 _SHORT_DATE = re.compile(r"(\d{1,4})[-./](\d\d?)(?:[-./](\d{1,4}))?")
 _NUMBER = re.compile(r"[-+]?[0-9]+(?:[.,][0-9]*)?(?:e[-+]?[0-9]{1,2})?", re.IGNORECASE)
+_GROUPED_NUMBER = re.compile(r"[0-9]{1,3}(?:[.,'\s][0-9]{3})+")
 _LEGACY_ENCODINGS = ("cp1252", "latin-1", "cp1250", "cp1251", "mac-roman", "cp437", "gbk", "cp932", "cp949")
 
 
@@ -91,7 +92,9 @@ def _fold_name(name: str) -> str:
 def _iterate_converted_keys(name: str) -> Iterator[str]:
     """Yield the keys of what the saved `name` can become."""
     yield _fold_name(name)
-    if match := _SHORT_DATE.fullmatch(name):
+    if _GROUPED_NUMBER.fullmatch(name):
+        yield _fold_name(re.sub(r"\D", "", name))
+    if (match := _SHORT_DATE.fullmatch(name)) and not 100 <= int(match[1]) < 1900:
         numbers = list(filter(None, match.groups()))
         yield from (f"\0day {number}" for number in numbers)
         yield f"\0date {sorted(numbers)}"

@@ -13,7 +13,7 @@ from chanmesh.model.notation import convert_full_width, has_unit
 from chanmesh.model.parsing import check_entry_count, prefix_errors
 from chanmesh.model.separators import CommaMeaning
 from chanmesh.model.tables import misreadings
-from chanmesh.model.tables.csv_files import DELIMITERS, EscapedText, Record, read_records
+from chanmesh.model.tables.csv_files import DELIMITERS, EscapedText, Record, StyledText, read_records
 from chanmesh.model.tables.header_units import find_unit
 from chanmesh.model.tables.headers import (
     COLUMNS,
@@ -138,7 +138,11 @@ def _build_table(
     misreadings.check_title_rows(header, titles, mapping)
     header_rows = [header.texts]
     with prefix_errors(f"row {header.number}"):
-        misreadings.check_styles(header, header.texts)
+        # Row banding often includes the header's row. A faint header changes no value of its column.
+        texts = [
+            str(each) if isinstance(each, StyledText) and each.may_be_faint else each for each in header.texts
+        ]
+        misreadings.check_styles(header, texts)
     first = next(body, None)
     if first is not None and (with_units := apply_unit_row(header, first)):
         header = with_units

@@ -18,7 +18,7 @@ from openpyxl.xml.functions import iterparse
 
 from chanmesh import limits
 from chanmesh.errors import InputError
-from chanmesh.model.tables.csv_files import EscapedText, Record, StyledText, unescape_text
+from chanmesh.model.tables.csv_files import CONDITIONAL_PREFIX, EscapedText, Record, StyledText, unescape_text
 from chanmesh.model.tables.number_formats import find_format_color, format_number, format_text
 from chanmesh.model.tables.text_styles import BLACK, WHITE, Style, Stylesheet, is_true
 
@@ -222,7 +222,7 @@ class SheetReader:
         """Return what a conditional format can do to a cell. A workbook does not store if it applies."""
         value, style = self._cells.values[index], self._cells.styles[index].override(differential)
         if effect := _describe_style(value, style):
-            return f"a conditional format that can give it {effect}"
+            return CONDITIONAL_PREFIX + effect
         is_icon = differential is _HIDING_STYLE and type(value) not in (int, float)
         if not is_icon and _remove_padding(self._format_value(value, style)) != _remove_padding(text):
             return "a conditional format that can hide it or show another value"

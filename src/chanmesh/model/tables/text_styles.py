@@ -14,6 +14,8 @@ from xml.etree.ElementTree import Element
 from openpyxl.styles.colors import COLOR_INDEX
 from openpyxl.styles.numbers import BUILTIN_FORMATS
 
+from chanmesh.model.tables.csv_files import FAINT_TEXT
+
 Color = tuple[int, ...]
 """Red, green and blue, from 0 to 255."""
 
@@ -61,7 +63,7 @@ class Style(NamedTuple):
             for background in self.background or (WHITE,)
             for first, second in zip(self.color or BLACK, background, strict=True)
         ):
-            return "text in the colour of its background"
+            return FAINT_TEXT
         return ""
 
 
