@@ -99,7 +99,7 @@ def check_states(network, air, states, results, is_final):
             if channel is not None or (is_final and name not in network.removed):
                 yield name, "has no state, and is on", channel
             continue
-        is_uncertain = state["state"] == "failed" or len(state["claims"]) > 1
+        is_uncertain = state["state"] == "failed" or set(state["claims"]) - {state["on_air"]}
         if channel != state["on_air"] and not (is_uncertain and channel in (None, *state["claims"])):
             yield name, f"is really on {channel}", state
         elif state["must_stop"] and state["claims"]:
