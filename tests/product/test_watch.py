@@ -671,7 +671,7 @@ def test_cell_that_takes_the_channel_of_a_failed_own_cell_is_not_retried_alone(l
     alder = live.add_operator("alder", cells=cells | {"r": {"channels": [7, 8], "current": 7}}, rules=rules)
     run_once(alder)
     alder.save_patch({"cells": {"p": {"locked": 2}, "r": {"locked": 8}}})
-    alder.run_command(f"watch --state watch.json --exec '{COMMAND}; false' --confirm --count 3", exit_code=1)
+    alder.run_command(f"watch --state watch.json --exec '{COMMAND}; false' --confirm --count 2", exit_code=1)
     assert [sorted(event["changes"]) for event in read_events()[1:]] == [["p", "q", "r"], ["p", "q"], ["r"]]
 
 

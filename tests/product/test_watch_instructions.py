@@ -316,3 +316,19 @@ def test_state_file_of_a_notifier_follows_the_sequence_of_the_store(alder):
         lock_cell(alder, "x", 2)
         wait_for_event(changes={"x": [1, 2]})
     assert json.loads(Path("watch.json").read_text())["sequence"] == 1
+
+
+def test_one_delivery_has_the_stops_and_the_starts(alder):
+    run_once(alder)
+    alder.save_patch({"cells": {"x": None, "mast": {"channels": [7]}}})
+    run_once(alder)
+    assert [event["changes"] for event in read_events()[1:]] == [{"x": [1, None]}, {"mast": [None, 7]}]
+
+
+def test_stated_channel_of_a_cell_that_was_off_is_not_transmitted_outside_a_run(live, alder):
+    run_once(alder)
+    alder.save_patch({"cells": {"mast": {"channels": [7], "window": format_closed_window()}}})
+    alder.run_command("confirm mast --channel 8")
+    lock_cell(alder, "y", 6)
+    run_once(alder)
+    assert read_events()[-1]["transmit"] == {"x": 1, "y": 6}

@@ -22,13 +22,13 @@ class KeptChannels:
     ) -> dict[str, int]:
         """A radio that may have left its confirmed channel returns to it only if that starts no conflict.
 
-        A stated channel that was never cleared does not replace the one of `told_channels`.
+        A stated channel that was never cleared is left out, unless `told_channels` has it.
         """
         channels = {
             cell: each.on_air
             for cell, each in sorted(statuses.items())
             if each.on_air is not None and not each.must_stop
-            if told_channels.get(cell) in (None, each.on_air) or not self._is_uncleared(cell)
+            if not self._is_stated_anew(cell, each.on_air, told_channels.get(cell))
         }
         uncertain = {
             cell: channels[cell]
@@ -39,9 +39,11 @@ class KeptChannels:
             del channels[cell]
         return channels
 
-    def _is_uncleared(self, cell: str) -> bool:
+    def _is_stated_anew(self, cell: str, channel: int, told_channel: int | None) -> bool:
+        """A hook that has never been told an observed cell learns where that cell is."""
         entry = self._cells.state.document.cells.get(cell)
-        return self._cells.get_row(cell).is_unplanned or (entry is not None and entry.observed is not None)
+        is_corrected = told_channel is not None and entry is not None and entry.observed is not None
+        return channel != told_channel and (self._cells.get_row(cell).is_unplanned or is_corrected)
 
     def find_conflicting_cells(self, channels: Mapping[str, int], needs_reports: bool) -> set[str]:
         """Return the cells whose channel is outside the plan, or conflicts with another cell's claims.

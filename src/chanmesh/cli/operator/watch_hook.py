@@ -133,9 +133,9 @@ class HookDriver:
             hooks = scheduler.receive_reply(reply, self._find_verdict(), now)
         if not hooks and (report := self._take_report(reply, now)) is not None:
             hooks = [report]
-        # With --per-cell, the cells that lacked a free slot belong to the same delivery.
+        # The cells that lacked a free slot, or that follow the stops, belong to the same delivery.
         has_rest = reply is not None and (reply.queue.has_waiting_run or bool(reply.queue.waiting_stops))
-        self._started_count += bool(hooks) and not (has_rest and self._options.settings.is_per_cell)
+        self._started_count += bool(hooks) and not has_rest
         writer.submit_state(self.state)
         for hook in hooks:
             is_killed = asyncio.Event()
