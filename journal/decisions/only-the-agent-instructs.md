@@ -53,9 +53,22 @@ from the epoch until the hook has run, in three alternating runs on four cores o
 | The initiator starts on the channel that it has left | 0.162, 0.182, 0.169 | 0.200, 0.195, 0.197 |
 | The neighbour of a swap starts | 0.456, 0.516, 0.486 | 0.526, 0.536, 0.478 |
 
-Each hook takes about 10 ms longer, which is about what the supervisor's interpreter needs to start. These runs predate the rule that a start
-needs a fresh answer of the leader.
+Each hook takes about 10 ms longer, which is about what the supervisor's interpreter needs to start. Those runs predate the rule that a start
+needs a fresh answer of the leader. With it, and `--rounds 6`, the first row was 0.095, 0.099 and 0.103 against 0.092, 0.084 and 0.094, the second
+0.192, 0.203 and 0.208 against 0.177, 0.172 and 0.202, and the third 0.533, 0.581 and 0.498 against 0.523, 0.505 and 0.520.
 
 - A hook that leaves a background process is confirmed 10 s later. One that exits with 0, and retunes in the background for longer, is confirmed too early. No hook has a terminal.
 - A hook that switches every cell of `changes` off, and ignores `unchanged`, interrupts each radio at a first start.
 - After a readmission or a repaired disk, a stop is delivered twice.
+
+## What the extended checks found
+
+These ran on ce000963.
+
+| Check | Failures |
+| --- | --- |
+| 200 walks of 20 steps, seeds 2001 to 2200 | One, a false alarm: a first start whose `watch` was killed is rightly claimed and unconfirmed. The check is corrected. |
+| 1,000 seeds of `--radios` | 48000713: two people are told to go off at the same instant for one cycle. |
+| 1,000 with `--faults` | None. |
+| 500 with `--faults --withdrawals` | 48002354 was [a bug](../bugs/watch/stated-channel-starts-radio.md). In 48002237 the simulated administrator stops advancing an announcement that it takes for cancelled. In 48002306 a careless person starts on a withdrawn target after the deadline. |
+| 500 with `--faults --observation` | None. |
