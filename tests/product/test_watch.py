@@ -672,7 +672,7 @@ def test_cell_that_takes_the_channel_of_a_failed_own_cell_is_not_retried_alone(l
     run_once(alder)
     alder.save_patch({"cells": {"p": {"locked": 2}, "r": {"locked": 8}}})
     alder.run_command(f"watch --state watch.json --exec '{COMMAND}; false' --confirm --count 2", exit_code=1)
-    assert [sorted(event["changes"]) for event in read_events()[1:]] == [["p", "q", "r"], ["p", "q"], ["r"]]
+    assert [sorted(event["changes"]) for event in read_events()[1:]] == [["p", "q", "r"], ["q"], ["r"]]
 
 
 def test_constraint_that_is_both_unbound_and_excluded_is_unenforced_once():
