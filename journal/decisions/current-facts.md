@@ -25,6 +25,7 @@ so an equal digest and no open vote show that it is current. A read of the cells
 
 - A start that follows no recent sync takes one more round trip. With `benchmarks.clearance --pairs 10 --rounds 8`, one run each on four shared cores, the median
   from the epoch to the neighbour's run rose from 0.11 s to 0.20 s, and to the initiator's from 0.19 s to 0.28 s. In a swap, they rose from 0.53 s to 0.57 s and from 0.51 s to 0.70 s.
-- While no coordinator answers, a cell waits for every neighbour that it is shared with and that is offline, has restarted, or has an unanswered vote.
+- While no coordinator answers, a cell waits for every neighbour that it is shared with and that is offline, has left, has restarted, or has an unanswered vote.
+  An agent that no leader has answered since its start cannot rule out an old store, and sends no reports, so its answer would be worth nothing.
 - A constraint that binds between the answer and the order is not seen. The air checker allows 8 s for that, which covers the oldest answer that an agent accepts on an ordinary link.
 - The protocol has two new messages, `LinkQuery` and `LinkAnswer`.

@@ -176,3 +176,15 @@ def test_removed_cell_stays_protected_if_its_name_is_added_again():
     cooperative.get_clearance("b").confirm_channels({"x": 3})
     cooperative.run_for(1)
     assert [each.cause for each in cooperative.get_cell("a").waiting_for] == []
+
+
+@pytest.mark.parametrize("outcome", ["failed", "split"])
+def test_cell_that_a_failed_one_needs_gets_a_run_of_its_own(outcome):
+    cooperative = create_own_pair()
+    cooperative.move_cell("a", 2)
+    clearance = cooperative.get_clearance("a")
+    clearance.finish_run(cooperative.take_run("a").sequence, outcome)
+    cooperative.run_for(5)
+    run = cooperative.take_run("a")
+    clearance.finish_run(run.sequence, "done")
+    assert (run.changes, cooperative.take_run("a").changes) == ({"y": (2, 3)}, {"x": (1, 2)})

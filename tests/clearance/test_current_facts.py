@@ -139,3 +139,14 @@ def test_neighbour_with_a_later_band_plan_lets_no_cell_start():
     schedule_withdrawal(cooperative, frozenset({2}), None, None)
     cooperative.run_for(640)
     assert cooperative.get_air()["a"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a leader can rule out an old store")
+def test_restarted_neighbour_lets_a_cell_start_without_a_leader():
+    cooperative = schedule_retuning()
+    cooperative.sync_store("b")
+    cooperative.cluster.leader.crash()
+    cooperative.stop_agent("b")
+    cooperative.start_agent("b")
+    cooperative.run_for(640)
+    assert cooperative.get_air()["a"] == 2

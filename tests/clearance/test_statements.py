@@ -169,10 +169,10 @@ def test_cell_that_is_added_again_before_its_stop_stays_off_in_the_mode():
     cooperative = start_observation(document, a="absent")
     cooperative.patch_document("a", {"cells": {"x": None}})
     cooperative.run_for(5)
+    stop = cooperative.take_run("a")
     patch_cell(cooperative, channels=[3])
-    confirm_channel(cooperative, None)
-    cooperative.set_client("a", "per_cell")
-    cooperative.run_for(10)
+    cooperative.get_clearance("a").finish_run(stop.sequence, "done")
+    assert cooperative.take_run("a") is None
     assert [each.cause for each in cooperative.get_cell("a").waiting_for] == ["observation"]
 
 

@@ -37,5 +37,4 @@ def test_upgrade_after_a_swap_switches_no_cell_off(has_hook):
             if has_hook and (run := clearance.issue_run((), is_confirming=True)):
                 told.add((operator, run.changes["x"]))
                 clearance.finish_run(run.sequence, "done")
-    assert told == ({("a", (2, 2)), ("b", (1, 1))} if has_hook else set())
-    assert cooperative.get_cell("a").claims == ((2,) if has_hook else (1, 2))
+    assert (told, cooperative.get_cell("a").claims) == (set(), (1, 2))

@@ -99,6 +99,7 @@ class WatcherService:
             with self._runner.guard_change():
                 run = self._responder.clear_for_person(clearance, self.leases.is_hook_absent, is_paused=False)
             is_waiting = any(cell.state == "waiting" for cell in clearance.get_status().cells.values())
+            is_waiting = is_waiting or (run is None and clearance.is_checking_links())
             if run is not None or not (is_waiting and await self._wait_for_change(deadline)):
                 break
         reply = self._build_reply(InstructionRequest(), Standing(), Dispatch(run, HookQueue()))

@@ -177,7 +177,7 @@ class CycleBreaker:
         gate, rows = self._gate, self._cells.rows
         members: dict[frozenset[str], list[str]] = {}
         for cell in gate.stale if is_ready else ():
-            if has_hook or not rows[cell].is_converted:  # Its operator's confirmation ends the wait.
+            if not rows[cell].is_converted:  # Its operator's confirmation ends the wait.
                 members.setdefault(gate.get_group(cell), []).append(cell)
         if not members:
             self._peer_targets = {}

@@ -167,6 +167,10 @@ class Gate:
         """Return whether `cell`, which has a row, may take its target in one run with its group."""
         return self._view.is_current and self._unready.isdisjoint(self.get_group(cell))
 
+    def needs_independent_cell(self, cell: str) -> bool:
+        """Return whether the group of `cell` has a cell that can move without `cell`."""
+        return any(cell not in self.get_group(each) for each in self.get_group(cell))
+
     def may_start(self, cell: str, now: float) -> bool:
         """Like `is_clear`, but the group's links must be current too. If they may not be, it asks."""
         if not self.is_clear(cell):

@@ -11,6 +11,7 @@ from chanmesh.hooks.run_selection import Dispatch, Group, RunSelector, collect_b
 from chanmesh.model.clearance import Run, RunOutcome
 from chanmesh.model.instructions import HookQueue, HookStatus
 
+_RETRY_STAGES = (Stage.FAILED, Stage.LOST)
 _STAGES = {"delivered": Stage.DELIVERED, "failed": Stage.FAILED, "split": Stage.LOST}
 
 
@@ -90,6 +91,8 @@ class RunScheduler:
             if (
                 cell not in cleared
                 and self._is_due(cell, cells.get_target(cell), now)
+                # After a failure, the cells that it needs move first, so that a broken radio delays none.
+                and not (cells.rows[cell].stage in _RETRY_STAGES and gate.needs_independent_cell(cell))
                 and gate.may_start(cell, now)
             ):
                 cleared |= gate.get_group(cell)

@@ -559,11 +559,6 @@ class Clearance:
         if cells.header.mode == "manual":
             cells.record_cleared_targets(self._gate.is_clear)
         self._cycles.update_cells(is_ready, has_hook, now)
-        if converted := [cell for cell in self._cycles.stops if cells.rows[cell].is_converted]:
-            for cell in converted:  # The swap preceded the upgrade, so the hook only repeats the target.
-                cells.force_cell(cell)
-            self._gate.update_cells()
-            self._cycles.update_cells(is_ready, has_hook, now)
         self._evaluated = (inputs, len(self._cycles.stops), self._has_open_query)
         self._evaluate_at = min(
             now + min(max(delay_s, 0.001), MAX_WINDOW_SLEEP_S) if delay_s < inf else inf,
