@@ -86,8 +86,8 @@ class StopChecker:
         self._reset_epochs: dict[Cell, int] = {}
         """The epoch of that confirmation or order."""
         self._confirmed: set[Cell] = set()
-        self._stopping: set[Cell] = set()
-        """The cells whose last order was a stop, and is unconfirmed. Its repetition is the same stop."""
+        self._stopping: Channels = {}
+        """For each cell whose last order is an unconfirmed stop: its possible channels before that stop."""
         self._hook_epochs: dict[str, int] = {}
         """For each operator with a hook: the epoch in which the hook first asked for a run."""
 
@@ -98,7 +98,7 @@ class StopChecker:
                 yield from self._check_order(event)
             elif isinstance(event, Confirmation):
                 self._reset_cell(event.cell, event.channel, event.epoch)
-                self._stopping.discard(event.cell)
+                self._stopping.pop(event.cell, None)
                 if _is_removal_confirmed(event, self._timeline):
                     self._confirmed.discard(event.cell)
             elif isinstance(event, Tuning) and not event.epoch:
@@ -114,16 +114,18 @@ class StopChecker:
             self._hook_epochs.setdefault(order.operator, order.epoch)
         cells = {(order.operator, name): channel for name, channel in order.channels.items()}
         for cell in (cell for cell, channel in cells.items() if channel is None):
-            if cell not in self._stopping and not self._is_stop_needed(cell, order):
+            possible = self._collect_possible_channels()
+            possible.setdefault(cell, set()).update(self._stopping.get(cell, ()))
+            self._stopping[cell] = possible[cell]
+            if not self._is_stop_needed(cell, order, possible):
                 yield f"off without a cycle: {'/'.join(cell)} at {order.time}"
-        self._stopping -= cells.keys()
         for cell, channel in cells.items():
             if channel is None:
-                self._stopping.add(cell)
                 self._reset_cell(
                     cell, None, self._timeline.epochs[self._timeline.get_index_at(order.time)].number
                 )
             else:
+                self._stopping.pop(cell, None)
                 self._told.setdefault(cell, set()).add(channel)
 
     def _collect_possible_channels(self) -> Channels:
@@ -136,9 +138,9 @@ class StopChecker:
                     possible.setdefault(cell, set()).add(target)
         return possible
 
-    def _is_stop_needed(self, cell: Cell, order: Order) -> bool:
+    def _is_stop_needed(self, cell: Cell, order: Order, possible: Channels) -> bool:
         """The reason may be that of any epoch from the order's on, because no later one recalls it."""
-        timeline, possible = self._timeline, self._collect_possible_channels()
+        timeline = self._timeline
         withdrawn = {channel for time, each in self._log.band_plans if time <= order.time for channel in each}
         return is_past_deadline(self._log, possible.get(cell, set()), order.time) or any(
             cell not in timeline.epochs[index].targets

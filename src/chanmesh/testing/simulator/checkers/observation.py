@@ -100,8 +100,8 @@ def _find_correction(
 
 def _find_earlier_statement(
     history: History, previous: Epoch, epoch: Epoch, operator: str, cell: str
-) -> set[int]:
-    """Return each new `current` that was saved before the mode, and after `cell` was given its channel."""
+) -> int | None:
+    """Return the last new `current` that was saved before the mode, and after `cell` got its channel."""
     started_at = max(time for time, _ in history.modes if time <= epoch.time)
     heard_at = min(
         (time for time, _ in history.heard_modes.get(operator, ()) if time >= started_at), default=started_at
@@ -115,7 +115,8 @@ def _find_earlier_statement(
         for save in saves
         if save.parent_index >= 0 and since <= save.time <= heard_at
     )
-    return {new for new, old in pairs if new not in (None, old)}
+    stated: list[int] = [new for new, old in pairs if new not in (None, old)]
+    return stated[-1] if stated else None
 
 
 def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[str]:
@@ -144,7 +145,7 @@ def _check_moves(history: History, previous: Epoch, epoch: Epoch) -> Iterator[st
                 continue
             if _follows_radio(history, epoch, operator, name):
                 continue
-            if channels[name] in _find_earlier_statement(history, previous, epoch, operator, name):
+            if channels[name] == _find_earlier_statement(history, previous, epoch, operator, name):
                 continue
             if history.was_disk_lost(operator, voted_at, epoch.time) and (
                 cell.get("current") is None
