@@ -223,6 +223,23 @@ def test_retuning_from_before_the_mode_ends_and_a_reported_channel_stays():
     assert [each.cause for each in cooperative.get_cell("b").waiting_for] == ["observation"]
 
 
+@pytest.mark.parametrize("delay_s", [0.0, 0.7, 1.4, 2.1])
+def test_swap_of_two_hooks_from_before_the_mode_ends(delay_s):
+    """A random token decides which cell goes off, and `delay_s` varies it."""
+    documents = (create_cell_document("a", [1], "b", "b"), create_cell_document("b", [2, 1], "a"))
+    cooperative = RadioCooperative(*documents)
+    cooperative.run_for(delay_s)
+    cooperative.set_client("b", "absent")
+    cooperative.move_cell("a", 2)
+    set_mode(cooperative, "observe")
+    assert cooperative.get_air() in ({"a": None, "b": 2}, {"a": 1, "b": 2})
+    cooperative.set_client("b", "per_cell")
+    cooperative.run_for(60)
+    assert (cooperative.get_air(), cooperative.count_stops()) == ({"a": 2, "b": 1}, 1)
+    cooperative.check_promises()
+    assert cooperative.list_air_violations() == []
+
+
 def test_current_on_the_target_of_a_waiting_cell_confirms_it():
     cooperative = start_observation(create_document("a", [1]))
     assert cooperative.get_cell("a").state == "waiting"

@@ -22,9 +22,16 @@ def test_cut_over_without_a_solution_is_refuted_beside_two_frozen_members():
 
 
 @pytest.mark.long
-def test_cut_over_of_many_members_without_a_joint_solution_gets_its_verdicts():
-    outcome = run_seed(71011425, has_faults=True, has_observation=True, has_losses=True)
-    assert outcome.violations == []
+@pytest.mark.parametrize("has_radios", [False, True])
+def test_cut_over_of_many_members_without_a_joint_solution_gets_its_verdicts(has_radios):
+    mix = {"has_observation": True, "has_losses": True, "has_radios": has_radios}
+    assert run_seed(71011425, has_faults=True, **mix).violations == []
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("seed", "has_losses"), [(68, False), (82001163, True)])
+def test_seed_that_once_failed_keeps_the_promises(seed, has_losses):
+    assert run_seed(seed, has_faults=True, has_observation=True, has_losses=has_losses).violations == []
 
 
 def find_violation(text, **mix):
