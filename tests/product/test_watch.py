@@ -328,6 +328,7 @@ def test_failed_revoked_run_is_repeated_after_a_readmission(live, alder, is_stor
             wait_for_event(status="solved", assignment={"x": 1}, is_latest=True)
     _, failed, repeated, *later = read_events()
     assert failed["status"] == "revoked" and failed["transmit"] == repeated["transmit"] == {"x": None}
+    assert (repeated["changes"].keys(), repeated["assignment"], repeated["is_enforced"]) == ({"x"}, {}, False)
     assert bool(later) != is_store_lost
 
 
@@ -419,10 +420,8 @@ def test_failed_report_is_repeated_and_delays_no_retuning(live, alder):
         poll_until(lambda: read_events()[2:], TIMEOUT_S)
         set_channel(alder, "x", 4)
         wait_for_state(alder, "x", "on_air", on_air=4)
-    assert (
-        read_events()[1]["transmit"] == read_events()[2]["transmit"]
-        and "exited with 1" in Path("stderr.txt").read_text()
-    )
+    failed, repeated = (event | {"epoch": None} for event in read_events()[1:3])
+    assert failed == repeated and "exited with 1" in Path("stderr.txt").read_text()
 
 
 def test_channel_that_a_person_has_left_is_not_repeated_to_the_command(live, alder):
