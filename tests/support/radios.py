@@ -59,6 +59,11 @@ class RadioCooperative(Cooperative):
     def count_stops(self):
         return self.cluster.counters["radio.stop_count"]
 
+    def list_violations(self):
+        """The checker of the air skips a log without epochs."""
+        self.fleet.complete_log()
+        return super().list_violations()
+
     def list_air_violations(self):
         """Repair all radios, and wait until they are on their targets."""
         self.fleet.settle_radios()
