@@ -3,6 +3,7 @@
 import pytest
 
 from chanmesh.checkers.problem import merge_patch
+from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.held.selector import VariantSelector
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.parsing import parse_document
@@ -307,3 +308,56 @@ def test_preview_keeps_a_blocked_save_that_the_edit_may_release():
     cooperative.run_for(3)
     document = parse_document(merge_patch(cooperative.documents["a"], {"constraints": {"b": None}}))
     assert cooperative.agents["a"].agent.preview_save(document).held == ()
+
+
+def block_beside_a_rule(patch):
+    """The rule `old` separates a/x and a/w. `patch` needs the offline b to leave channel 2."""
+    document = create_document("a", [1], differs_from="b")
+    document["cells"]["w"] = {"channels": [8]}
+    document["rules"] = {"old": create_separation("x", "w")}
+    cooperative = Cooperative(document, create_document("b", [2, 3], "a"))
+    cooperative.stop_agent("b")
+    save_patches(cooperative, "a", merge_patch({"cells": {"x": {"channels": [2]}}}, patch))
+    return cooperative
+
+
+VACATED = {"cells": {"w": {"channels": [1]}}}
+
+
+def test_rule_that_a_blocked_save_replaces_stays_in_force():
+    cooperative = block_beside_a_rule({"rules": {"new": create_separation("x", "w", 2)}})
+    result = save_patches(cooperative, "a", {"rules": {"old": None}}, NEW_CELL)
+    assert ("y" in result.channels, "rules.old" in result.held) == (True, True)
+    cooperative.check_promises()
+
+
+def test_save_that_needs_a_blocked_one_holds_back_no_later_save():
+    cooperative = block_beside_a_rule({})
+    assert save_patches(cooperative, "a", VACATED, NEW_CELL).channels == {"x": 1, "w": 8, "y": 7}
+    cooperative.start_agent("b")
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").assignment == {"x": 2, "w": 1, "y": 7}
+    cooperative.check_promises()
+
+
+def test_preview_keeps_a_blocked_save_without_which_the_edit_is_contradictory():
+    cooperative = block_beside_a_rule({})
+    agent = cooperative.agents["a"].agent
+    patch = {"cells": {"v": {"channels": [1]}}, "rules": {"next": create_separation("x", "v")}}
+    document = parse_document(merge_patch(cooperative.documents["a"], patch))
+    first = agent.preview_save(document)
+    core = UnsatCore({name: first.document.cells[name] for name in "xv"}, {"next": document.rules["next"]})
+    assert (first.held, agent.preview_save(document, [core]).held) == (("cells.x",), ())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a joint attempt leaves out no blocked save")
+def test_swap_commits_beside_a_blocked_save():
+    document = create_document("a", [1], differs_from="b")
+    document["cells"]["w"] = {"channels": [8]}
+    document["constraints"]["c"] = create_separation("w", "c/x")
+    cooperative = Cooperative(document, create_document("b", [2, 3], "a"), create_document("c", [9], "a"))
+    cooperative.stop_agent("b")
+    save_patches(cooperative, "a", {"cells": {"x": {"channels": [2]}}}, {"cells": {"w": {"channels": [9]}}})
+    cooperative.set_channels("c", [8])
+    cooperative.run_for(60)
+    assert cooperative.read_latest("c").channels == {"x": 8}

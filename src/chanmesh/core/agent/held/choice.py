@@ -6,6 +6,7 @@ uses no unit. Once the rest is in force, the held units that no core needs are r
 A core need not be minimal, so releasing several at once could take one attempt for each of their subsets.
 """
 
+from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
 from typing import NamedTuple
 
@@ -65,6 +66,30 @@ class HoldChooser:
         """For each unit, the units that are held with it, because an entry would otherwise lack its cell."""
         for key, unit in self._units.items():
             self._index_entry(key, unit)
+
+    def protect_rules(self) -> None:
+        """Hold the later edit or removal of a rule in force with a save that may have replaced that rule."""
+        rules = [
+            (name, unit)
+            for key, unit in self._units.items()
+            for section, name in [split_entry_key(key)]
+            if section == "rules"
+        ]
+        added: dict[str, list[tuple[str, Unit]]] = {}
+        for name, unit in rules:
+            for cell in self._saved.rules[name].cells if name in self._saved.rules else ():
+                added.setdefault(cell, []).append((name, unit))
+        for name, unit in rules:
+            cells = self._in_force.rules[name].cells if name in self._in_force.rules else ()
+            for (_, other), count in Counter(each for cell in cells for each in added.get(cell, ())).items():
+                if count >= min(len(cells), 2) and other.number < unit.number:
+                    self._dependents.setdefault(other, []).append(unit)
+
+    def list_dependent_units(self, cores: Sequence[UnsatCore], held: Collection[Unit]) -> Collection[Unit]:
+        """Return `held`, the units that `cores` use, and those that are held with either."""
+        return self._add_dependents(
+            {unit for core in cores for unit in self._list_candidates(core)}.union(held)
+        )
 
     def _index_entry(self, key: EntryKey, unit: Unit) -> None:
         section, name = split_entry_key(key)

@@ -31,9 +31,14 @@ class Preview(NamedTuple):
     """The cells whose moves into the band plan are held."""
     pins: tuple[tuple[str, int], ...] = ()
     """(cell, channel) for each cell that a held withdrawal keeps from moving."""
+    omits_blocked: bool = False
 
     def holds_nothing_beyond(self, other: "Preview") -> bool:
-        return set(other.held).issuperset(self.held) and set(other.kept_cells).issuperset(self.kept_cells)
+        """Also False if only `other` leaves out blocked saves, since those may end its contradiction."""
+        is_subset = set(other.held).issuperset(self.held) and set(other.kept_cells).issuperset(
+            self.kept_cells
+        )
+        return is_subset and self.omits_blocked >= other.omits_blocked
 
 
 class PreviewBuilder:
@@ -66,7 +71,9 @@ class PreviewBuilder:
         The edit is never left out, because the answer has to be about it.
         """
         committed, revisions = self._context.committed, self._context.revisions
-        cores = [core for core in cores if core.is_contained_in(self._whole.declarations)]
+        count, cores = len(cores), [core for core in cores if core.is_contained_in(self._whole.declarations)]
+        if len(cores) < count:  # The edit may need a blocked save, and is not unsatisfiable with it.
+            self._blocked = ()
         if not ((cores or self._blocked) and committed.is_in_force):
             return self._whole
         edited = set(iterate_changed_entries(revisions.saved_document, self._document))
@@ -100,6 +107,8 @@ class PreviewBuilder:
             list(iterate_protections(committed.index, whole, committed.links)),
             lambda keys, kept_cells: self._build_variant(base, keys, kept_cells).declarations,
         )
+        if not cores:
+            chooser.protect_rules()
         if (first := chooser.choose_held(cores, lambda *_: True, blocked)) is None:
             return None
         # Once that variant is in force, the next one releases a unit that no proof needs.
@@ -107,7 +116,7 @@ class PreviewBuilder:
             base, *(chooser.choose_held(cores, partial(_holds_less, first[0]), blocked) or first)
         )
         pins = find_withdrawn_channels(committed, preview.declarations, whole, is_initiator=True)
-        return preview._replace(pins=tuple(pins.items()))
+        return preview._replace(pins=tuple(pins.items()), omits_blocked=bool(blocked))
 
     def _build_variant(
         self, base: Document, keys: Collection[EntryKey], kept_cells: Collection[str]

@@ -149,6 +149,8 @@ class VariantSelector:
             iterate_protections(committed.index, committed.get_index(revisions.saved), committed.links)
         )
         chooser = HoldChooser(base, saved, units, outside, protections, partial(self._build_index, revision))
+        if not committed.header.refuted.number:  # The operator has not been told that a save is held.
+            chooser.protect_rules()
         last, key_count = revisions.find_variant(in_force), sum(len(unit.keys) for unit in units)
 
         def is_progress(keys: list[EntryKey], kept_cells: list[str]) -> bool:
@@ -174,6 +176,13 @@ class VariantSelector:
         if parts not in plan.goals or (revision and self._context.revisions.find_document(revision) is None):
             revision = plan.goals[parts] = self._store_goal(plan, parts)
         return revision and self._attempts.defer_offline_peers(revision)
+
+    def find_dependent_units(self, parts: frozenset[Unit], blocked: Collection[Unit]) -> frozenset[Unit]:
+        """Return those of `parts` that need `blocked`, or that a proof may keep out of force."""
+        if (plan := self._plan) is None:
+            return frozenset()
+        cores = plan.cores if self.build_goal(parts) is None else []
+        return parts.intersection(plan.chooser.list_dependent_units(cores, blocked))
 
     def can_hold_units(self, units: Collection[Unit]) -> bool:
         """Return whether a later save could come into force without `units`."""

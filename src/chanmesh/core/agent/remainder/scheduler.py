@@ -114,8 +114,11 @@ class RemainderScheduler:
 
     def list_blocked_units(self) -> list[Unit]:
         """Return the blocked units that a later save would leave out."""
-        units = [unit for group in self._variant_table.separated if group.is_blocked for unit in group.parts]
+        units = self._list_blocked_units()
         return units if units and self._variants.can_hold_units(units) else []
+
+    def _list_blocked_units(self) -> list[Unit]:
+        return [unit for group in self._variant_table.separated if group.is_blocked for unit in group.parts]
 
     def select_completion(self) -> Revision | None:
         """Return the revision in force with the deferred links that no proof holds on."""
@@ -273,6 +276,9 @@ class RemainderScheduler:
         if self._blocked_change is not None and table.fresh.parts and not table.separated:
             self._record_failure(_OpenGoal(table, table.fresh, table.fresh.parts, 0), *self._blocked_change)
         self._blocked_change = None
+        if len(table.fresh.parts) > 1 and (blocked := self._list_blocked_units()):
+            dependent = self._variants.find_dependent_units(table.fresh.parts, blocked)
+            table.separate_parts(table.fresh, dependent)
         is_stopped = summary.is_cancelled and self._context.revisions.saved == committed.header.in_force.whole
         peers = frozenset[str]() if is_stopped else self._completions.list_parts(summary.has_failed)
         self._link_table.update_parts(peers)
