@@ -58,7 +58,7 @@ class Administrator:
             )
         else:
             announcement = self._announced, self._start_at
-            is_unchanged = self._state.plan is not None and withdrawn == self._history.band_plans[-1][1]
+            is_unchanged = withdrawn == self._history.band_plans[-1][1]
             previous, keeps_previous = self._previous, is_unchanged and self._is_revocable
             self._start_plan(withdrawn, deadline_at or self._deadline_at)
             self._previous = previous if keeps_previous else self._previous

@@ -105,7 +105,7 @@ class SeedRun:
         snapshot = self._wait_for_quiescence()
         if snapshot is not None:
             snapshot = self._defer_frozen_neighbours(snapshot)
-        if snapshot is not None and self.history.epochs[-1].refuted:
+        if snapshot is not None and self.history.epochs and self.history.epochs[-1].refuted:
             snapshot = self._repeat_audit()
         if snapshot is not None:
             self._probe(
