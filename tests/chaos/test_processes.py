@@ -149,7 +149,8 @@ def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
         (DECIDE_WITHOUT_BALANCE, ("--duration=2", "--fault=pause", "--rtt-ms=20", "--rate=50"), "P1"),
         (REFUTE_EVERY_CHANGE, ("--duration=0.5", "--fault=pause"), "P3"),
         (REFUTE_BYSTANDERS, ("--duration=7", "--fault=pause", "--rtt-ms=20", "--rate=30"), "P3"),
-        (HIDE_EXCLUSIONS, ("--duration=7", "--fault=pause", "--rate=30"), "P1"),
+        # With seed 0, a constraint is excluded only if its save overlaps a refutation by chance.
+        (HIDE_EXCLUSIONS, ("--duration=7", "--fault=pause", "--rate=30", "--seed=1"), "P1"),
         (SKIP_FEED_CHANGES, ("--duration=3", "--fault=pause", "--rate=50", "--read-rate=400"), "P2"),
         (HIDE_NEIGHBOUR_CONSTRAINT, ("--duration=0.5", "--fault=pause"), "P11"),
         (IGNORE_CLAIMS, ("--duration=8", "--fault=pause", "--radios"), "P13"),
