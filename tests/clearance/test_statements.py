@@ -163,16 +163,22 @@ def test_earlier_target_counts_as_cleared_only_if_the_cell_could_use_it():
     assert (cell.claims, cell.cleared) == ((1, 2, 3), (3,))
 
 
-def test_cell_that_is_added_again_before_its_stop_stays_off_in_the_mode():
+@pytest.mark.parametrize("has_hook_run", [False, True])
+def test_cell_that_is_added_again_before_its_stop_stays_off_in_the_mode(has_hook_run):
     document = create_cell_document("a", [1])
     document["cells"]["y"] = {"channels": [5], "current": 5}
     cooperative = start_observation(document, a="absent")
     cooperative.patch_document("a", {"cells": {"x": None}})
     cooperative.run_for(5)
-    stop = cooperative.take_run("a")
+    stop = cooperative.take_run("a") if has_hook_run else None
     patch_cell(cooperative, channels=[3])
-    cooperative.get_clearance("a").finish_run(stop.sequence, "done")
-    assert cooperative.take_run("a") is None
+    if has_hook_run:
+        cooperative.get_clearance("a").finish_run(stop.sequence, "done")
+        assert cooperative.take_run("a") is None
+    else:
+        confirm_channel(cooperative, None)
+        cooperative.set_client("a", "per_cell")
+        cooperative.run_for(10)
     assert [each.cause for each in cooperative.get_cell("a").waiting_for] == ["observation"]
 
 
