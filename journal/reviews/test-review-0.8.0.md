@@ -2,10 +2,10 @@
 
 Read by a reviewer (a model) that wrote none of the changes.
 
-It covers the commits after be5338c4, up to cfd84f39. Later commits were not reached, and nobody else has read the reviewer's repairs.
+It covers the commits after be5338c4, up to 7c8a5095. Later commits were not reached, and nobody else has read the reviewer's repairs.
 Commits that only add tests have no verdict, and neither has the content of new files. The verdicts come from reading the diffs; only the repairs were run.
 
-Of 67 commits, 18 are stricter, 22 are as strict, 15 only follow an interface, and 12 are looser in some part.
+Of 70 commits, 18 are stricter, 24 are as strict, 15 only follow an interface, and 13 are looser in some part.
 No existing test got a skip. Of the tests that lost an xfail mark, only that of seed 71011425 had been weakened.
 
 | Commits | Verdict | Reason |
@@ -22,6 +22,7 @@ No existing test got a skip. Of the tests that lost an xfail mark, only that of 
 | f63b04a5 | LOOSER | Two repeated events were compared only in `transmit`. **Repaired:** a report must be equal but for its epoch, and a revocation must again list its cell. Kept: the events of a frozen agent may be empty, which the changelog lists as a break. It could hide a missing channel in `assignment`. |
 | d2470790 | LOOSER | Without `--per-cell`, a hung stop now delays another stop of its run for the whole timeout, not for 5 s. Kept: the strict xfail `test_stop_that_hangs_delays_no_stop_of_its_run` records it. |
 | f308f9f1 | LOOSER | One test replaced a person's stop by a hook's. **Repaired:** it has both. Kept: after an upgrade, a hooked swap now waits for a confirmation, as the upgrade steps say. |
+| f6a17c57 | LOOSER | The walk replaces the document of any restored store that is frozen, and waits 90 s instead of 60 s. It could hide a needless freeze. Kept: a freeze after a cold start is documented, and the walk does not know of cold starts. |
 | 484d1042 | stricter | `checkers/what_if.py` excuses a refusal only above the budget. Any charge of a private cell used to count as that. |
 | 66ebd5ef | stricter | Narrows that exemption. |
 | fabb759c | stricter | A start must also fit constraints that bound unknown to its agent. An xfail ends. `take_run` allows 0.5 s for the new check of links. |
@@ -43,6 +44,8 @@ No existing test got a skip. Of the tests that lost an xfail mark, only that of 
 | f06a57bf, ac07d942, 277fd59e, c4b1bb3c, 0d4b7e49, cfdbdc4a, 12aaca44 | stricter | More cases or assertions, or a setup that now reaches the bug. |
 | 0928a118, 51f990c9 | stricter | An xfail ends, and its test is unchanged. |
 | 4cf303e8, 4e17b5b7, d3d7c4d9, c228a327, 536ea1ed, a4bd6b46, 1a54dfab, 49cac8c5, 6d953fe4, 6212467f, b3a7cdc7, 4a5d3b6c, 767a9242, 762df40a, 4b079371 | interface | Names, signatures, removed fields, texts or moved helpers. |
+| 7c8a5095 | as strict | A sabotage test gets seed 1, with the same sabotage and assertions. The reviewer ran it: caught in 3 of 3 runs, and no violation in 3 runs without the sabotage. |
+| 4c414da8 | as strict | The model keeps an announcement through a first plan, and a run needs no epoch. |
 
 ## Other findings
 
