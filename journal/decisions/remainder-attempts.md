@@ -53,4 +53,4 @@ Testers showed twelve starvations and deadlocks on real processes. The simulator
 | A hub with 3,000 deferred links, of which one is blocked and ten are contradictory. Real processes on four cores, reference WAN. | The other 2,989 bound 14.9, 16.6 and 17.0 s after the neighbours' processes were started. Starting took about 10 s of that in the first run. |
 | The stream run on 0.7.0, five seeds for each obstacle | It reports 3 to 5 of the five, for all six obstacles. |
 | The stream run on 1,000 fresh seeds | In 4 the hub saved before its neighbours were in force, which the run now waits for. |
-| The same on 1,000 further seeds | One fails. In seed 94000832, most members of the first night were not in force after 20 s, before any obstacle was saved. That is not traced. |
+| The same on 1,000 further seeds | One fails. In seed 94000832, the checkpoint of the first night stalls for 65 s, before any obstacle is saved. 0.7.0 fails that seed too. The cause is not traced. |
