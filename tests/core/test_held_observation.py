@@ -60,3 +60,39 @@ def test_held_cell_without_a_conflict_can_move_after_the_cut_over():
         {"x": 3},
     )
     cooperative.check_promises()
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_held_cell_stays_observed_only_if_its_conflict_has_no_solution(has_room):
+    cooperative = create_pair()
+    cooperative.move_cell("a", *([1, 3] if has_room else [1]))
+    hold_edit(cooperative, {"retune_cost": 2})
+    set_mode(cooperative, "observe")
+    cooperative.patch_document("b", {"cells": {"x": {"channels": [1], "current": 1}}})
+    cooperative.run_for(10)
+    set_mode(cooperative, "enforce", 90)
+    cooperative.patch_document("a", {"cells": {"later": {"channels": [9]}}})
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").channels == {"x": 3 if has_room else 1, "later": 9}
+    assert cooperative.read_latest("b").status == ("solved" if has_room else "unsatisfiable")
+    cooperative.check_promises()
+
+
+def test_restored_store_derives_a_variant_that_has_inherited_marks():
+    cooperative = create_pair()
+    set_mode(cooperative, "observe")
+    hold_edit(cooperative, {"retune_cost": 2})
+    set_mode(cooperative, "enforce")
+    cooperative.patch_document("b", {"cells": {"y": {"channels": [5], "shared_with": ["a"]}}})
+    for name in "mn":
+        patch = {"cells": {name: {"channels": [5]}}, "constraints": {name: create_separation(name, "b/y")}}
+        cooperative.patch_document("a", patch)
+        cooperative.run_for(15)
+    cooperative.sync_store("a")
+    backup = cooperative.take_backup("a")
+    cooperative.move_cell("b", 6, cell="y")
+    cooperative.run_for(30)
+    cooperative.restore_backup("a", backup)
+    cooperative.start_agent("a")
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").channels == {"x": 1, "m": 5, "n": 5}

@@ -6,6 +6,6 @@ Found by the `record` tester (a model).
 
 **Cause.** The variant kept the version in force, with its mark.
 
-**Fix.** A variant drops the mark of each held cell that has no conflict.
+**Fix.** A variant drops the mark of each held cell unless a proof uses it with its conflict.
 
 **Test.** `tests/core/test_held_observation.py::test_held_cell_without_a_conflict_can_move_after_the_cut_over`.

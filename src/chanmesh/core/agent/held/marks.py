@@ -1,19 +1,24 @@
 """A held cell follows the cooperative's mode, although its entry has the version of an earlier revision.
 
-Each new mark leaves the channels in force a solution, so it never has to be held itself.
+At the cut-over, such a cell stays observed only while a proof shows that its conflict has no solution.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable
 
 from msgspec.structs import replace
 
+from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_conflicts
 from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.model.entries import EntryKey, split_entry_key
 
+CoreLister = Callable[[], Iterable[UnsatCore]]
 
-def find_new_marks(context: AgentContext, keys: Collection[EntryKey]) -> dict[str, int | None]:
+
+def find_new_marks(
+    context: AgentContext, keys: Collection[EntryKey], list_cores: CoreLister
+) -> dict[str, int | None]:
     """Return the `observed` that each held cell among `keys` needs, where the one in force differs."""
     committed, saved = context.committed, context.revisions.saved_document.cells
     cells, values = committed.index.document.cells, committed.header.values
@@ -32,14 +37,20 @@ def find_new_marks(context: AgentContext, keys: Collection[EntryKey]) -> dict[st
     if not (observed := [name for name in names if cells[name].observed is not None]):
         return {}
     links = (committed.links[peer] for peer in committed.conflicts)
-    kept = {each.own_cell for link in links for each in iterate_conflicts(link.own, link.peer)}
-    kept.update(name for each in committed.find_own_conflicts().values() for name in each.channels)
+    linked = {each.own_cell for link in links for each in iterate_conflicts(link.own, link.peer)}
+    own = {name for each in committed.find_own_conflicts().values() for name in each.channels}
+    kept = {
+        name
+        for core in list_cores()
+        for name in core.cells
+        if name in own or (name in linked and core.constraints)
+    }
     return dict.fromkeys(name for name in observed if name not in kept)
 
 
-def apply_marks(context: AgentContext, variant: Variant) -> Variant:
+def apply_marks(context: AgentContext, variant: Variant, list_cores: CoreLister) -> Variant:
     """`variant` must have its held entries from the revision in force."""
-    if not (marks := find_new_marks(context, variant.held)):
+    if not (marks := find_new_marks(context, variant.held, list_cores)):
         return variant
     cells = variant.versions.cells
     marked = {name: replace(cells[name], observed=channel) for name, channel in marks.items()}

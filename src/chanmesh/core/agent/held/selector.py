@@ -156,7 +156,7 @@ class VariantSelector:
         def is_progress(keys: list[EntryKey], kept_cells: list[str]) -> bool:
             if committed.is_newcomer:
                 return not {f"cells.{name}" for name in saved.cells}.issubset(keys)
-            if find_new_marks(self._context, keys):
+            if find_new_marks(self._context, keys, self._list_cores):
                 return True
             # Results name the held entries of the variant in force, also those that a later save has undone.
             has_undone_entry = last is not None and bool(last.held.keys() - keys)
@@ -217,10 +217,17 @@ class VariantSelector:
         named = committed.get_index(revision.completed).declarations
         return revision.include_peers(peer for peer in revision.deferred if peer not in named)
 
+    def _list_cores(self) -> list[UnsatCore]:
+        return self._auditor.list_known_cores(self._context.revisions.saved)
+
     def _build_variant(self, keys: Collection[EntryKey], kept_cells: Collection[str]) -> Variant:
         context = self._context
         source = context.committed.header.in_force.completed
-        return apply_marks(context, build_variant(context, context.revisions.saved, keys, source, kept_cells))
+        return apply_marks(
+            context,
+            build_variant(context, context.revisions.saved, keys, source, kept_cells),
+            self._list_cores,
+        )
 
     def _build_index(
         self, revision: Revision, keys: Collection[EntryKey], kept_cells: Collection[str]

@@ -102,6 +102,14 @@ def _hash_entries(held: Iterable[tuple[EntryKey, int]]) -> int:
     return sum(int.from_bytes(blake2b(encode(each), digest_size=16).digest()) for each in held)
 
 
+def _hash_marks(variant: Variant | None, keys: Collection[EntryKey]) -> int:
+    """Return the hash of the marks that `variant` has on `keys`. A later variant inherits those."""
+    marks = variant.marks.items() if variant else ()
+    return _hash_entries(
+        (name, -1 if each is None else each) for name, each in marks if f"cells.{name}" in keys
+    )
+
+
 def _compute_number(context: AgentContext, counter: int, entry_hash: int) -> int:
     key, data = context.committed.header.secret, f"{counter}/{entry_hash}".encode()
     checksum = blake2b(data, key=key, digest_size=_CHECKSUM_BIT_COUNT // 8, person=b"variant").digest()
@@ -150,7 +158,10 @@ def _find_deferred_keys(context: AgentContext, revision: Revision) -> list[Entry
     keys = (key for key in iterate_changed_entries(linked, completed) if not key.startswith("cells."))
     base = revisions.find_variant(in_force)
     hashes: dict[tuple[EntryKey, ...], int] = {(key,): _hash_entries([(key, 0)]) for key in keys}
-    return _find_subset(context, revision.variant, hashes, _hash_entries(base.held.items() if base else ()))
+    held = base.held if base else {}
+    return _find_subset(
+        context, revision.variant, hashes, _hash_entries(held.items()) + _hash_marks(base, held)
+    )
 
 
 def _find_subset(
@@ -172,6 +183,7 @@ def _find_held_keys(context: AgentContext, revision: Revision, source: Revision)
     number, numbers = revision.variant, earlier.held if earlier else {}
     hashes = {
         unit.keys: _hash_entries((key, numbers.get(key, source.number)) for key in unit.keys)
+        + _hash_marks(earlier, unit.keys)
         for unit in context.pending_saves.list_revision_units(base, revision.whole)
     }
     return _find_subset(context, number, hashes)
@@ -191,8 +203,7 @@ def store_variant(
     number = next((each for each, row in rows.items() if each >= first + is_move and row == variant), 0)
     if not number:
         counter = (max([first, *rows]) >> _CHECKSUM_BIT_COUNT) + 1
-        # A restored store cannot derive the marks, so it must not find such a variant by its held entries.
-        entry_hash = _hash_entries(variant.held.items()) + bool(variant.marks)
+        entry_hash = _hash_entries(variant.held.items()) + _hash_marks(variant, variant.held)
         number = _compute_number(context, counter, entry_hash)
         rows.put(number, variant)
     return replace(revision, variant=number)
