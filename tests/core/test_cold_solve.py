@@ -177,3 +177,20 @@ def test_silent_member_is_detached_unless_it_reports_a_backlog(monkeypatch, inbo
     assert cooperative.run_until(lambda: not cooperative.get_leader_status().attempts, 60)
     assert ("m05" in cooperative.get_leader_status().history[-1].unanswered) == (not inbox_delay_s)
     cooperative.check_promises()
+
+
+@pytest.mark.parametrize(
+    "downtime_s",
+    [
+        2,
+        pytest.param(
+            10, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="detachment is permanent")
+        ),
+    ],
+)
+def test_member_that_returns_long_before_the_verdict_takes_part(monkeypatch, downtime_s):
+    """The member m05 goes offline before its vote, and the solve takes 60 s."""
+    cooperative = create_ring(monkeypatch, 60)
+    votes = cooperative.hold_messages("m05", LEADER, Vote)
+    faults = [(1, partial(crash_agent, cooperative, "m05", downtime_s)), (1, votes.discard)]
+    assert run_cold_solve(cooperative, 90, faults).unanswered == ()

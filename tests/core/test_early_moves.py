@@ -45,3 +45,19 @@ def test_hub_leaves_a_withdrawn_channel_in_each_solved_town_beside_an_undecidabl
     cooperative.run_for(10)
     assert (hub.in_force.revision, hub.in_force.assignment) == (1, {"a1": 2, "a2": 4, "b1": 3, "c1": 3})
     cooperative.check_promises()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change uses the neighbour's list in force")
+def test_neighbour_moves_no_cell_onto_a_channel_that_its_pending_save_withdraws(monkeypatch):
+    """The hub's save takes 10 s in the town b, and leaves a1 the channels 2 and 4."""
+    cooperative = TownCooperative(monkeypatch, a1=0, b1=10)
+    cooperative.patch_document("h", {"cells": {"a1": {"channels": [2, 3, 4]}}})
+    cooperative.run_for(5)
+    cells = {"a1": {"channels": [2, 4]}, "b1": {"channels": [3], "current": None}}
+    cooperative.patch_document("h", {"cells": cells})
+    cooperative.run_for(1)
+    cooperative.move_leaves("a1")
+    if not cooperative.wait_for_commits(["a1", "h"], 120):
+        pytest.fail("the saves of a1 and h have not committed after 120 s")
+    channels = [epoch.committed["h"]["a1"] for epoch in cooperative.history.epochs if "h" in epoch.committed]
+    assert set(channels) == {2, 4}, channels

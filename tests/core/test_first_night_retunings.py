@@ -2,6 +2,8 @@
 
 import pytest
 
+from chanmesh.wire.peer import Frame
+from chanmesh.wire.search.abt import YieldRequest
 from tests.support.batches import get_result, start_first_night, wait_until_solved
 from tests.support.cooperative import create_separation
 
@@ -73,3 +75,34 @@ def test_checkpoint_gives_new_cells_free_channels(has_new_neighbour):
 def test_cells_on_the_air_move_for_new_cells_without_a_free_channel(has_new_neighbour):
     moved = solve_first_night(create_hub_with_new_cells([1], has_new_neighbour), 5)
     assert moved == {f"n{index}" for index in range(6)}
+
+
+@pytest.mark.parametrize(
+    "delay_s",
+    [
+        1,
+        pytest.param(
+            3,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the acceptor waits for 2 s"),
+        ),
+    ],
+)
+def test_slow_declarer_moves_before_the_acceptor(delay_s):
+    """The declarers' frames are held for `delay_s` after the first `YieldRequest`."""
+    cooperative = start_first_night(create_pairs((1, 2), (1, 2)))
+    declarers = {f"d{index}" for index in range(PAIR_COUNT)}
+
+    def has_yield_request():
+        items = (item for frame in cooperative.list_messages(Frame) for item in frame.items)
+        return any(isinstance(item, YieldRequest) for item in items)
+
+    if not cooperative.run_until(has_yield_request, 20):
+        pytest.fail("no acceptor has sent a YieldRequest")
+    holds = [cooperative.hold_messages(name, None, Frame) for name in sorted(declarers)]
+    cooperative.run_for(delay_s)
+    for hold in holds:
+        hold.release()
+    if not wait_until_solved(cooperative, list(cooperative.agents), 60):
+        pytest.fail("the first night is not solved after 60 s")
+    moved = {name for name in cooperative.agents if get_result(cooperative, name).assignment["x"] != 1}
+    assert moved == declarers

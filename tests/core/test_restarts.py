@@ -140,3 +140,42 @@ def test_restarted_initiator_resumes_the_rest_of_a_refuted_revision(kind):
     assert cooperative.run_until(lambda: last.in_force.assignment == {"x": len(CHAIN)}, 10)
     assert list_attempt_ids(cooperative) == numbers
     cooperative.check_promises()
+
+
+@pytest.mark.parametrize(
+    "has_restart",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="groups are not stored")
+        ),
+    ],
+)
+def test_initiator_keeps_its_attempt_at_half_of_a_split_group(has_restart):
+    """The save of y needs the offline member z to move, and the save of x moves the chain."""
+    cooperative = create_chain()
+    cooperative.add_member(create_document("z", [1, 2], ["n0"]))
+    constraints = {"z": create_separation("y", "z/x")}
+    cooperative.patch_document("n0", {"cells": {"y": {"channels": [3]}}, "constraints": constraints})
+    cooperative.run_for(10)
+    cooperative.patch_document("n0", CONTRADICTION)
+    cooperative.run_for(5)
+    channel = cooperative.agents["z"].agent.in_force.assignment["x"]
+    cooperative.stop_agent("z")
+    cooperative.patch_document("n0", {"cells": {"y": {"channels": [channel]}}})
+    cooperative.set_channels("n0", [1])
+    wait_for_front(cooperative)
+    front, last = (cooperative.agents[CHAIN[index]].agent for index in (FRONT_INDEX, -1))
+    unsplit_numbers = set(front.attempts.open)
+    if not cooperative.run_until(lambda: front.attempts.open.keys() - unsplit_numbers, 120):
+        pytest.fail("the group of both saves was not split after 120 s")
+    numbers = set(front.attempts.open)
+    restart_agents(cooperative, ["n0"] * has_restart, 2)
+
+    def has_committed():
+        numbers.update(front.attempts.open)
+        return last.in_force.assignment == {"x": len(CHAIN)}
+
+    if not cooperative.run_until(has_committed, 120):
+        pytest.fail("the save of x has not committed after 120 s")
+    assert len(numbers - unsplit_numbers) == 1

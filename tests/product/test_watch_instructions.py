@@ -332,3 +332,14 @@ def test_stated_channel_of_a_cell_that_was_off_is_not_transmitted_outside_a_run(
     lock_cell(alder, "y", 6)
     run_once(alder)
     assert read_events()[-1]["transmit"] == {"x": 1, "y": 6}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the first run has an old channel for each cell"
+)
+def test_hook_that_ignores_unchanged_switches_no_radio_off_at_the_first_start(alder):
+    """The example hook of 0.7.0 switches a cell off if its old channel is not null, or its new one is."""
+    run_once(alder)
+    (event,) = read_events()
+    stopped_cells = [cell for cell, (old, new) in event["changes"].items() if old is not None or new is None]
+    assert stopped_cells == []

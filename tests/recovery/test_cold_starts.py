@@ -411,3 +411,18 @@ def test_confirmation_ends_the_listing_of_a_name_that_never_joined():
     cooperative.confirm_registry()
     cooperative.run_for(5)
     assert cooperative.read_latest("a").status == "solved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another disk may have given a result")
+def test_intact_member_reports_an_epoch_between_two_missed_cold_starts():
+    cooperative = create_neighbours()
+    cooperative.stop_agent("n")
+    cooperative.replace_leader(has_continuity=False)
+    cooperative.set_channels("other", [7])
+    epoch = cooperative.read_latest("other").epoch
+    cooperative.replace_leader(has_continuity=False)
+    cooperative.start_agent("n")
+    cooperative.run_for(10)
+    if cooperative.read_latest("n").epoch < epoch:
+        pytest.fail(f"n has not applied epoch {epoch}")
+    assert find_result(cooperative, "n", epoch) is not None
