@@ -2,7 +2,7 @@
 
 Read by a reviewer (a model) that wrote none of the changes.
 
-It covers the commits after be5338c4, up to 7c8a5095. Later commits were not reached, and nobody else has read the reviewer's repairs.
+It covers the commits after be5338c4, up to 0055120c. Later commits were not reached, and nobody else has read the reviewer's repairs.
 Commits that only add tests have no verdict, and neither has the content of new files. The verdicts come from reading the diffs; only the repairs were run.
 
 Of 70 commits, 18 are stricter, 24 are as strict, 15 only follow an interface, and 13 are looser in some part.
@@ -19,7 +19,7 @@ No existing test got a skip. Of the tests that lost an xfail mark, only that of 
 | a1bfdbc4 | LOOSER | Took the radios out of seed 71011425, whose xfail later ended without them. **Repaired:** it runs both ways, and passes. |
 | 9dee2210 | LOOSER | A scripted xfail replaces seed 82001163, which was deleted. **Repaired:** the seed is back, and passes. |
 | f496b2ee | LOOSER | A person replaced one of two hooks, so their swap before the mode had no test. **Repaired:** a new test accepts either cell as the one that stops. |
-| f63b04a5 | LOOSER | Two repeated events were compared only in `transmit`. **Repaired:** a report must be equal but for its epoch, and a revocation must again list its cell. Kept: the events of a frozen agent may be empty, which the changelog lists as a break. It could hide a missing channel in `assignment`. |
+| f63b04a5 | LOOSER | Two repeated events were compared only in `transmit`. **Repaired:** a report must be equal but for its epoch, and a revocation must again list its cell. Kept: the events of a frozen agent may be empty, which the changelog lists as a break. It could hide a missing channel in `assignment`. The new expectation `[1, 1]` of a first event also hid that the example hook of 0.7.0 then switches radios off; 84b3c81c has a strict xfail for that. |
 | d2470790 | LOOSER | Without `--per-cell`, a hung stop now delays another stop of its run for the whole timeout, not for 5 s. Kept: the strict xfail `test_stop_that_hangs_delays_no_stop_of_its_run` records it. |
 | f308f9f1 | LOOSER | One test replaced a person's stop by a hook's. **Repaired:** it has both. Kept: after an upgrade, a hooked swap now waits for a confirmation, as the upgrade steps say. |
 | f6a17c57 | LOOSER | The walk replaces the document of any restored store that is frozen, and waits 90 s instead of 60 s. It could hide a needless freeze. Kept: a freeze after a cold start is documented, and the walk does not know of cold starts. |
