@@ -20,12 +20,13 @@ A sum is used, and not an exclusive or, in which the same flip in two rows of eq
 have gigabytes. Between two verifications the mirror takes the values of each commit from memory, so it never reads a failing first disk.
 
 Without a mirror, a damaged store is frozen. Refusing to start was simpler, but the operator could then no longer print its private entries. The sum does
-not say which row is damaged, so a past result in such a store can stay wrong after the replacement. Restoring a backup avoids that.
+not say which row is damaged, so such a store deletes its past results. Keeping them, as at first, gave a changed result for an old epoch. The
+timeline of verdicts stays, because the leader sends only its changes.
 
 ## Ordering copies
 
 The checksum row counts the commits of a run, and the store keeps the last count of each earlier run. So "has everything that the other has" is exact.
-Epochs and stamps alone do not order two copies, because a confirmation changes neither. Copies of 0.7.0 have no count, and are compared by revision and epoch.
+Epochs and stamps alone do not order two copies, because a confirmation changes neither. Copies of 0.7.0 have no count, and are compared by revision, epoch and the counters of clearance.
 
 | The two copies | Mirror | `backup` |
 | --- | --- | --- |

@@ -23,7 +23,8 @@ from chanmesh.agent.document_size import LARGE_MESSAGE_BYTES, DocumentSize
 from chanmesh.agent.memory import EngineLimit
 from chanmesh.agent.mirror.sync import Mirror, MirrorError, StoreOpener
 from chanmesh.agent.scheduler import Job, Scheduler
-from chanmesh.agent.store import StorageError, Store
+from chanmesh.agent.store import DamagedStoreError, StorageError, Store
+from chanmesh.agent.store_setup import stage_freeze
 from chanmesh.backoff import Backoff
 from chanmesh.clearance import Clearance
 from chanmesh.control_protocol.band_plan_file import VersionedBandPlan
@@ -726,7 +727,7 @@ class AgentRunner:
             self._send_unavailable_sync(self._last_sync)
         self._retire_core(client_error)
         if self.mirror is not None:
-            self.mirror.request_verification()
+            self.mirror.request_verification(is_damaged=isinstance(error, DamagedStoreError))
         if not self._is_committing:
             self._store.discard_staged_writes()
         self._resume_at = time.monotonic() + RESTART_BACKOFF.get_delay_s(self._failure_count)
@@ -741,7 +742,20 @@ class AgentRunner:
         self._sync_waiters = []
         _resolve_waiters(self._progress_waiters)
 
+    def _verify_store(self) -> None:
+        """As at a start, the mirror replaces a damaged store, and without a mirror it is frozen."""
+        try:
+            self._store.verify_rows()
+        except DamagedStoreError:
+            if self.mirror is not None:
+                raise
+            self._store.accept_damaged_rows()
+        if self._store.was_damaged:
+            stage_freeze(self._store, self.operator)
+
     def _restart_core(self) -> None:
+        if self._failure_count:  # Otherwise the store was just opened, which verifies it.
+            self._verify_store()
         with self._store.preload_rows():
             self._build_core()
 

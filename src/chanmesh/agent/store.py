@@ -281,7 +281,7 @@ class Store:
 
     @property
     def was_damaged(self) -> bool:
-        """Whether the rows failed their checksum when the store was opened. A commit accepts them."""
+        """Whether the rows have failed their checksum, and are used nevertheless. A commit resets it."""
         return self._checksums.was_damaged
 
     @property
@@ -294,6 +294,19 @@ class Store:
             return shutil.disk_usage(self.path).free >= RESERVED_DISK_BYTES + self.path.stat().st_size
         except OSError:
             return False
+
+    def verify_rows(self) -> None:
+        """Raise `DamagedStoreError` unless the summed rows are those that the last commit left."""
+        with self._translate_errors():
+            rows = read_summed_rows(self._connection)
+        if not self._checksums.matches_rows(rows):
+            raise DamagedStoreError(f"{self.path}: its rows do not match their checksum")
+
+    def accept_damaged_rows(self) -> None:
+        """Take the rows as they are, and set `was_damaged`."""
+        with self._translate_errors():
+            self._checksums = ChecksumTracker(read_summed_rows(self._connection))
+        self._checksums.was_damaged = True
 
     @contextlib.contextmanager
     def preload_rows(self) -> Iterator[None]:
@@ -313,9 +326,12 @@ class Store:
         if key.startswith((*self._staged_prefixes, *self._tombstones)):
             return None
         try:
-            return self._committed.get(key)
+            value = self._committed.get(key)
         except sqlite3.Error as error:
             raise self._build_error(error) from error
+        if not (isinstance(value, bytes | None) and self._checksums.matches_row(key, value)):
+            raise DamagedStoreError(f"{self.path}: a row does not match its checksum")
+        return value
 
     def scan(self, prefix: str) -> list[tuple[str, bytes]]:
         try:

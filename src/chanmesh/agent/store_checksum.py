@@ -102,6 +102,16 @@ class ChecksumTracker:
         self.was_damaged = not _is_valid(rows, self._row_total)
         """The rows did not match their checksum, and no commit has replaced it since."""
 
+    def matches_row(self, key: str, value: bytes | None) -> bool:
+        """Return whether `value` is what the last commit left under `key`. A row without a CRC passes."""
+        if key in _UNSUMMED_KEYS or key.startswith(OMITTED_PREFIXES):
+            return True
+        return self._crcs.get(key) == (None if value is None else _compute_crc(key, value))
+
+    def matches_rows(self, rows: Mapping[str, bytes]) -> bool:
+        """Return whether `rows`, a result of `read_summed_rows`, are what the last commit left."""
+        return _compute_crcs(rows) == self._crcs
+
     def plan_commit(
         self, prefixes: Iterable[str], writes: Mapping[str, bytes | None]
     ) -> tuple[dict[str, bytes | None], dict[str, int | None]]:

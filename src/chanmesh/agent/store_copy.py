@@ -6,6 +6,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import Self
 
+from msgspec import msgpack
+
 from chanmesh.agent import backup_checks as checks
 from chanmesh.agent.store import DamagedStoreError, read_store_owner
 from chanmesh.agent.store_checksum import (
@@ -15,6 +17,7 @@ from chanmesh.agent.store_checksum import (
     parse_checksum,
     read_summed_rows,
 )
+from chanmesh.clearance import rows as clearance_rows
 from chanmesh.core.agent import Agent
 from chanmesh.core.recovery.states import Suspect
 from chanmesh.core.transaction import IndexedRows
@@ -70,12 +73,21 @@ class StoreCopy:
         if other.checksum is not None:
             return contains_commit(self.rows, other.checksum)
         agent, earlier = self.agent, other.agent  # Up to 0.7.0, no commit was counted.
+        header, earlier_header = self._load_clearance_header(), other._load_clearance_header()
         return (
             agent.saved_revision >= earlier.saved_revision
             and agent.applied_epoch >= earlier.applied_epoch
+            and header.version >= earlier_header.version
+            and header.sequence >= earlier_header.sequence
             and self.has_last_save_of(other)
             and checks.find_differing_revision(earlier, agent) is None
         )
+
+    def _load_clearance_header(self) -> clearance_rows.Header:
+        """Release 0.7.0 raised its `version` at each change of a cell's claims."""
+        data = self.rows.get(clearance_rows.HEADER_KEY)
+        with checks.report_damage("the store"):
+            return msgpack.decode(data, type=clearance_rows.Header) if data else clearance_rows.Header()
 
     def has_last_save_of(self, other: "StoreCopy") -> bool:
         return self.agent.revisions.descends_from(other.agent.revisions.saved)

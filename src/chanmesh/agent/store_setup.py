@@ -10,6 +10,7 @@ from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.recovery_key import load_key_file, save_key_file
 from chanmesh.agent.store import DatabaseReader, StorageError, Store, create_store, open_existing
 from chanmesh.core.agent.storage.marks import (
+    RESULT_PREFIXES,
     build_damage_rows,
     build_join_rows,
     create_recovery_key,
@@ -35,17 +36,22 @@ def find_stored_key(directory: OperatorDirectory) -> bytes | None:
     return None
 
 
+def stage_freeze(store: Store, operator: str) -> None:
+    """Stage the writes that freeze a damaged store, and delete its past results."""
+    logger.error("the store's rows do not match their checksum", extra={"operator": operator})
+    file_key = None
+    with contextlib.suppress(InputError):  # The file has a checksum of its own.
+        file_key = load_key_file(store.path.parent, operator)
+    with report_damage("the store"):
+        store.stage(RESULT_PREFIXES, build_damage_rows(store, file_key))
+
+
 def open_store(directory: OperatorDirectory, operator: str, is_first: bool = False) -> tuple[Store, bytes]:
     """Return the store and its recovery key. A new store is marked, unless `is_first`."""
     store = Store(directory.store_path, operator, pki.read_cooperative_id(directory.path))
     try:
         if store.was_damaged:
-            logger.error("the store's rows do not match their checksum", extra={"operator": operator})
-            file_key = None
-            with contextlib.suppress(InputError):  # The file has a checksum of its own.
-                file_key = load_key_file(directory.path, operator)
-            with report_damage("the store"):
-                store.stage((), build_damage_rows(store, file_key))
+            stage_freeze(store, operator)
             store.commit()
         if (key := read_store_key(store)) is None:
             key = load_key_file(directory.path, operator) or create_recovery_key(os.urandom)

@@ -98,9 +98,10 @@ class Mirror:
         """Write the mirror without waiting for `REFRESH_INTERVAL_S`."""
         self._is_refresh_due.set()
 
-    def request_verification(self) -> None:
-        """Check both copies now, because the store has failed."""
-        self._verify_at = min(self._verify_at, time.monotonic() + MOUNT_POLL_INTERVAL_S)
+    def request_verification(self, is_damaged: bool) -> None:
+        """Check both copies soon, since the store has failed. With `is_damaged`, no core runs until then."""
+        delay_s = 0.0 if is_damaged and not self.error else MOUNT_POLL_INTERVAL_S
+        self._verify_at = min(self._verify_at, time.monotonic() + delay_s)
         self._is_refresh_due.set()
 
     def _start_job(self, kind: WriteKind) -> asyncio.Future[SecondCopy]:

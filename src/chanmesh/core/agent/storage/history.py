@@ -16,6 +16,7 @@ from chanmesh.model.result import InForce, Result, Retuning
 from chanmesh.model.retuning import Move
 
 HISTORY_PREFIX = "history/"
+KEPT_RESULT_PREFIX = "kept_result/"
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
@@ -56,7 +57,7 @@ class History:
         self._length = length
         self._entries = [entry.intern_names() for _, entry in transaction.load_all(HISTORY_PREFIX, Entry)]
         self._verdicts = VerdictHistory(transaction, "timeline")
-        self._kept = Table(transaction, "kept_result/", int, Result)
+        self._kept = Table(transaction, KEPT_RESULT_PREFIX, int, Result)
         """Results that were given from memory. A lost registry cannot replay their epochs."""
         self._found: dict[int, Result] | None = None
         """After a failed write: the latest results that were looked up."""

@@ -5,10 +5,15 @@ from collections.abc import Callable
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from chanmesh.core.agent.storage.history import HISTORY_PREFIX, KEPT_RESULT_PREFIX
+from chanmesh.core.agent.storage.pending_results import PENDING_RESULT_PREFIX
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, RECOVERY_KEY_BYTES, Header
 from chanmesh.core.io import StoreReader
 from chanmesh.core.recovery.states import MARK_KEY, STATE_KEY, Suspect
 from chanmesh.core.transaction import Transaction
+
+RESULT_PREFIXES = (HISTORY_PREFIX, KEPT_RESULT_PREFIX, PENDING_RESULT_PREFIX)
+"""The past results. A damaged store deletes them, since its checksum does not say which row is wrong."""
 
 
 def create_recovery_key(random_bytes: Callable[[int], bytes]) -> bytes:

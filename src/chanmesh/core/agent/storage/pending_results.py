@@ -10,12 +10,14 @@ from msgspec.structs import replace
 from chanmesh.core.agent.storage.history import Entry, History
 from chanmesh.core.transaction import Table, Transaction
 
+PENDING_RESULT_PREFIX = "pending-result/"
+
 
 class PendingResults:
     def __init__(self, transaction: Transaction, history: History) -> None:
         self._transaction = transaction
         self._history = history
-        self._entries = Table(transaction, "pending-result/", int, Entry)
+        self._entries = Table(transaction, PENDING_RESULT_PREFIX, int, Entry)
 
     @property
     def last_entry(self) -> Entry | None:

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from chanmesh.core.agent.link.deferral import remove_peers
 from chanmesh.core.agent.storage.document_rows import DocumentRows
 from chanmesh.core.agent.storage.variants import VARIANT_PREFIX, Variant
+from chanmesh.core.recovery.stamps import get_operator_stamp
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
@@ -41,9 +42,10 @@ class RevisionLog:
         return revision.number == 0 or self._identifiers.get(revision.number) == revision.identifier
 
     def descends_from(self, revision: Revision) -> bool:
-        """Whether this store has the save behind `revision` under any number, or has pruned that number."""
+        """Whether this store has the operator's last save up to `revision`, or has pruned that number."""
         is_pruned = revision.number < self.saved.number and revision.number not in self._identifiers
-        return revision.number == 0 or is_pruned or revision.identifier in self._identifiers.values()
+        stamps = map(get_operator_stamp, self._identifiers.values())
+        return revision.number == 0 or is_pruned or get_operator_stamp(revision.identifier) in stamps
 
     def list_stored(self) -> list[Revision]:
         """Return the revisions whose documents are not pruned. A delta's snapshot outlasts its identifier."""
