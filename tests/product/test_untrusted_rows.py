@@ -4,12 +4,13 @@ import contextlib
 
 import pytest
 
+from chanmesh.agent.mirror.file import MirrorFile
 from chanmesh.agent.mirror.sync import Mirror
 from chanmesh.agent.store import DamagedStoreError, StorageError, Store, open_existing
 from chanmesh.errors import ChanmeshError
 from tests.product.test_copy_order import replace_channel_list, roll_back_disk, take_snapshot
 from tests.support.live import poll_until
-from tests.support.mirrors import add_mirrored_operator
+from tests.support.mirrors import add_mirrored_operator, get_mirror_path
 
 CELLS = {"harbour": {"channels": [1, 2], "current": 1}}
 
@@ -94,3 +95,24 @@ def test_own_save_of_an_old_store_does_not_displace_the_mirrored_save(live, tmp_
     (tmp_path / "unmounted").rename(tmp_path / "second-disk")
     assert "restored from the mirror" in poll_until(lambda: runner.mirror.notice)
     poll_until(lambda: (core := runner.core) and "west" in core.document.cells)
+
+
+def test_mirror_with_a_damaged_row_stays_until_its_replacement_is_written(live, tmp_path, monkeypatch):
+    def refuse_write(file, *arguments, **options):
+        file.path.touch()
+        raise OSError("No space left on device")
+
+    alder = add_mirrored_operator(live, tmp_path)
+    alder.stop_agent()
+    path = get_mirror_path(alder)
+    with open_existing(path) as mirror:
+        mirror.execute("DELETE FROM spare_rows WHERE rowid = (SELECT min(rowid) FROM spare_rows)")
+    with monkeypatch.context() as patcher:
+        patcher.setattr(MirrorFile, "write_rows", refuse_write)
+        alder.start_agent()
+        assert "No space left" in poll_until(lambda: alder.host.runners["alder"].mirror.error)
+        alder.stop_agent()
+    assert list(alder.mirror_directory.iterdir()) == [path]
+    (alder.directory / "store.sqlite").unlink()
+    alder.start_agent()
+    assert alder.read_json("get --wait")["assignment"] == {"harbour": 1}

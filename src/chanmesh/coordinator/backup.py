@@ -208,8 +208,10 @@ def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, 
             membership.members[name] = member
     membership.merge_revocations(newer.revocations, newer.removals)
     with contextlib.suppress(*_LOAD_ERRORS):
-        settings, now = Schedule(replaced, {}, 0.0).build_copy(), time.time()
-        Schedule(backup.rows, writes, now).merge_copy(settings, now)
+        schedule, now = Schedule(replaced, {}, 0.0), time.time()
+        epochs = [read_stored_epoch(select_core_rows(each)) for each in (backup.rows, replaced)]
+        schedule.assign_missing_version(is_from_backup=epochs[1] < epochs[0])
+        Schedule(backup.rows, writes, now).merge_copy(schedule.build_copy(), now)
         BandPlanRecord(backup.rows, writes, 0.0).merge_copy(BandPlanRecord(replaced, {}, 0.0).latest)
     with contextlib.suppress(*_LOAD_ERRORS):
         records = merge_archives(select_core_rows(backup.rows), select_core_rows(replaced))
@@ -230,6 +232,7 @@ async def restore_backup(backup: Backup, registry: Registry) -> None:
         replaced = await lease.read_rows()
         writes: dict[str, bytes | None] = dict.fromkeys(replaced)
         writes |= {key: row for key, row in backup.rows.items() if not key.startswith(f"{INVITATION_TABLE}/")}
+        Schedule(backup.rows, writes, time.time()).assign_missing_version(is_from_backup=True)
         writes |= _select_newer_rows(backup, replaced)
         writes |= {CORE_PREFIX + key: row for key, row in mark_restored({}).items()}
         await lease.commit(writes)

@@ -6,6 +6,7 @@ has every row again, on other pages, so that one damaged row or page loses nothi
 """
 
 import contextlib
+import copy
 import os
 import re
 import sqlite3
@@ -21,7 +22,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec import Struct, msgpack
 
 from chanmesh.agent.recovery_key import derive_key_id
-from chanmesh.agent.store import StorageError, has_writable_format, is_damage, open_existing
+from chanmesh.agent.store import StorageError, has_writable_format, is_damage, open_existing, remove_wal_files
 from chanmesh.agent.store_checksum import has_valid_checksum
 from chanmesh.files import find_unused_path, sync_path
 
@@ -151,9 +152,20 @@ class MirrorFile:
                         connection.execute(f"REPLACE INTO {table} VALUES (?, ?)", (name, sealed))
             connection.execute("COMMIT")
 
-    def set_aside(self) -> Path:
-        """Rename the file to an unused name that `restore` still accepts, and return that path."""
-        kept_path = self.path.replace(find_unused_path(self.path, SUFFIX))
+    def write_replacement(
+        self, rows: Mapping[str, bytes | None], files: Mapping[str, bytes], manifest: Manifest
+    ) -> Path:
+        """Write a new file. Only then give the old one a name that `restore` still accepts, and return it."""
+        replacement = copy.copy(self)
+        replacement.path = self.path.with_name(f".{self.path.name}.new")
+        replacement.path.unlink(missing_ok=True)
+        remove_wal_files(replacement.path)
+        try:
+            replacement.write_rows(rows, files, manifest, is_whole=True)
+            kept_path = self.path.replace(find_unused_path(self.path, SUFFIX))
+            replacement.path.replace(self.path)
+        finally:
+            replacement.path.unlink(missing_ok=True)
         sync_path(self.path.parent)
         return kept_path
 

@@ -65,6 +65,10 @@ def _find_revision(rows: Mapping[str, bytes | None], default: int) -> int:
     return max((int(key.removeprefix(IDENTIFIER_PREFIX)) for key in keys), default=default)
 
 
+def _build_manifest(revision: int, files: Mapping[str, bytes]) -> Manifest:
+    return Manifest(os.urandom(16), revision, compute_files_crc(files), time.time())
+
+
 class MirrorWriter:
     """`_track_commit` runs on the store's commit thread, and `write_copy` on one mirror thread at a time."""
 
@@ -142,7 +146,7 @@ class MirrorWriter:
     def _write_rows(
         self, rows: Mapping[str, bytes | None], files: dict[str, bytes], revision: int, is_whole: bool
     ) -> None:
-        manifest = Manifest(os.urandom(16), revision, compute_files_crc(files), time.time())
+        manifest = _build_manifest(revision, files)
         self._file.write_rows(rows, files if is_whole or files != self._files else {}, manifest, is_whole)
         self._manifest, self._files = manifest, files
 
@@ -176,10 +180,13 @@ class MirrorWriter:
         self._own_files = {}
         files = self._select_files(copied_files)
         checks.check_credentials(files, store.rows.get(COOPERATIVE_KEY), self._operator)
-        if fault:
-            self._record_notice(f"the mirror was set aside as {self._file.set_aside()}: {fault}")
         revision = _find_revision(store.rows, 0)
-        if content is None or fault or not is_own:
+        if fault:
+            manifest = _build_manifest(revision, files)
+            kept_path = self._file.write_replacement(store.rows, files, manifest)
+            self._manifest, self._files = manifest, files
+            self._record_notice(f"the mirror was set aside as {kept_path}: {fault}")
+        elif content is None or not is_own:
             self._write_rows(store.rows, files, revision, is_whole=True)
         elif (store.rows, files) != (content.rows, content.files):
             changes = {key: row for key, row in store.rows.items() if content.rows.get(key) != row}

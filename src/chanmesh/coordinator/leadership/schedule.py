@@ -95,6 +95,11 @@ class Schedule:
         version = self._versions.get("current", len(self._settings))
         return VersionedSettings(version, *msgspec.structs.astuple(self.settings))
 
+    def assign_missing_version(self, is_from_backup: bool) -> None:
+        """Order the settings that 0.7.0 stored: those of a registry in use are later than a backup's."""
+        if self._settings:
+            self._versions.setdefault("current", 1 if is_from_backup else 2)
+
     def merge_copy(self, copy: VersionedSettings, now: float) -> None:
         """Take the settings of `copy`, if the registry has lost them."""
         if copy.version > self.build_copy().version:

@@ -87,6 +87,7 @@ class Leadership:
         self._administration = administration = Administration(stored, self._writes, authority)
         self._membership, self._schedule = administration.membership, administration.schedule
         self._schedule.merge_copy(copies.settings, time.time())
+        self._schedule.assign_missing_version(is_from_backup=False)
         membership = self._membership
         membership.add_member_names(copies.member_names)
         membership.changes.member_names = sorted(membership.member_names.difference(copies.member_names))
