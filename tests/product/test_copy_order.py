@@ -21,7 +21,14 @@ from tests.support.control_plane import create_token
 from tests.support.cooperative import create_separation
 from tests.support.data_directories import run_command
 from tests.support.live import poll_until
-from tests.support.mirrors import add_mirrored_operator, get_mirror_path, read_metrics
+from tests.support.mirrors import (
+    add_mirrored_operator,
+    get_mirror_path,
+    read_metrics,
+    replace_channel_list,
+    roll_back_disk,
+    take_snapshot,
+)
 
 
 @pytest.fixture
@@ -32,29 +39,6 @@ def alder(live, tmp_path):
 def add_birch(live, channel=2):
     constraints = {"k": create_separation("y", "alder/harbour")}
     return live.add_operator("birch", cells={"y": {"channels": [channel]}}, constraints=constraints)
-
-
-def take_snapshot(operator):
-    operator.stop_agent()
-    snapshot = shutil.copytree(operator.directory, operator.directory.with_name("snapshot"))
-    operator.start_agent()
-    return snapshot
-
-
-def roll_back_disk(operator, snapshot):
-    operator.stop_agent()
-    shutil.rmtree(operator.directory)
-    shutil.copytree(snapshot, operator.directory)
-
-
-def replace_channel_list(operator):
-    """Turn the list [1, 2] into [1, 3], which leaves a store that loads and is consistent."""
-    with open_existing(operator.directory / "store.sqlite") as store:
-        query = "SELECT key, value FROM entries WHERE CAST(key AS TEXT) LIKE 'document/%'"
-        ((key, value),) = store.execute(query).fetchall()
-        damaged = value.replace(b"\x92\x01\x02", b"\x92\x01\x03")
-        assert damaged != value
-        store.execute("UPDATE entries SET value = ? WHERE key = ?", (damaged, key))
 
 
 def test_store_that_lacks_only_results_is_restored(live, alder):

@@ -8,9 +8,14 @@ from chanmesh.agent.mirror.file import MirrorFile
 from chanmesh.agent.mirror.sync import Mirror
 from chanmesh.agent.store import DamagedStoreError, StorageError, Store, open_existing
 from chanmesh.errors import ChanmeshError
-from tests.product.test_copy_order import replace_channel_list, roll_back_disk, take_snapshot
 from tests.support.live import poll_until
-from tests.support.mirrors import add_mirrored_operator, get_mirror_path
+from tests.support.mirrors import (
+    add_mirrored_operator,
+    get_mirror_path,
+    replace_channel_list,
+    roll_back_disk,
+    take_snapshot,
+)
 
 CELLS = {"harbour": {"channels": [1, 2], "current": 1}}
 
