@@ -1,0 +1,11 @@
+"""Seeds in which the air checker reports a wrong start. The README's known issues list them."""
+
+import pytest
+
+from chanmesh.testing.simulator.seeds import run_seed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report of P13 is not traced")
+@pytest.mark.parametrize(("seed", "has_withdrawals"), [(950129, False), (950566, True)])
+def test_seed_starts_no_radio_wrongly(seed, has_withdrawals):
+    assert run_seed(seed, has_faults=True, has_radios=True, has_withdrawals=has_withdrawals).violations == []
