@@ -38,3 +38,17 @@ def test_upgrade_after_a_swap_switches_no_cell_off(has_hook):
                 told.add((operator, run.changes["x"]))
                 clearance.finish_run(run.sequence, "done")
     assert (told, cooperative.get_cell("a").claims) == (set(), (1, 2))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="converted claims form no cycle, so no hook runs"
+)
+def test_hooks_release_the_claims_of_an_upgraded_swap():
+    cooperative = upgrade_after_swap()
+    for _ in range(60):
+        cooperative.run_for(0.5)
+        for operator in "ab":
+            clearance = cooperative.get_clearance(operator)
+            if run := clearance.issue_run((), is_confirming=True):
+                clearance.finish_run(run.sequence, "done")
+    assert cooperative.get_cell("a").claims == (2,)

@@ -331,6 +331,23 @@ def test_rule_that_a_blocked_save_replaces_stays_in_force():
     cooperative.check_promises()
 
 
+def test_replaced_rule_stays_in_force_after_an_edit_of_the_blocked_save():
+    cooperative = block_beside_a_rule({"rules": {"new": create_separation("x", "w", 2)}})
+    edit = {"rules": {"new": create_separation("x", "w", 3)}}
+    result = save_patches(cooperative, "a", {"rules": {"old": None}}, edit, NEW_CELL)
+    assert ("y" in result.channels, "rules.old" in result.held) == (True, True)
+    cooperative.check_promises()
+
+
+def test_replaced_rule_stays_in_force_beside_an_unrelated_refuted_save():
+    cooperative = block_beside_a_rule({"rules": {"new": create_separation("x", "w", 2)}})
+    cells = {"p": {"channels": [9]}, "q": {"channels": [9]}}
+    refuted = {"cells": cells, "rules": {"typo": create_separation("p", "q")}}
+    result = save_patches(cooperative, "a", refuted, {"rules": {"old": None}}, NEW_CELL)
+    assert ("y" in result.channels, "rules.old" in result.held) == (True, True)
+    cooperative.check_promises()
+
+
 def test_save_that_needs_a_blocked_one_holds_back_no_later_save():
     cooperative = block_beside_a_rule({})
     assert save_patches(cooperative, "a", VACATED, NEW_CELL).channels == {"x": 1, "w": 8, "y": 7}

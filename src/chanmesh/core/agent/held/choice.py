@@ -66,9 +66,10 @@ class HoldChooser:
         """For each unit, the units that are held with it, because an entry would otherwise lack its cell."""
         for key, unit in self._units.items():
             self._index_entry(key, unit)
+        self._protect_rules()
 
-    def protect_rules(self) -> None:
-        """Hold the later edit or removal of a rule in force with a save that may have replaced that rule."""
+    def _protect_rules(self) -> None:
+        """Hold the edit or removal of a rule in force with a save that may have replaced that rule."""
         rules = [
             (name, unit)
             for key, unit in self._units.items()
@@ -82,7 +83,7 @@ class HoldChooser:
         for name, unit in rules:
             cells = self._in_force.rules[name].cells if name in self._in_force.rules else ()
             for (_, other), count in Counter(each for cell in cells for each in added.get(cell, ())).items():
-                if count >= min(len(cells), 2) and other.number < unit.number:
+                if count >= min(len(cells), 2) and other != unit:
                     self._dependents.setdefault(other, []).append(unit)
 
     def list_dependent_units(self, cores: Sequence[UnsatCore], held: Collection[Unit]) -> Collection[Unit]:

@@ -107,8 +107,6 @@ class PreviewBuilder:
             list(iterate_protections(committed.index, whole, committed.links)),
             lambda keys, kept_cells: self._build_variant(base, keys, kept_cells).declarations,
         )
-        if not cores:
-            chooser.protect_rules()
         if (first := chooser.choose_held(cores, lambda *_: True, blocked)) is None:
             return None
         # Once that variant is in force, the next one releases a unit that no proof needs.

@@ -149,8 +149,6 @@ class VariantSelector:
             iterate_protections(committed.index, committed.get_index(revisions.saved), committed.links)
         )
         chooser = HoldChooser(base, saved, units, outside, protections, partial(self._build_index, revision))
-        if not committed.header.refuted.number:  # The operator has not been told that a save is held.
-            chooser.protect_rules()
         last, key_count = revisions.find_variant(in_force), sum(len(unit.keys) for unit in units)
 
         def is_progress(keys: list[EntryKey], kept_cells: list[str]) -> bool:

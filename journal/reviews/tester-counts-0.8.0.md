@@ -1,0 +1,20 @@
+# What the testers found while 0.8.0 was written
+
+Each tester is a model that used the product through its documented interfaces, and wrote one script for each find. The attribution to a fix is model-labelled.
+
+| Tester | Tested | Finds | Caused by a fix of 0.8.0 |
+| --- | --- | --- | --- |
+| `interfaces` | 0.7.0 | 16 | |
+| `operations` | 0.7.0 | 13 | |
+| `record` | 0.7.0 | 10 | |
+| `hooks` | the fixes | 12 | 10 |
+| `copies` | the fixes | 10 | 1 |
+| `saves` | the fixes | 8 | 5 |
+| `gate` | the fixes | 12 | 5 |
+| `sheets` | the fixes | 6 | 4 |
+| `moves` | the fixes | 2 | 2 |
+| `repairs` | the repairs of those finds | 3 | 3 |
+
+No tester came back without a find. The finds that are still open are in the README's known issues. The fix for two of the `repairs` tester's finds, [the replaced rule](../bugs/core/blocked-save-drops-replaced-rule.md), has had no tester.
+
+One simulated run of 20,000 operators on the reference WAN, with seed 8102 at e10080bf, solved in 12.56 s of simulated time and was verified. Its 1,500 changes had a p99 of 0.65 s.
