@@ -13,7 +13,7 @@ Each tester is a model that used the product through its documented interfaces, 
 | `gate` | the fixes | 12 | 5 |
 | `sheets` | the fixes | 6 | 4 |
 | `moves` | the fixes | 2 | 2 |
-| `repairs` | the repairs of those finds | 3 | 3 |
+| `repairs` | the repairs of those finds | 4 | 4 |
 
 No tester came back without a find. The finds that are still open are in the README's known issues. The fix for two of the `repairs` tester's finds, [the replaced rule](../bugs/core/blocked-save-drops-replaced-rule.md), has had no tester.
 

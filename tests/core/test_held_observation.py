@@ -96,3 +96,31 @@ def test_restored_store_derives_a_variant_that_has_inherited_marks():
     cooperative.start_agent("a")
     cooperative.run_for(30)
     assert cooperative.read_latest("a").channels == {"x": 1, "m": 5, "n": 5}
+
+
+KEPT_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="any proof that names x keeps its mark"
+)
+
+
+@pytest.mark.parametrize("names_cell", [False, pytest.param(True, marks=KEPT_MARK)])
+def test_proof_against_a_held_save_keeps_no_cell_observed(names_cell):
+    cooperative = RadioCooperative(
+        create_cell_document("a", [1, 3], "b", current=1),
+        create_cell_document("b", [2, 1], differs_from="a", current=2),
+        create_cell_document("c", [7], "a", current=7),
+        **dict.fromkeys("abc", "absent"),
+    )
+    patch = {
+        "cells": {"s": {"channels": [2, 7] if names_cell else [7]}, "x": {"retune_cost": 3}},
+        "rules": {"mast": create_separation("x", "s", 2)} if names_cell else {},
+        "constraints": {"c": create_separation("s", "c/x")},
+    }
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(15)
+    assert "cells.x" in cooperative.read_latest("a").held
+    set_mode(cooperative, "observe")
+    cooperative.patch_document("b", {"cells": {"x": {"channels": [1], "current": 1}}})
+    cooperative.run_for(10)
+    set_mode(cooperative, "enforce", 90)
+    assert cooperative.read_latest("b").status == "solved"
