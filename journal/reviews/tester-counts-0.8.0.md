@@ -14,7 +14,8 @@ Each tester is a model that used the product through its documented interfaces, 
 | `sheets` | the fixes | 6 | 4 |
 | `moves` | the fixes | 2 | 2 |
 | `repairs` | the repairs of those finds | 4 | 4 |
+| `rules` | [the replaced rule](../bugs/core/blocked-save-drops-replaced-rule.md), for six minutes | 5 | 4 |
 
-No tester came back without a find. The finds that are still open are in the README's known issues. The fix for two of the `repairs` tester's finds, [the replaced rule](../bugs/core/blocked-save-drops-replaced-rule.md), has had no tester.
+No tester came back without a find. The finds that are still open are in the README's known issues.
 
 One simulated run of 20,000 operators on the reference WAN, with seed 8102 at e10080bf, solved in 12.56 s of simulated time and was verified. Its 1,500 changes had a p99 of 0.65 s.
