@@ -112,6 +112,16 @@ def test_later_changes_enter_and_each_town_commits_alone(create_towns):
     cooperative.check_promises()
 
 
+def test_waiting_members_learn_that_the_others_have_committed(create_towns):
+    solvable = [f"{town}{index}" for town in "bcd" for index in (1, 2)]
+    cooperative = create_towns(a1=inf, a2=inf, **dict.fromkeys(solvable, 10))
+    save_until_yielded(cooperative, "a1", "a2", *solvable)
+    assert cooperative.wait_for_commits(solvable, 15)
+    cooperative.run_for(1)
+    notices = [cooperative.agents[name].agent._batch.notice for name in ("a1", "a2")]
+    assert [notice.member_count for notice in notices] == [2, 2]
+
+
 def test_easy_change_in_an_undecidable_town_does_not_wait(create_towns):
     cooperative = save_until_yielded(create_towns(a1=inf, a2=inf, a3=1), "a1", "a2")
     cooperative.move_leaves("a3")

@@ -27,6 +27,8 @@ BURST_RATE = 200.0
 BURST_DELAY_FACTOR = 10
 APPLY_S_PER_MEMBER = 0.000_4
 """Over twice what the leader and the hubs take to pass on and apply a checkpoint's epoch."""
+ANNOUNCED_FRACTION = 0.75
+"""A shared search updates its members once their count has fallen to this fraction."""
 
 
 class Batch:
@@ -52,6 +54,8 @@ class Batch:
         self._stragglers_at = -inf
         self._is_unsearched = False
         """The open checkpoint has had no search before it."""
+        self._max_member_count = 0
+        """The most members since `_announce_member_count` last sent updates."""
 
     @property
     def notice(self) -> BatchNotice:
@@ -78,6 +82,7 @@ class Batch:
 
     def add_member(self, operator: str, now: float) -> None:
         self.members[operator], self._timer.progress_at = None, now
+        self._max_member_count = max(self._max_member_count, len(self.members))
         self._sessions.add_recipient(operator)
         self.update_member(operator)
 
@@ -192,6 +197,14 @@ class Batch:
                 self.release_all(Outcome.ABORTED)
             elif self.search is None:
                 self.search = self._open_attempt(AttemptKind.BATCH, now)
+            else:
+                self._announce_member_count()
+
+    def _announce_member_count(self) -> None:
+        """The members spread their turns by `BatchNotice.member_count`, but get no update while they wait."""
+        if len(self.members) <= ANNOUNCED_FRACTION * self._max_member_count:
+            self._max_member_count = len(self.members)
+            self._sessions.add_recipients(self.members, is_broadcast=True)
 
     def _collect_members(self, has_expected_joiners: bool, may_start: bool, now: float) -> None:
         options = self._options
