@@ -915,6 +915,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A `confirm` during a slow hook let a second hook run for the cell](bugs/watch/confirmation-starts-second-hook.md) | fixed |
 | [`watch --per-cell --count 1` never reached the 17th cell](bugs/watch/count-ends-before-last-cell.md) | fixed |
 | [The first start made the example hook switch every radio off and on](bugs/watch/example-hook-interrupts-radios.md) | fixed |
+| [A failed cell was put back on a channel that a neighbour had started on](bugs/watch/failed-cell-returns-to-a-neighbours-target.md) | fixed |
 | [After a failed first event, the hook was told to switch off a waiting cell](bugs/watch/failed-first-event-switches-cell-off.md) | fixed |
 | [After a failed first run, a radio stayed off while a neighbour was offline](bugs/watch/failed-first-run-leaves-radio-off.md) | fixed |
 | [A notice that failed for one cell blocked every later one](bugs/watch/failing-notice-blocks-others.md) | fixed |
@@ -941,6 +942,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The event `revoked` left cells on the air](bugs/watch/revocation-leaves-cells-on.md) | fixed |
 | [With a hung disk, a revocation reached no hook](bugs/watch/revocation-missed-on-hung-disk.md) | fixed |
 | [While each fsync took over 2 s, the hook got no run](bugs/watch/slow-disk-starves-runs.md) | fixed |
+| [An event put a radio on a file's `current`, which was never cleared](bugs/watch/stated-channel-is-repeated-after-a-run.md) | fixed |
 | [A stated channel of a cell that was off reached `transmit`](bugs/watch/stated-channel-starts-radio.md) | fixed |
 | [In the observation mode, `confirm` and `set --current` made the hook retune the radio](bugs/watch/statement-instructs-radio.md) | fixed |
 | [A hook that needed over 5 s to switch radios off was killed, once for each cell](bugs/watch/stopping-hook-killed-for-other-stops.md) | fixed |

@@ -15,12 +15,6 @@ def has_conflict(bound: BoundConstraint | Tombstone, own: Iterable[int], other: 
     return not all(bound.constraint.holds((a, b) if bound.is_own else (b, a)) for a in own for b in other)
 
 
-def _add_target(claims: Iterable[int], link: LinkView, peer_cell: str) -> Iterable[int]:
-    """The targets of two observed cells can be in conflict."""
-    target = link.peer_targets.get(peer_cell)
-    return claims if target is None else (*claims, target)
-
-
 def _may_have_left(row: CellRow, target: int | None) -> bool:
     """Return whether a run to `target` may move the radio, which may have followed an unconfirmed one."""
     return {row.confirmed, *row.manual_targets, *(each.channel for each in row.instructions)} != {target}
@@ -78,7 +72,7 @@ class BlockerTable:
             if (cell := bound.own_cell) not in rows or cell not in targets:
                 continue
             name = bound.name if bound.is_own else f"{peer}/{bound.name}"
-            if (claims := self._neighbours.get_claims(peer, bound.peer_cell)) is None:
+            if (claims := self._neighbours.collect_possible_channels(peer, link, bound.peer_cell)) is None:
                 yield cell, Blocker(peer, bound.peer_cell, name, "no_report")
-            elif has_conflict(bound, (targets[cell],), _add_target(claims, link, bound.peer_cell)):
+            elif has_conflict(bound, (targets[cell],), claims):
                 yield cell, Blocker(peer, bound.peer_cell, name, "channel")

@@ -43,7 +43,8 @@ class KeptChannels:
         """A hook that has never been told an observed cell learns where that cell is."""
         entry = self._cells.state.document.cells.get(cell)
         is_corrected = told_channel is not None and entry is not None and entry.observed is not None
-        return channel != told_channel and (self._cells.get_row(cell).is_unplanned or is_corrected)
+        row = self._cells.get_row(cell)
+        return channel != told_channel and (row.is_stated or row.is_unplanned or is_corrected)
 
     def find_conflicting_cells(self, channels: Mapping[str, int], needs_reports: bool) -> set[str]:
         """Return the cells whose channel is outside the plan, or conflicts with another cell's claims.
@@ -64,7 +65,7 @@ class KeptChannels:
             for bound in constraints + list(self._neighbours.get_tombstones(peer)):
                 if (channel := channels.get(bound.own_cell)) is None:
                     continue
-                claims = self._neighbours.get_claims(peer, bound.peer_cell)
+                claims = self._neighbours.collect_possible_channels(peer, link, bound.peer_cell)
                 if needs_reports if claims is None else has_conflict(bound, (channel,), claims):
                     found.add(bound.own_cell)
         return found | self._find_own_conflicts(channels)

@@ -63,6 +63,11 @@ class NeighbourClaims:
         known = self._rows.get(peer, _NO_ROW).cells.get(cell)
         return None if known is None or known.epoch < self._view.certainty_epoch else known.channels
 
+    def collect_possible_channels(self, peer: str, link: LinkView, cell: str) -> tuple[int, ...] | None:
+        """Return the claims of `cell` with its target, which a forced or uncleared start may have used."""
+        claims, target = self.get_claims(peer, cell), link.peer_targets.get(cell)
+        return None if claims is None else (*claims, *(() if target is None else (target,)))
+
     def get_tombstones(self, peer: str) -> tuple[Tombstone, ...]:
         return self._rows.get(peer, _NO_ROW).tombstones
 

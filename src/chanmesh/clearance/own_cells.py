@@ -421,7 +421,8 @@ class OwnCells:
         if not (row.is_unknown or (row.is_new and cell in self._removed)):
             claims = _add_channels((), *self.collect_possible_channels(cell))
             row = replace(row, confirmed=channel, is_new=False, manual_targets=claims, is_unplanned=True)
-            self._update_row(cell, replace(row, is_target_barred=is_target_barred and not row.is_forced))
+            is_target_barred = is_target_barred and not row.is_forced
+            self._update_row(cell, replace(row, is_stated=True, is_target_barred=is_target_barred))
 
     def lift_bar(self, cell: str) -> None:
         self.barred_cells.discard(cell)

@@ -84,6 +84,8 @@ class CellRow(Struct, frozen=True, omit_defaults=True, gc=False):
     """The cell was added again before its removal was confirmed. These are its claims for `peers`."""
     is_converted: bool = False
     """A release without confirmations has told the radio its target. Only its earlier claims are in doubt."""
+    is_stated: bool = False
+    """`confirmed` is a saved file's `current`, which may be outdated. No confirmation has followed it."""
 
     @property
     def last_instruction(self) -> Instruction | None:
