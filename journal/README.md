@@ -441,7 +441,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [`page --open` put the token in the browser's arguments](bugs/coordinator/token-in-browser-arguments.md) | fixed |
 | [An undecidable change delayed the turns at an overloaded agent](bugs/coordinator/turns-delayed-by-joint-attempt.md) | fixed |
 | [A leader that nobody could reach kept its lease](bugs/coordinator/unreachable-leader-keeps-lease.md) | fixed |
-| [A kept output of `add-replica` takes a lost registry for a new cooperative](bugs/coordinator/unused-replica-directory-starts-as-new.md) | open |
+| [A kept output of `add-replica` took a lost registry for a new cooperative](bugs/coordinator/unused-replica-directory-starts-as-new.md) | partly fixed |
 | [The restore of a backup of 0.7.0 dropped settings that 0.7.0 had stored later](bugs/coordinator/unversioned-settings-go-back.md) | fixed |
 
 ## bugs/core

@@ -117,7 +117,7 @@ async def test_confirmation_is_refused_once_a_lost_epoch_is_known(tmp_path, witn
 
 @pytest.mark.parametrize("origin", ["init", "add-replica", "copy"])
 @run_async
-async def test_only_a_copied_directory_needs_a_confirmation_of_its_first_start(tmp_path, monkeypatch, origin):
+async def test_only_the_original_directory_starts_confirmed(tmp_path, monkeypatch, origin):
     """A copy equals the offline copy from which a cooperative restarts after it has lost its disk."""
     with monkeypatch.context() as patch:
         shift_clock(patch, -2 * pki.DAY_S)
@@ -133,7 +133,7 @@ async def test_only_a_copied_directory_needs_a_confirmation_of_its_first_start(t
         cells = {"north": {"channels": [1], "shared_with": ["cedar"]}}
         await alder.replace_document(parse_document({"operator": "alder", "cells": cells}))
         result = await wait_until(lambda: alder.read_assignment(revision=1))
-        assert result.status == ("incomplete" if origin == "copy" else "solved")
+        assert result.status == ("solved" if origin == "init" else "incomplete")
         await cooperative.client.confirm_registry()
         await wait_for_result(alder, "solved")
 

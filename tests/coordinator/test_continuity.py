@@ -4,7 +4,9 @@ import shutil
 
 import pytest
 
-from chanmesh.coordinator.replica import continuity
+from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.registry.etcd import EtcdRegistry
+from chanmesh.coordinator.replica import continuity, server
 from tests.support.control_plane import wait_until
 from tests.support.coordinator import RestorableCooperative, wait_for_result
 from tests.support.transport import run_async
@@ -70,9 +72,6 @@ async def test_connection_that_looks_open_proves_nothing_after_a_restart(tmp_pat
         assert not await registry.probe_connections(connections)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the marker of add-replica is valid in any copy"
-)
 @run_async
 async def test_kept_directory_of_a_replica_trusts_no_empty_registry(tmp_path):
     cooperative = RestorableCooperative(tmp_path)
@@ -84,5 +83,38 @@ async def test_kept_directory_of_a_replica_trusts_no_empty_registry(tmp_path):
         await cooperative.stop_replica()
         shutil.rmtree(cooperative.directories[0].path)
         shutil.copytree(kept.path, cooperative.directories[0].path)
+        await cooperative.start_replica()
+        assert await read_registry_state(cooperative) != "confirmed"
+
+
+@run_async
+async def test_added_replica_leaves_the_first_election_to_the_directory_of_init(
+    tmp_path, private_etcd, monkeypatch
+):
+    monkeypatch.setattr(server, "COLD_ELECTION_DELAY_S", 600)
+    cooperative, polls = RestorableCooperative(tmp_path, 2, private_etcd), []
+    find_leader = EtcdRegistry.find_leader
+    monkeypatch.setattr(EtcdRegistry, "find_leader", lambda self: polls.append(self) or find_leader(self))
+    try:
+        await cooperative.start_replica(1)
+        await wait_until(lambda: len(polls) > 3 or cooperative.replicas[1].leadership)
+        await cooperative.start_replica(0)
+        assert (await cooperative.find_leader(), await read_registry_state(cooperative)) == (0, "confirmed")
+    finally:
+        await cooperative.aclose()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the original has no record of its copy's use")
+@run_async
+async def test_unused_original_of_init_trusts_no_empty_registry(tmp_path):
+    cooperative = RestorableCooperative(tmp_path)
+    original = cooperative.directories[0]
+    cooperative.directories[0] = CooperativeDirectory(tmp_path / "offline-copy")
+    async with cooperative:
+        await cooperative.start_pair()
+        for operator in ("alder", "birch"):
+            await cooperative.stop_agent(operator)
+        await cooperative.stop_replica()
+        cooperative.directories[0] = original
         await cooperative.start_replica()
         assert await read_registry_state(cooperative) != "confirmed"

@@ -109,8 +109,8 @@ class Cooperative(contextlib.AsyncExitStack):
     async def __aenter__(self):
         for index in range(len(self.addresses)):
             await self.start_replica(index)
-        if len(self.replicas) > 1:  # A replica that has followed no leader would make a cold start.
-            await wait_until(lambda: all(each.router.has_leader.is_set() for each in self.replicas.values()))
+            if len(self.addresses) > 1:  # An added replica that has followed no leader would start cold.
+                await wait_until(self.replicas[index].router.has_leader.is_set)
         return self
 
     @property

@@ -18,8 +18,6 @@ from chanmesh.net.pki import (
 )
 
 _INIT_HINT = "create it with `chanmesh cooperative init`"
-_MOVABLE = b" replica"
-"""Ends the marker in the output of `add-replica`, which is meant to be moved to its own machine."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,7 +56,7 @@ class CooperativeDirectory:
 
     @property
     def first_start_path(self) -> Path:
-        """Exists until the replica has used a registry. It holds the original directory's change time."""
+        """Exists until the directory of `init` has used a registry. It holds the original's change time."""
         return self.path / "never-started"
 
     @property
@@ -87,14 +85,12 @@ class CooperativeDirectory:
         return authority
 
     def copy_to(self, path: Path) -> "CooperativeDirectory":
-        """Create the directory of another replica of this cooperative."""
+        """Create the directory of another replica. It is never new, because a copy may be kept."""
         authority = self.load_authority()
         copy = CooperativeDirectory(path)
         copy._create_directory()
         for name in (self.token_path.name, COORDINATORS_FILE):
             write_private_file(path / name, (self.path / name).read_bytes())
-        if self.is_new():
-            write_private_file(copy.first_start_path, _MOVABLE)
         authority.save(path)
         return copy
 
@@ -110,7 +106,7 @@ class CooperativeDirectory:
             content = self.first_start_path.read_bytes()
         except FileNotFoundError:
             return False
-        return content.endswith(_MOVABLE) or content == b"%d" % self.create_change_time()
+        return content == b"%d" % self.create_change_time()
 
     def mark_started(self) -> None:
         """The change time is renewed, because an incremental restore would return only the marker."""

@@ -76,6 +76,7 @@ class Replica:
         self._continuity = Continuity(registry)
         self.latency_meter = LatencyMeter()
         self._options = options
+        self._initial_addresses = directory.read_addresses()
         self.endpoints = Endpoints(self.authority, self.router, self.counters, lambda: self.leadership)
         self.listener = self.endpoints.listener
         self.router.on_rotation = self._apply_rotation
@@ -224,7 +225,8 @@ class Replica:
         known, delay_s = self.state.replicas.get(LATEST), 0.0
         # A leader with a retired authority would otherwise take the lease again during each delay.
         is_leader_retired = time.monotonic() < self._retired_leader_until
-        if known is not None and len(known.addresses) > 1 and not is_leader_retired:
+        addresses = self._initial_addresses if known is None else known.addresses
+        if len(addresses) > 1 and not (is_leader_retired or self.state.is_first_start):
             if not self._continuity.is_intact:
                 delay_s = COLD_ELECTION_DELAY_S
             elif not self.router.is_standby:

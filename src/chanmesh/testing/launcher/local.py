@@ -12,6 +12,7 @@ from chanmesh.testing.launcher.etcd import reserve_loopback_port, reserve_port
 from chanmesh.testing.launcher.layout import ClusterOptions, choose_process_count, count_cores, plan_processes
 from chanmesh.testing.launcher.machine import Machine
 from chanmesh.testing.launcher.manifests import Access
+from chanmesh.testing.launcher.polling import retry_request
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.testing.launcher.provisioning import create_empty_directory, provision_cluster
 from chanmesh.testing.launcher.static_ports import find_static_ports
@@ -68,6 +69,8 @@ class LocalCluster(Machine):
     async def __aenter__(self) -> Self:
         try:
             await self.start(self._on_progress, saves_documents=False)
+            if len(self.driver.coordinators) > 1:  # The first start is cold if an added replica leads.
+                await self.supervise(retry_request(self.driver.get_cooperative_client().confirm_registry))
         except BaseException as error:
             await self.__aexit__(type(error))
             raise
