@@ -8,6 +8,8 @@ from chanmesh.core.leader.status import AttemptStatus
 
 MAX_SAMPLE_COUNT = 32
 STALL_TIMEOUT_S = 60.0
+REGION_STALL_TIMEOUT_S = 600.0
+"""Replaces `STALL_TIMEOUT_S` while a region runs, whose members report their conflicts until it is solved."""
 
 
 @dataclass(slots=True)
@@ -21,6 +23,14 @@ class _Series:
     """The fewest conflicts since then."""
     improved_s: float = 0.0
     peak_count: int = 0
+    region_s: float = 0.0
+    """The attempt's last age with a running region."""
+
+    def compute_stalled_s(self, age_s: float) -> float:
+        """Return `SearchTrend.stalled_s`."""
+        stalled_s = age_s - self.improved_s
+        has_region = age_s - self.region_s < STALL_TIMEOUT_S
+        return stalled_s if stalled_s >= (REGION_STALL_TIMEOUT_S if has_region else STALL_TIMEOUT_S) else 0.0
 
     def add_sample(self, age_s: float, count: int) -> None:
         self.peak_count = max(self.peak_count, count)
@@ -46,16 +56,17 @@ class TrendTable:
         for attempt in attempts:
             series = self._series[attempt.id] = previous.get(attempt.id) or _Series()
             series.add_sample(attempt.age_s, attempt.conflict_count)
+            if attempt.has_region:
+                series.region_s = attempt.age_s
 
     def list_trends(self, attempts: Iterable[AttemptStatus]) -> dict[str, SearchTrend]:
         trends = {}
         for attempt in attempts:
             if (series := self._series.get(attempt.id)) is not None:
-                stalled_s = attempt.age_s - series.improved_s
                 series.peak_count = max(series.peak_count, attempt.conflict_count)
                 trends[attempt.id] = SearchTrend(
                     tuple(series.samples),
-                    stalled_s if stalled_s >= STALL_TIMEOUT_S else 0.0,
+                    series.compute_stalled_s(attempt.age_s),
                     series.peak_count,
                 )
         return trends

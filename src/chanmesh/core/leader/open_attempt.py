@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
+from math import inf
 from typing import cast
 
 from chanmesh.core.leader.audits import Audit
@@ -37,6 +38,8 @@ class OpenAttempt:
     digest_sum: int = 0
     audit: Audit = field(default_factory=Audit)
     progress: dict[str, float] = field(default_factory=dict)
+    region_reported_at: float = -inf
+    """When a participant last reported a running region."""
     detached: dict[str, None] = field(default_factory=dict)
     """The members without which a large attempt goes on."""
     attached_at: dict[str, float] = field(default_factory=dict)
@@ -125,4 +128,5 @@ class OpenAttempt:
             tuple(sorted(islice(self.listeners, MAX_LISTED_NAME_COUNT))),
             len(self.listeners),
             sum(self.progress.get(name, recent_at) > recent_at for name in self.conflicted),
+            now - self.region_reported_at < _SEARCHING_INTERVAL_S,
         )

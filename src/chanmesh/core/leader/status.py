@@ -48,6 +48,8 @@ class AttemptStatus(Struct, frozen=True):
     participant_count: int
     conflict_count: int
     """The participants whose last report, if it is recent, says that they violate a constraint."""
+    has_region: bool = False
+    """Whether a region is running. `conflict_count` does not fall until that ends."""
 
 
 class ChangeStatus(Struct, frozen=True):
