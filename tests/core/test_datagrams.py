@@ -9,27 +9,14 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent
 from chanmesh.core.io import DATAGRAM_PREFIX
-from chanmesh.core.options import AgentOptions
 from chanmesh.search.engine import SearchEngine
 from chanmesh.wire.peer import Datagram, PeerMessage
-from tests.support.cooperative import Cooperative, create_document, wrap_method
+from tests.support.clique_lanes import start_lanes
+from tests.support.cooperative import wrap_method
 from tests.support.mutation import Mutator
 from tests.support.regions import LANES
 
-NAMES = [f"op{index}" for index in range(9)]
 EARLY_STALL = dataclasses.replace(LANES.scheduler, stall_activity=0.01)
-
-
-def start_lanes(options=LANES):
-    """Return a cooperative whose lanes search a clique with one channel too few."""
-    documents = [
-        create_document(name, list(range(1, len(NAMES))), NAMES[:index], NAMES[index + 1 :])
-        for index, name in enumerate(NAMES)
-    ]
-    cooperative = Cooperative(*documents, agent_options=AgentOptions(search=options), is_solved=False)
-    cooperative.start_batch()
-    assert cooperative.run_until(lambda: cooperative.agents["op0"].agent.counters["datagram_count"] > 50, 60)
-    return cooperative
 
 
 def test_only_the_newest_datagram_of_a_participant_reaches_the_search(monkeypatch):

@@ -168,6 +168,9 @@ class Datagram(Struct, frozen=True, array_like=True, tag=6, gc=False):
     sequence: Counter
     """The receiver drops a datagram whose `(incarnation, sequence)` is below that of an earlier one."""
     items: tuple[DatagramItem, ...]
+    peer_incarnation: Counter = 0
+    ack: Counter = 0
+    """As in `Frame`, if the datagram has one receiver. That saves a frame that would only acknowledge."""
 
 
 class UsedConstraint(Struct, frozen=True, array_like=True, gc=False):

@@ -51,6 +51,10 @@ class Exchange:
         """While a change fits the committed links, their other ends hear of it only through the registry."""
         self._started_at = now
         self._datagram_sequence = 0
+        self.datagram_acks: dict[str, tuple[int, int]] = {}
+        """By peer: the incarnation and the `ack` of a datagram, until `apply_datagram_acks`."""
+        self._ack_receivers: set[str] = set()
+        """Includes every peer that is owed an acknowledgement."""
         self._has_seen_gap = False
         """A frame has arrived after a gap, so the network loses frames without reporting it."""
         self._leader_number = overlay.context.leader_number
@@ -98,11 +102,29 @@ class Exchange:
         """The datagrams of one step or tick share a sequence number, so that none replaces another."""
         self._datagram_sequence += 1
         header = (self._attempt.number, self._incarnation, self._datagram_sequence)
-        datagrams = [(receivers, Datagram(*header, items)) for receivers, items in contents]
-        counters, datagram_count = self._context.counters, sum([len(receivers) for receivers, _ in datagrams])
+        datagrams: list[tuple[Sequence[str], Datagram]] = []
+        counters, datagram_count = self._context.counters, 0
+        for receivers, items in contents:
+            datagram_count += len(receivers)
+            if not self._ack_receivers.isdisjoint(receivers) and (acks := self._take_acks(receivers)):
+                datagrams += [((peer,), Datagram(*header, items, *ack)) for peer, ack in acks.items()]
+                receivers = [peer for peer in receivers if peer not in acks]
+            if receivers:
+                datagrams.append((receivers, Datagram(*header, items)))
         counters["datagram_count"] += datagram_count
         counters["message_count"] += datagram_count
         return datagrams
+
+    def _take_acks(self, peers: Iterable[str]) -> dict[str, tuple[int, int]]:
+        """Return the `peer_incarnation` and `ack` for each of `peers` that is owed one and gets no frame."""
+        acks = {}
+        for peer in filter(self._ack_receivers.__contains__, peers):
+            self._ack_receivers.remove(peer)
+            session = self.sessions.get(peer)
+            # Only a frame tells a paced peer its present pace.
+            if session and session.owes_ack and not (session.is_paced or peer in self.outgoing):
+                acks[peer] = session.peer_incarnation, session.take_ack()
+        return acks
 
     def accept_datagram(self, peer: str, datagram: Datagram) -> bool:
         """Return whether `peer` takes part in the attempt, and no newer datagram has arrived from it."""
@@ -110,7 +132,21 @@ class Exchange:
         if session is None or version < session.datagram_version or version[0] < session.peer_incarnation:
             return False
         session.datagram_version = version
+        if datagram.ack and datagram.peer_incarnation == self._incarnation:
+            self.datagram_acks[peer] = datagram.incarnation, datagram.ack
         return peer not in self._overlay.fixed
+
+    def apply_datagram_acks(self, now: float) -> list[str]:
+        """Return the peers that have thereby acknowledged every frame."""
+        acks, self.datagram_acks, settled_peers = self.datagram_acks, {}, []
+        for peer, (incarnation, ack) in acks.items():
+            if (session := self.sessions.get(peer)) and incarnation == session.peer_incarnation:
+                session.apply_ack(ack, now)
+                if session.queued:
+                    self.outgoing[peer] = None
+                if not session.unacknowledged:
+                    settled_peers.append(peer)
+        return settled_peers
 
     def discard_items(self) -> None:
         """Never send or retransmit the search items that no peer has acknowledged."""
@@ -134,6 +170,7 @@ class Exchange:
             self.resend_ends((peer,))
         self._has_seen_gap |= session.received > 0 and frame.base > session.received
         if is_next := session.accept(frame, self._incarnation, now):
+            self._ack_receivers.add(peer)
             overlay.receive_end(peer, frame.handshake, frame.values)
             if frame.handshake and frame.handshake.needs_reply and not session.has_replied:
                 session.has_replied = True
@@ -155,7 +192,10 @@ class Exchange:
         timeout_s = options.retransmit_timeout_s * self._get_timer_factor(now, 2 * _LONG_TIMER_AGE_S)
         backoff = Backoff(timeout_s, options.max_retry_interval_s)
         max_load_s = scale_timeout(0.0, now - self._started_at) / 8
+        is_reachable = self._context.peers.is_reachable
         for peer, session in self.sessions.items():
+            if not (session.unacknowledged or session.owes_ack) and is_reachable(peer, self._attempt):
+                continue
             if session.unacknowledged:
                 # A loss inflates `ack_delay_s` too, so it is bounded well below the peer timeout.
                 load_s = min(session.ack_delay_s, max_load_s) + self._context.load.inbox_delay_s

@@ -80,6 +80,19 @@ class ReliableStream(Struct, eq=False, gc=False):
             self.is_resending = True
         return has_restarted
 
+    def apply_ack(self, ack: int, now: float) -> None:
+        """`ack` must be from the peer's present incarnation, and for this end's."""
+        if self._acknowledged < ack <= self._sequence:
+            self._acknowledged, self.ack_delay_s = ack, now - self.silent_since
+            while self.unacknowledged and self.unacknowledged[0][0] <= ack:
+                del self.unacknowledged[0]
+            self.sent_at, self.silent_since, self.retransmit_count, self.probe_count = now, now, 0, 0
+
+    def take_ack(self) -> int:
+        """Return `received`, for a datagram. If that is lost, the peer's retransmission gets a frame."""
+        self._reported = self.received
+        return self.received
+
     def accept(self, frame: Frame, own_incarnation: int, now: float) -> bool:
         """Return whether `frame` has the next payload."""
         if frame.incarnation < self.peer_incarnation:
@@ -88,11 +101,7 @@ class ReliableStream(Struct, eq=False, gc=False):
         if not frame.pace_ms:
             self.paced_until = 0.0
         if frame.peer_incarnation == own_incarnation:
-            if self._acknowledged < frame.ack <= self._sequence:
-                self._acknowledged, self.ack_delay_s = frame.ack, now - self.silent_since
-                while self.unacknowledged and self.unacknowledged[0][0] <= frame.ack:
-                    del self.unacknowledged[0]
-                self.sent_at, self.silent_since, self.retransmit_count, self.probe_count = now, now, 0, 0
+            self.apply_ack(frame.ack, now)
             if frame.gap_end > max(self._acknowledged, self._resent_sequence):
                 self.is_resending = self.is_frame_due = True
         elif frame.peer_incarnation:
