@@ -4,8 +4,6 @@ from math import inf
 from random import Random
 from types import SimpleNamespace
 
-import pytest
-
 from chanmesh.core.agent.batch.completion import Completion
 from chanmesh.core.agent.batch.completion_scheduler import CompletionScheduler
 from chanmesh.core.agent.batch.turns import TurnSchedule
@@ -73,10 +71,9 @@ def measure_wait_s(scheduler):
     return next(wait_s for wait_s in range(1, 1_000) if not scheduler._advance_wait({"x"}, 1.0))
 
 
-@pytest.mark.parametrize(("member_count", "expected_s"), [(16, 16), (400, 50), (10_000, 128)])
-def test_the_wait_after_failed_completions_grows_with_the_members(member_count, expected_s):
-    scheduler, _ = create_failed_scheduler(member_count)
-    assert measure_wait_s(scheduler) == expected_s
+def test_the_wait_after_failed_completions_is_bounded():
+    scheduler, _ = create_failed_scheduler(10_000)
+    assert measure_wait_s(scheduler) == 16
 
 
 def test_a_commit_that_moves_a_neighbour_ends_a_long_wait():

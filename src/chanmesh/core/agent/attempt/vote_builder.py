@@ -114,6 +114,18 @@ class VoteBuilder:
                 return False
         return True
 
+    def list_violated_peers(self, values: Mapping[str, int]) -> list[str]:
+        """Return the peers whose links `values` violates. The links that pass are not checked again."""
+        links, violated = self._overlay.links, []
+        while not self.check_candidate(values) and self.unchecked:
+            peer, _ = self.unchecked.popitem()
+            if (end := links[peer].end) is None or satisfies_link(build_end(links[peer].own, values), end):
+                self.unchecked[peer] = None
+                break  # A new restriction has invalidated `values`, and a rebase follows.
+            violated.append(peer)
+        self.unchecked.update(dict.fromkeys(violated))
+        return violated
+
     def _check_link(self, peer: str, link: TentativeLink, values: Mapping[str, int]) -> bool:
         own, base, end = build_end(link.own, values), link.base, link.end
         if end is not None and not satisfies_link(own, end):

@@ -19,8 +19,7 @@ from chanmesh.core.agent.batch.candidates import (
     select_free_channels,
 )
 from chanmesh.core.agent.batch.state import BatchOverlay, BatchState
-from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
-from chanmesh.core.agent.link.state import build_end
+from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import AttemptContext, Priority
 from chanmesh.search.priority import compute_weight
@@ -100,7 +99,7 @@ class Checkpoint(BatchState):
         if overlay.values is None and (wake_at := self._select_values(now)) is not None:
             return wake_at
         assert overlay.values is not None
-        violated = self._list_violated_peers(overlay.values)
+        violated = self._builder.list_violated_peers(overlay.values)
         if self._is_provisional and not overlay.awaited:
             self._is_provisional = False
             violated = self._move_new_cells(overlay.values) if violated else violated
@@ -122,7 +121,7 @@ class Checkpoint(BatchState):
         values = select_free_channels(self.index.document, values, ends)
         self._overlay.set_values(values)
         self._propagate_changes()
-        return self._list_violated_peers(values)
+        return self._builder.list_violated_peers(values)
 
     def _report_peers(self, peers: tuple[str, ...], now: float) -> float:
         if peers == self._reported:
@@ -156,18 +155,6 @@ class Checkpoint(BatchState):
         self._overlay.set_values(values)
         self._propagate_changes()
         return None
-
-    def _list_violated_peers(self, values: Mapping[str, int]) -> list[str]:
-        """The builder keeps the links that pass, so each end is checked once."""
-        builder, links, violated = self._builder, self._overlay.links, []
-        while not builder.check_candidate(values) and builder.unchecked:
-            peer, _ = builder.unchecked.popitem()
-            if (end := links[peer].end) is None or satisfies_link(build_end(links[peer].own, values), end):
-                builder.unchecked[peer] = None
-                break  # A new restriction has invalidated `values`, and a rebase follows.
-            violated.append(peer)
-        builder.unchecked.update(dict.fromkeys(violated))
-        return violated
 
     def _must_defer(self, peer: str) -> bool:
         """A provisional peer has the lower priority, so this agent waits for its final channels."""

@@ -8,9 +8,13 @@ change. Another member of the search takes its pending revision too, if the cand
 
 The initiators of one area would all move the same cells. A cell therefore waits while it has moved in a
 completion with a lower number, whose commit leaves little for the others to do.
+
+A cell also waits while the search has not settled it, and moves again if its candidate changes. So one
+completion grows with the solved towns, and commits once the last town that it needs is solved. It yields
+after a timeout, because the members whose cells it has moved may not need that town.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Set
 from math import inf
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
@@ -25,8 +29,10 @@ from chanmesh.wire.control import Revision
 
 RECHECK_INTERVAL_S = 0.25
 """While a cell waits for another completion, or for the search to settle it."""
-MAX_UNSETTLED_S = 2.0
-"""The members of a region take its result within this time of each other."""
+MIN_UNSETTLED_TIMEOUT_S = 2.0
+"""The members of a region take its result within this time of each other. It doubles for each
+`AttemptId.yield_count` of the completion."""
+_MAX_RECHECK_INTERVAL_S = 1.0
 
 
 def find_search(attempts: Mapping[int, AttemptState], batch_number: int) -> BatchSearch | None:
@@ -70,7 +76,7 @@ class Completion(AttemptState):
         self.forced_cells: Collection[str] = ()
         """The initiator moves these, although its revision does not require that."""
         self.moved_cells: set[str] = set()
-        self._unsettled_since = inf
+        self._waiting_since = inf
         self._is_reported = overlay.is_initiator
         self._may_take_goal = not overlay.is_initiator
 
@@ -78,6 +84,11 @@ class Completion(AttemptState):
         if is_state_changed:
             self.moved_cells = set()
         super().rebase(peers, is_state_changed, now)
+
+    def close(self) -> None:
+        super().close()
+        if (search := find_search(self._attempts, self.id.batch_number)) is not None:
+            search.followers.pop(self.id.number, None)
 
     def _advance_search(self, now: float) -> float:
         wake_at = self._follow_search(now)
@@ -98,33 +109,56 @@ class Completion(AttemptState):
                 self._propagate_changes()
             candidate = {} if search is None else search.candidate
             forced = {
-                cell for cell in self.forced_cells if candidate.get(cell) not in (None, values.get(cell))
+                cell
+                for cell in (*self.forced_cells, *self.moved_cells)
+                if candidate.get(cell) not in (None, values.get(cell))
             }
             if not forced and self._builder.check_candidate(values):
+                self._waiting_since = inf
                 return self._try_vote(now)
             self._begin_moving()
-            cells = forced or self._find_cells_to_move(values, search)
-            if not cells or search is None:
-                return None if cells is None else inf
-            followed = follow_candidate(self.index.document, values, candidate, cells)
-            cells = {cell for cell, channel in followed.items() if channel != values[cell]}
-            if not cells.isdisjoint(search.list_unsettled_cells()):
-                self._unsettled_since = min(self._unsettled_since, now)
-                if now < self._unsettled_since + MAX_UNSETTLED_S:
-                    return now + RECHECK_INTERVAL_S
-                self._may_take_goal = False
-                self.request_yield()
+            if search is None:
                 return None
-            if not cells.isdisjoint(self.moved_cells):
-                self._may_take_goal = False  # The candidate has changed.
+            unsettled = search.list_unsettled_cells()
+            cells = self._find_cells_to_move(values, search, unsettled)
+            if cells is None and not forced:
                 return None
+            cells = forced.union(cells or ())
+            blocked = set(unsettled).union(*self._iterate_preceding_moves())
+            followed = self._follow_unblocked(values, candidate, cells, blocked)
+            if followed == values:
+                return self._wait_for_cells(now) if cells else self._get_recheck_time(now)
             if has_moved_pin(overlay.pins, followed) or not satisfies_document(self.index.document, followed):
                 return None
-            if any(not cells.isdisjoint(each) for each in self._iterate_preceding_moves()):
-                return now + RECHECK_INTERVAL_S
-            self.moved_cells |= cells
-            values = followed
+            self.moved_cells.update(cell for cell, channel in followed.items() if channel != values[cell])
+            search.followers[self.id.number], values = self, followed
         return None
+
+    def _follow_unblocked(
+        self, values: Mapping[str, int], candidate: Mapping[str, int], cells: Set[str], blocked: Set[str]
+    ) -> Mapping[str, int]:
+        """Return `values` with the candidate of each of `cells` whose move needs none of `blocked`."""
+        if not (free := sorted(cells - blocked)):
+            return values
+        followed = follow_candidate(self.index.document, values, candidate, free)
+        if all(followed.get(each) == values.get(each) for each in blocked):
+            return followed
+        for cell in free if len(free) > 1 else ():
+            values = self._follow_unblocked(values, candidate, {cell}, blocked)
+        return values
+
+    def _wait_for_cells(self, now: float) -> float | None:
+        """Return when to check the blocked cells again, or None once the completion has yielded."""
+        self._waiting_since = min(self._waiting_since, now)
+        if now < self._waiting_since + MIN_UNSETTLED_TIMEOUT_S * 2**self.id.yield_count:
+            self.report_progress(now)
+            return self._get_recheck_time(now)
+        self._may_take_goal = False
+        self.request_yield()
+        return None
+
+    def _get_recheck_time(self, now: float) -> float:
+        return now + min(max(RECHECK_INTERVAL_S, (now - self.started_at) / 32), _MAX_RECHECK_INTERVAL_S)
 
     def _try_take_goal(self, now: float) -> bool:
         """Continue at the revision that this agent has in the search, if that may permit the candidate."""
@@ -147,25 +181,27 @@ class Completion(AttemptState):
             self._is_reported = True
             self._send_progress(False, ())
 
-    def _find_cells_to_move(self, values: Mapping[str, int], search: BatchSearch | None) -> set[str] | None:
+    def _find_cells_to_move(
+        self, values: Mapping[str, int], search: BatchSearch, unsettled: Set[str]
+    ) -> set[str] | None:
         """Return an empty set if only peers have to move, and None if a violation would remain."""
-        overlay, cells, has_violation = self._overlay, set(), False
-        candidate = {} if search is None else search.candidate
-        for peer in self._builder.unchecked:
-            if (end := (link := overlay.links[peer]).end) is None:
-                continue
-            for bound in iterate_violated(build_end(link.own, values), end):
-                has_violation = True
-                if candidate.get(bound.own_cell) not in (None, values[bound.own_cell]):
-                    cells.add(bound.own_cell)
+        overlay, cells, candidate = self._overlay, set(), search.candidate
+        violated = self._builder.list_violated_peers(values)
+        for peer in violated:
+            link = overlay.links[peer]
+            assert link.end is not None
+            for bound in iterate_violated(build_end(link.own, values), link.end):
+                cell = bound.own_cell
+                if cell in unsettled or candidate.get(cell) not in (None, values[cell]):
+                    cells.add(cell)
                     continue
-                if search is None or not overlay.is_reachable(peer):
+                if not overlay.is_reachable(peer):
                     return None
                 channel = search.find_peer_channel(peer, bound.peer_cell)
                 may_relax = search.find_peer_declaration(peer) not in (None, link.declaration)
-                if channel in (None, map_values(end)[bound.peer_cell]) and not may_relax:
+                if channel in (None, map_values(link.end)[bound.peer_cell]) and not may_relax:
                     return None
-        return cells if has_violation else None
+        return cells if violated else None
 
     def _iterate_preceding_moves(self) -> Iterator[set[str]]:
         for number, other in self._attempts.items():

@@ -4,16 +4,17 @@ All members of a solved town become ready together, and the completion of each w
 a member whose deferred links need a move waits for a random time, and gives way to a completion that reaches
 its cells first. The times have an exponential density, so only a few members start, however many there are.
 
-A completion that reaches an unsolved town fails, after it has moved all the linked towns on its way. So the
-wait grows with each failure, until the search or a commit has changed the channels around the member's cells.
+A completion that reaches an unsolved town waits there, and keeps those members from starting theirs. If it
+times out, they are all ready again. So the wait grows with each failure, until the search or a commit has
+changed the channels around the member's cells.
 """
 
 from collections.abc import Iterable, Mapping
-from math import expm1, inf, log, log1p
+from math import expm1, inf, log, log1p, log2
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.table import AttemptTable
-from chanmesh.core.agent.batch.completion import Completion, select_start_values
+from chanmesh.core.agent.batch.completion import MIN_UNSETTLED_TIMEOUT_S, Completion, select_start_values
 from chanmesh.core.agent.batch.cut_over_order import CUT_OVER_DOUBLING_S
 from chanmesh.core.agent.batch.early_moves import EarlyMoveScheduler
 from chanmesh.core.agent.batch.search import BatchSearch
@@ -26,12 +27,12 @@ from chanmesh.wire.peer import AttemptKind
 
 MAX_OUTSIDE_FAILURE_COUNT = 2
 _RETRY_BACKOFF = Backoff(0.25, 4.0)
-_MOVE_BACKOFF = Backoff(1.0, 128.0)
+_MOVE_BACKOFF = Backoff(1.0, 16.0)
 """The longest wait of a completion that moves cells, by the failed ones that have moved the same cells."""
-_BUSY_WAIT_S = 16.0
-"""A busy CPU, which the search needs more, stretches each shorter wait to this."""
-_WAIT_S_PER_MEMBER = 0.125
-"""A wait exceeds `_BUSY_WAIT_S` only up to this. At 16 s, 1,100 members start ten completions a second."""
+_BUSY_WAIT_S = 4.0
+"""A busy CPU, on which a completion spreads slowly, stretches each shorter wait to this."""
+_TIMEOUT_S_PER_MEMBER, _MAX_UNSETTLED_TIMEOUT_S = 0.25, 128.0
+"""A completion of a larger batch moves more cells, so it waits longer for an unsolved town."""
 _TOWN_PEER_COUNT = 8
 """A cell with fewer neighbours moves few others, so its first completion does not wait."""
 _WAIT_EXPONENT = 5.0
@@ -50,6 +51,8 @@ class CompletionScheduler:
         """Since when the search has had no work on the needed cells, although the goal is still pending."""
         self._early_moves = EarlyMoveScheduler(context, attempts)
         self._failure_count, self._retry_at = 0, -inf
+        self._has_aborted = False
+        """Whether the last own completion has found that the candidate does not serve the goal."""
         self._settled: dict[str, tuple[int, ...]] = {}
         """For each part of the goal whose cells were settled at the last check: their candidate."""
         self._wait_s: float | None = None
@@ -69,10 +72,12 @@ class CompletionScheduler:
             self._attempts.leave_attempt(self.number)
         self.stuck_since, self._failure_count, self._retry_at, self._settled = inf, 0, -inf, {}
         self._wait_s, self._foreign_count, self._cut_over_at = None, 0, None
+        self._has_aborted = False
 
     def on_completion_closed(self, outcome: Outcome, now: float) -> None:
         """A completion yields where it reaches a cell that the search has yet to settle."""
-        if outcome is not Outcome.ABORTED:
+        self._has_aborted = outcome is Outcome.ABORTED
+        if not self._has_aborted:
             self.stuck_since = inf
         if outcome is Outcome.SOLVED:
             self._failure_count = 0
@@ -96,6 +101,7 @@ class CompletionScheduler:
             if revision.completed == goal.completed or (
                 revision.number < goal.number and revision.is_newer_than(header.in_force) and not is_refuted
             ):
+                self._postpone_probe()
                 return
             self._attempts.leave_attempt(self.number)
         cells_by_part = self._collect_needed_cells(goal, search)
@@ -122,11 +128,23 @@ class CompletionScheduler:
             link_cells = {cell for part in ready if part != _WHOLE_GOAL for cell in cells_by_part[part]}
             if link_cells and self._advance_wait(link_cells, elapsed_s):
                 ready = [part for part in ready if not cells_by_part[part]]
+                self._postpone_probe()
             awaits_declarer = now < self._attempts.batches.get_cut_over_start_time(now, search)
             if ready and (self._awaits_cut_over_delay(now) or awaits_declarer):
                 self.stuck_since = inf  # A probe would move cells to other channels than the search's.
             elif ready:
-                self._start_completion(goal, batch_number, ready, now)
+                self._start_completion(goal, batch_number, ready, self._select_yield_count(search, now), now)
+
+    def _postpone_probe(self) -> None:
+        """A probe would search the solved towns again, for which a completion is open or about to start."""
+        if not self._has_aborted:
+            self.stuck_since = inf
+
+    def _select_yield_count(self, search: BatchSearch | None, now: float) -> int:
+        """Return how often the timeout of a new completion doubles. It stays below the age of `search`."""
+        age_s = 0.0 if search is None else now - search.started_at
+        timeout_s = min(age_s, _TIMEOUT_S_PER_MEMBER * self._get_member_count(), _MAX_UNSETTLED_TIMEOUT_S)
+        return int(log2(max(1.0, timeout_s / MIN_UNSETTLED_TIMEOUT_S)))
 
     def _awaits_cut_over_delay(self, now: float) -> bool:
         """One completion commits all members that conflicts connect, so the starts double each interval."""
@@ -153,14 +171,11 @@ class CompletionScheduler:
         if not failure_count and all(len(peers.get(cell, ())) < _TOWN_PEER_COUNT for cell in cells):
             return False
         ends = [links[peer].peer for cell in sorted(cells) for peer in peers.get(cell, ()) if peer in links]
-        if ends != self._neighbour_ends and self._max_wait_s > _BUSY_WAIT_S:
+        if ends != self._neighbour_ends and self._max_wait_s > _MOVE_BACKOFF.get_delay_s(2):
             self._failure_count, self._foreign_count, self._wait_s = min(self._failure_count, 1), 0, None
         self._neighbour_ends = ends
         if self._wait_s is None:
-            self._max_wait_s = min(
-                _MOVE_BACKOFF.get_delay_s(1 + self._failure_count + self._foreign_count),
-                max(_BUSY_WAIT_S, _WAIT_S_PER_MEMBER * self._get_member_count()),
-            )
+            self._max_wait_s = _MOVE_BACKOFF.get_delay_s(1 + self._failure_count + self._foreign_count)
             fraction = (1 + int.from_bytes(context.random_bytes(2))) / 2**16
             self._wait_s = self._max_wait_s * log1p(fraction * expm1(_WAIT_EXPONENT)) / _WAIT_EXPONENT
         else:
@@ -200,7 +215,9 @@ class CompletionScheduler:
         is_young = now < search.started_at + self._context.options.peer_timeout_s
         return not (is_young or any(part == _WHOLE_GOAL or search.has_peer(part) for part in parts))
 
-    def _start_completion(self, goal: Revision, batch_number: int, ready: list[str], now: float) -> None:
+    def _start_completion(
+        self, goal: Revision, batch_number: int, ready: list[str], yield_count: int, now: float
+    ) -> None:
         """After a failure, the peers take turns, because one of them may be in an unsolved area."""
         context, in_force, revision = self._context, self._context.committed.header.in_force, goal
         if ready != [_WHOLE_GOAL]:
@@ -209,5 +226,5 @@ class CompletionScheduler:
         context.counters["completion_count"] += 1
         kind = AttemptKind.COMPLETION
         self.number = self._attempts.start_attempt(
-            kind, revision, 0, now, batch_number=batch_number
+            kind, revision, 0, now, None, yield_count, batch_number
         ).id.number

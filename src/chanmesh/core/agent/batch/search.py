@@ -42,6 +42,8 @@ class BatchSearch(BatchState):
         """The derivation of such a nogood has reached this agent. The membership resets it."""
         self.awaits_checkpoint = False
         """A proof holds on the saved revisions, so the search stays paused while it has votes."""
+        self.followers: dict[int, AttemptState] = {}
+        """The completions that have taken channels from the candidate, by number."""
         committed = overlay.context.committed
         self._is_joiner = not committed.is_in_force
         self._is_voting = not (self.id.retry_count or (overlay.is_initiator and committed.is_in_force))
@@ -206,7 +208,10 @@ class BatchSearch(BatchState):
         if self._is_voting and self._is_behind != self._was_behind:
             self._was_behind = self._is_behind
             self._send_progress(self._is_refuted, ())
+        previous = self._overlay.values
         super().step(now)
+        for follower in self.followers.values() if self._overlay.values is not previous else ():
+            follower.wake_at = now
         if self.restart_at != self._announced_restart_at:  # The membership asks for a new incarnation.
             self._announced_restart_at, self.wake_at, self._context.has_event = self.restart_at, now, True
 
