@@ -138,6 +138,19 @@ def test_a_neighbour_without_lanes_is_frozen_and_is_invited_once_it_blocks():
     assert all(list_conflicts(population))
 
 
+def test_only_a_cell_without_a_slot_needs_the_check_of_its_link():
+    population, _ = create_member_with_neighbour()
+    items = {("neighbour", "c1"): FIRST_LANE_CONFLICT}
+    population.store_linked_values(items, lambda _: False)
+    assert not population._inbox
+    population.store_linked_values(items, lambda _: True)
+    assert list_conflicts(population) == [True, False, False, False]
+    population.store_linked_values(items, pytest.fail)
+    population.remove_values(("neighbour", "c1"))
+    population.store_linked_values(items, lambda _: False)
+    assert not population._inbox
+
+
 def test_a_member_at_rest_repeats_its_item_ever_more_rarely():
     population, member = create_member_with_neighbour()
     scope, sending_waves = population._scope, []

@@ -40,10 +40,15 @@ class Responder:
         self._reported_counts: dict[Vertex, int] = {}
         """How many of its held values are in the disclosure record."""
         self._suggested: set[tuple[Vertex, int]] = set()
+        self._recorded_state: int | None = None
+        """The `Assignment.state` at the last `record_values`."""
 
     def record_values(self) -> None:
-        for vertex in self._held_values:
-            self._get_held_values(vertex)
+        """Call it in each step. Beside a region, the candidate rests for thousands of those."""
+        if (state := self._scope.assignment.state) != self._recorded_state:
+            self._recorded_state = state
+            for vertex in self._held_values:
+                self._get_held_values(vertex)
 
     def forget_values(self, peer: Peer) -> None:
         """The link to `peer` is new, so the earlier values were not held on it."""
@@ -53,7 +58,7 @@ class Responder:
 
     def forget_cells(self, cells: Collection[Cell]) -> None:
         """The vertices of `cells` were replaced."""
-        self._reported_counts = {}
+        self._reported_counts, self._recorded_state = {}, None
         self._held_values = {
             key: each for key, each in self._held_values.items() if key.cells[0] not in cells
         }

@@ -1,7 +1,7 @@
 """One agent's cells in the lanes of one region. A lane is one local search over all cells of the region."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from random import Random
 
 import numpy as np
@@ -38,6 +38,18 @@ def _get_size_class(group: Group) -> tuple[int, ...]:
     return tuple([(size // (_MAX_SMALL_SIZE + 1)).bit_length() for size in sizes])
 
 
+def _group_receivers(item_receivers: Iterable[Iterable[str]]) -> dict[tuple[int, ...], list[str]]:
+    """Return the receivers that get the same items, by the indices of those items."""
+    indices_by_name: dict[str, list[int]] = defaultdict(list)
+    for index, names in enumerate(item_receivers):
+        for name in names:
+            indices_by_name[name].append(index)
+    names_by_indices: dict[tuple[int, ...], list[str]] = defaultdict(list)
+    for name, indices in indices_by_name.items():
+        names_by_indices[tuple(indices)].append(name)
+    return names_by_indices
+
+
 class Population:
     def __init__(self, scope: AttemptScope, region: int, seed: int) -> None:
         self.cells: dict[Cell, CellLanes] = {}
@@ -69,6 +81,8 @@ class Population:
         self._tick_count = 0
         self._receivers: Mapping[Cell, Iterable[Peer]] = {}
         self._unsent: dict[CellLanes, None] = {}
+        self._grouping: tuple[list[tuple[str, ...]], dict[tuple[int, ...], list[str]]] = [], {}
+        """The last argument and result of `_group_receivers`. Most ticks have the same."""
         self._change_waves: dict[CellLanes, int] = {}
         """The last wave in which each member's item changed, or got a new receiver."""
 
@@ -222,6 +236,13 @@ class Population:
     def store_values(self, sender: CellId, item: LaneValues) -> None:
         self._inbox[sender] = item
 
+    def store_linked_values(
+        self, items: dict[CellId, LaneValues], is_linked: Callable[[CellId], bool]
+    ) -> None:
+        """Store the `items` of linked cells. A cell with a slot is linked until its `remove_values`."""
+        slots = self._table.slots
+        self._inbox.update([each for each in items.items() if each[0] in slots or is_linked(each[0])])
+
     def remove_values(self, sender: CellId) -> None:
         self._inbox.pop(sender, None)
         self._new_channels.pop(sender, None)
@@ -261,6 +282,8 @@ class Population:
 
     def send_values(self) -> None:
         """Send each neighbour one datagram with the members that have changed since the last call."""
+        if not (self._unsent or self._unsent_answers):
+            return
         moved, self._unsent = self._unsent, {}
         members, self._unsent_answers = moved | self._unsent_answers, {}
         groups: list[AddressedItem] = []
@@ -277,14 +300,9 @@ class Population:
             for names, item in groups:
                 self._scope.outbox.send_datagram(names, item)
             return
-        indices_by_name: dict[str, list[int]] = defaultdict(list)
-        for index, (names, _) in enumerate(groups):
-            for name in names:
-                indices_by_name[name].append(index)
-        names_by_indices: dict[tuple[int, ...], list[str]] = defaultdict(list)
-        for name, indices in indices_by_name.items():
-            names_by_indices[tuple(indices)].append(name)
-        for item_indices, receivers in names_by_indices.items():
+        if (item_receivers := [names for names, _ in groups]) != self._grouping[0]:
+            self._grouping = item_receivers, _group_receivers(item_receivers)
+        for item_indices, receivers in self._grouping[1].items():
             self._scope.outbox.send_datagram(receivers, *[groups[index][1] for index in item_indices])
 
     # Waves

@@ -178,11 +178,12 @@ class Region:
         self._wave.echoes[sender] = echo
 
     def apply_datagrams(self) -> None:
-        peers, links = self._scope.problem.peers, self._wave.links
-        for (sender, cell), item in self.datagrams.items():
-            if sender in peers and (link := links.get(peers[sender])) is not None and cell in link.cells:
-                self.lanes.store_values((sender, cell), item)
+        self.lanes.store_linked_values(self.datagrams, self._is_linked)
         self.datagrams.clear()
+
+    def _is_linked(self, cell: CellId) -> bool:
+        peer = self._scope.problem.peers.get(cell[0])
+        return peer is not None and (link := self._wave.links.get(peer)) is not None and cell[1] in link.cells
 
     def run_searches(self) -> list[Cell]:
         """Run a tick of the lanes and the spaces. Return the own cells that are to join."""
