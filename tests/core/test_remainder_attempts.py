@@ -310,10 +310,10 @@ def test_preview_keeps_a_blocked_save_that_the_edit_may_release():
     assert cooperative.agents["a"].agent.preview_save(document).held == ()
 
 
-def block_beside_a_rule(patch):
+def block_beside_a_rule(patch, w_channels=(8,)):
     """The rule `old` separates a/x and a/w. `patch` needs the offline b to leave channel 2."""
     document = create_document("a", [1], differs_from="b")
-    document["cells"]["w"] = {"channels": [8]}
+    document["cells"]["w"] = {"channels": list(w_channels), "current": 8}
     document["rules"] = {"old": create_separation("x", "w")}
     cooperative = Cooperative(document, create_document("b", [2, 3], "a"))
     cooperative.stop_agent("b")
@@ -321,18 +321,18 @@ def block_beside_a_rule(patch):
     return cooperative
 
 
-VACATED = {"cells": {"w": {"channels": [1]}}}
+VACATED = {"cells": {"w": {"channels": [1], "current": None}}}
 
 
 def test_rule_that_a_blocked_save_replaces_stays_in_force():
-    cooperative = block_beside_a_rule({"rules": {"new": create_separation("x", "w", 2)}})
+    cooperative = block_beside_a_rule({"rules": {"new": create_separation("x", "w", 2)}}, [1, 8])
     result = save_patches(cooperative, "a", {"rules": {"old": None}}, NEW_CELL)
     assert ("y" in result.channels, "rules.old" in result.held) == (True, True)
     cooperative.check_promises()
 
 
 def test_replaced_rule_stays_in_force_after_an_edit_of_the_blocked_save():
-    cooperative = block_beside_a_rule({"rules": {"new": create_separation("x", "w", 2)}})
+    cooperative = block_beside_a_rule({"rules": {"new": create_separation("x", "w", 2)}}, [1, 8])
     edit = {"rules": {"new": create_separation("x", "w", 3)}}
     result = save_patches(cooperative, "a", {"rules": {"old": None}}, edit, NEW_CELL)
     assert ("y" in result.channels, "rules.old" in result.held) == (True, True)
@@ -340,7 +340,7 @@ def test_replaced_rule_stays_in_force_after_an_edit_of_the_blocked_save():
 
 
 def test_replaced_rule_stays_in_force_beside_an_unrelated_refuted_save():
-    cooperative = block_beside_a_rule({"rules": {"new": create_separation("x", "w", 2)}})
+    cooperative = block_beside_a_rule({"rules": {"new": create_separation("x", "w", 2)}}, [1, 8])
     cells = {"p": {"channels": [9]}, "q": {"channels": [9]}}
     refuted = {"cells": cells, "rules": {"typo": create_separation("p", "q")}}
     result = save_patches(cooperative, "a", refuted, {"rules": {"old": None}}, NEW_CELL)
