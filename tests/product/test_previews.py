@@ -117,12 +117,7 @@ def test_preview_behind_a_blocked_revision_names_a_released_deferral(live):
         pytest.fail(f"released_neighbours={answer.released_neighbours}")
 
 
-BLAMED_EDIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the proof's newest unit is the edit"
-)
-
-
-@pytest.mark.parametrize("channels", [[6], pytest.param([3, 7], marks=BLAMED_EDIT)], ids=["narrowed", "new"])
+@pytest.mark.parametrize("channels", [[6], [3, 7]], ids=["narrowed", "new"])
 def test_what_if_of_a_list_edit_fits_beside_a_refuted_rule(live, channels):
     cells = {"p": {"channels": [1, 2], "current": 1}, "q": {"channels": [5, 6], "current": 5}}
     a = live.add_operator("a", cells=cells, rules={"old": create_separation("p", "q", 3)})

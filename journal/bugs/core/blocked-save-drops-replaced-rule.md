@@ -6,10 +6,8 @@ Found by the `saves` tester (a model), on real processes, in the unreleased hold
 
 **Cause.** Variants protected the terms of links, and no own rules. Only refuted saves, of which the operator is told, had been holdable before.
 
-**Fix.** The edit or removal of a rule is held with each held save that has a rule on two of its cells. `HoldChooser` always applies this, for saves and previews alike.
+**Fix.** [A variant allows no violation that every saved revision forbids](../../decisions/rules-beside-held-saves.md).
 
-**Failed first.** The first fix applied only without a refutation, and only to a removal that was newer than the replacing save. The `repairs` tester (a model) broke both conditions: with a refuted save about other cells, and with a later edit of the blocked save, which renumbers its unit. Both conditions were deleted.
-
-**Cost.** An edit of a rule that is independent of a refuted rule on the same two cells now waits for that rule.
+**Failed first.** The first fix applied only without a refutation, and only to a removal that was newer than the replacing save. The `repairs` tester (a model) broke both conditions: with a refuted save about other cells, and with a later edit of the blocked save, which renumbers its unit. Without them, the `rules` tester (a model) still broke it.
 
 **Test.** `test_rule_that_a_blocked_save_replaces_stays_in_force` and the two `test_replaced_rule_stays_in_force_*` in `tests/core/test_remainder_attempts.py`.

@@ -55,7 +55,7 @@ def differs_only_in_observation(old: Cell | None, new: Cell | None) -> bool:
     return old is not None and new is not None and replace(old, observed=new.observed) == new
 
 
-def _restrict_rule(rule: Rule, names: Container[str]) -> Rule | None:
+def restrict_rule(rule: Rule, names: Container[str]) -> Rule | None:
     """Return what `rule` says about the cells `names` alone. Four types apply to any number of cells."""
     cells = tuple(filter(names.__contains__, rule.cells))
     if not isinstance(rule, Separation | MaxSeparation | MaxDistinct | Intermodulation):
@@ -69,7 +69,7 @@ def _restrict_rule(rule: Rule, names: Container[str]) -> Rule | None:
 
 
 def _is_violated(rule: Rule, channels: Mapping[str, int]) -> bool:
-    part = _restrict_rule(rule, channels)
+    part = restrict_rule(rule, channels)
     return part is not None and not part.holds([channels[name] for name in part.cells])
 
 
@@ -96,7 +96,7 @@ def _iterate_enforced_parts(rule: Rule, observed: Mapping[str, int]) -> Iterator
                 break
         else:
             groups.append({name: channel})
-    yield from filter(None, (_restrict_rule(rule, others.union(group)) for group in groups))
+    yield from filter(None, (restrict_rule(rule, others.union(group)) for group in groups))
 
 
 def find_conflicting_cells(conflicts: Iterable[Conflict], targets: Mapping[str, int]) -> set[str]:

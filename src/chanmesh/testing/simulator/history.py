@@ -188,6 +188,8 @@ class Snapshot(NamedTuple):
     """The entries that each save has changed, from the last that was in force whole to the saved one."""
     past_deferrers: frozenset[str] = frozenset()
     """The operators whose revision in force has ever deferred a member."""
+    pending_revisions: dict[str, list[JsonObject]] = {}  # noqa: RUF012
+    """The documents of `pending_saves`, newest first, and the one before them."""
 
 
 class Probe(NamedTuple):

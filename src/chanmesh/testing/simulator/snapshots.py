@@ -57,8 +57,13 @@ def _split_first_entries(first: SavedRevision, saved: JsonObject) -> list[set[st
     return parts
 
 
-def _list_pending_saves(history: History, operator: str, saved: SavedRevision) -> list[set[str]]:
-    """Return the entries of each save since the last whole one in force. A first state's count one by one."""
+def _list_pending_saves(
+    history: History, operator: str, saved: SavedRevision
+) -> tuple[list[set[str]], list[JsonObject]]:
+    """Return the entries and the document of each save since the last whole one in force.
+
+    The entries of a first state count one by one.
+    """
     revisions = [each for epoch in history.epochs if (each := epoch.in_force.get(operator))]
     whole_indexes = [each.save_index for each in revisions if not each.variant]
     # An epoch that a registry has lost may have had a later save in force than the last such epoch has.
@@ -75,7 +80,8 @@ def _list_pending_saves(history: History, operator: str, saved: SavedRevision) -
         documents.append(save.revision.document)
         if save.revision.save_index in indexes:
             break
-    return [*chain.from_iterable(_split_save(old, new) for new, old in pairwise(documents)), *first_keys]
+    saves = chain.from_iterable(_split_save(old, new) for new, old in pairwise(documents))
+    return [*saves, *first_keys], documents
 
 
 def _split_save(old: JsonObject, new: JsonObject) -> list[set[str]]:
@@ -124,13 +130,25 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         and (state := next(history.iterate_states(name, epoch), None))
     }
     audit_state = audit.state if audit else None
-    pending_saves = {name: _list_pending_saves(history, name, each) for name, each in saved.items()}
+    pending = {name: _list_pending_saves(history, name, each) for name, each in saved.items()}
+    saves = {name: each[0] for name, each in pending.items()}
+    revisions = {name: each[1] for name, each in pending.items()}
     withdrawn = history.band_plans[-1][1]
     deferrers = frozenset(
         name for epoch in history.epochs for name, each in epoch.in_force.items() if each.deferred
     )
     return Snapshot(
-        results, saved, audit_state, statuses, states, frozen, deferring, withdrawn, pending_saves, deferrers
+        results,
+        saved,
+        audit_state,
+        statuses,
+        states,
+        frozen,
+        deferring,
+        withdrawn,
+        saves,
+        deferrers,
+        revisions,
     )
 
 

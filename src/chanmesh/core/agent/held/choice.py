@@ -6,12 +6,12 @@ uses no unit. Once the rest is in force, the held units that no core needs are r
 A core need not be minimal, so releasing several at once could take one attempt for each of their subsets.
 """
 
-from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
 from typing import NamedTuple
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.held.protections import Protection
+from chanmesh.core.agent.held.rule_guard import RuleGuard
 from chanmesh.core.agent.held.units import MOVE_NUMBER, Unit
 from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.model.document import Document, split_reference
@@ -53,11 +53,12 @@ class HoldChooser:
         units: Sequence[Unit],
         outside_cells: Collection[str],
         protections: Sequence[Protection],
+        rule_guard: RuleGuard,
         build_index: IndexBuilder,
     ) -> None:
         """`outside_cells` are those whose channels in force the band plan lacks."""
         self._in_force, self._saved, self._build_index = in_force, saved, build_index
-        self._protections = protections
+        self._protections, self._rule_guard = protections, rule_guard
         self._units = {key: unit for unit in units for key in unit.keys}
         self._moves = {cell: Unit(MOVE_NUMBER, False, (cell,)) for cell in outside_cells}
         self._constraint_keys: dict[str, list[EntryKey]] = {}
@@ -66,25 +67,6 @@ class HoldChooser:
         """For each unit, the units that are held with it, because an entry would otherwise lack its cell."""
         for key, unit in self._units.items():
             self._index_entry(key, unit)
-        self._protect_rules()
-
-    def _protect_rules(self) -> None:
-        """Hold the edit or removal of a rule in force with a save that may have replaced that rule."""
-        rules = [
-            (name, unit)
-            for key, unit in self._units.items()
-            for section, name in [split_entry_key(key)]
-            if section == "rules"
-        ]
-        added: dict[str, list[tuple[str, Unit]]] = {}
-        for name, unit in rules:
-            for cell in self._saved.rules[name].cells if name in self._saved.rules else ():
-                added.setdefault(cell, []).append((name, unit))
-        for name, unit in rules:
-            cells = self._in_force.rules[name].cells if name in self._in_force.rules else ()
-            for (_, other), count in Counter(each for cell in cells for each in added.get(cell, ())).items():
-                if count >= min(len(cells), 2) and other != unit:
-                    self._dependents.setdefault(other, []).append(unit)
 
     def list_dependent_units(self, cores: Sequence[UnsatCore], held: Collection[Unit]) -> Collection[Unit]:
         """Return `held`, the units that `cores` use, and those that are held with either."""
@@ -154,15 +136,26 @@ class HoldChooser:
                     yield f"cells.{bound.own_cell}"
                     yield from self._constraint_keys.get(peer, ())
 
+    def _protect_rules(self, units: Collection[Unit]) -> dict[Unit, None]:
+        """Return `units` with their dependents, and with the saves that would lose a rule without them."""
+        closure = self._add_dependents(units)
+        while True:
+            losses = self._rule_guard.list_losses(self._split_units(closure)[0])
+            # An entry of a first revision replaces nothing, and its new cells stay off the air.
+            causes = ([unit for key in keys if (unit := self._units[key]).number >= 0] for keys in losses)
+            if not (added := [max(each) for each in causes if each]):
+                return closure
+            closure = self._add_dependents([*closure, *added])
+
     def _protect_terms(self, units: Collection[Unit]) -> tuple[dict[Unit, None], DeclarationIndex]:
         """Return `units` with those that would remove a protection without them, and that variant's index."""
-        closure = self._add_dependents(units)
+        closure = self._protect_rules(units)
         while True:
             index = self._build_index(*self._split_units(closure))
             keys = (key for key in self._iterate_removing_keys(index) if find_entry(self._in_force, key))
             if not (added := {self._units[key] for key in keys if key in self._units}.difference(closure)):
                 return closure, index
-            closure = self._add_dependents([*closure, max(added)])
+            closure = self._protect_rules([*closure, max(added)])
 
     def _list_contained(self, cores: Sequence[UnsatCore], units: Collection[Unit]) -> list[int]:
         _, index = self._protect_terms(units)

@@ -71,19 +71,21 @@ class PreviewBuilder:
         The edit is never left out, because the answer has to be about it.
         """
         committed, revisions = self._context.committed, self._context.revisions
-        count, cores = len(cores), [core for core in cores if core.is_contained_in(self._whole.declarations)]
-        if len(cores) < count:  # The edit may need a blocked save, and is not unsatisfiable with it.
+        # A proof that the edit ends holds again on a variant without the edit, as it would after a save.
+        ended = [core for core in cores if not core.is_contained_in(self._whole.declarations)]
+        cores = [core for core in cores if core not in ended]
+        if ended:  # The edit may need a blocked save, and is not unsatisfiable with it.
             self._blocked = ()
         if not ((cores or self._blocked) and committed.is_in_force):
             return self._whole
         edited = set(iterate_changed_entries(revisions.saved_document, self._document))
         if not edited:
             return self._whole
-        preview = self._choose_variant(cores)
+        preview = self._choose_variant([*cores, *ended])
         if preview is None or not edited.isdisjoint(preview.held):
-            choices = ((core, self._choose_variant([core])) for core in cores)
+            choices = ((core, self._choose_variant([core, *ended])) for core in cores)
             others = [core for core, each in choices if each and edited.isdisjoint(each.held)]
-            preview = self._choose_variant(others) if others or self._blocked else None
+            preview = self._choose_variant([*others, *ended]) if others or self._blocked else None
         return preview if preview and edited.isdisjoint(preview.held) else self._whole
 
     def _choose_variant(self, cores: Sequence[UnsatCore]) -> Preview | None:
@@ -105,6 +107,7 @@ class PreviewBuilder:
             units,
             outside,
             list(iterate_protections(committed.index, whole, committed.links)),
+            self._context.pending_saves.build_rule_guard(base, self._document),
             lambda keys, kept_cells: self._build_variant(base, keys, kept_cells).declarations,
         )
         if (first := chooser.choose_held(cores, lambda *_: True, blocked)) is None:

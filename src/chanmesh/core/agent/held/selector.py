@@ -148,7 +148,11 @@ class VariantSelector:
         protections = list(
             iterate_protections(committed.index, committed.get_index(revisions.saved), committed.links)
         )
-        chooser = HoldChooser(base, saved, units, outside, protections, partial(self._build_index, revision))
+        guard, build_index = (
+            self._pending_saves.build_rule_guard(base, saved),
+            partial(self._build_index, revision),
+        )
+        chooser = HoldChooser(base, saved, units, outside, protections, guard, build_index)
         last, key_count = revisions.find_variant(in_force), sum(len(unit.keys) for unit in units)
 
         def is_progress(keys: list[EntryKey], kept_cells: list[str]) -> bool:

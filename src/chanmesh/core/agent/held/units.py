@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from chanmesh.core.agent.held.rule_guard import RuleGuard
+from chanmesh.core.agent.held.rule_history import RuleHistory, build_undo_row
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.transaction import Table, Transaction
@@ -120,6 +122,7 @@ class PendingSaves:
         self._revisions, self._committed = revisions, committed
         self._saves = Table(transaction, "pending_save/", int, tuple[EntryKey, ...])
         """A save that follows the revision in force gets its row only when a second one follows it."""
+        self._history = RuleHistory(transaction)
         self._whole_number = transaction.load(WHOLE_REVISION_KEY, int)
 
     def record_save(self, previous: Revision) -> None:
@@ -127,7 +130,9 @@ class PendingSaves:
         committed, revisions = self._committed, self._revisions
         in_force, document = committed.held_revision.completed, revisions.find_document(previous)
         if previous == in_force or document is None:
+            self._history.remove_rows(revisions.saved.number)
             return
+        self._history.record_save(revisions.saved.number, document, revisions.saved_document)
         is_recorded = previous.number in self._saves and not in_force.variant
         if not is_recorded and (base := revisions.find_document(in_force)) is not None and in_force.number:
             self._add_unrecorded(previous.number, iterate_changed_entries(base, document))
@@ -148,7 +153,15 @@ class PendingSaves:
         variant = self._revisions.find_variant(self._committed.header.in_force)
         return {key for key, number in variant.held.items() if not number} if variant else set()
 
+    def build_rule_guard(self, in_force: Document, document: Document) -> RuleGuard:
+        """`document` is the saved one, or an edit of it."""
+        rows = [build_undo_row(self._revisions.saved_document, document), *self._history.list_rows()]
+        keys = frozenset(iterate_changed_entries(in_force, document))
+        return RuleGuard(in_force, document, rows, keys, self._committed.header.values)
+
     def remove_saves_in_force(self) -> None:
+        if not self._committed.is_partial:
+            self._history.remove_rows(self._committed.header.in_force.number)
         if self._saves:
             in_force = self._committed.header.in_force
             variant = self._revisions.find_variant(in_force)

@@ -8,6 +8,7 @@ from chanmesh.checkers.held import are_acceptances, has_all_cells, list_changed_
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject, build_problem
 from chanmesh.model.result import Result
+from chanmesh.testing.simulator.checkers.held_rules import may_break_rule
 from chanmesh.testing.simulator.history import Epoch, History, Snapshot
 from chanmesh.testing.simulator.oracle import is_component_satisfiable, restrict_document
 
@@ -113,7 +114,12 @@ def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, J
         document = remove_neighbours(document, revision.deferred) if revision.deferred else document
         is_pending = keys & entries and not _removes_protection(in_force, revision.strictest, document, saved)
         kept = {cell: each for cell, each in channels.items() if f"cells.{cell}" not in keys}
-        if is_pending and is_satisfiable(document, kept):
+        revisions = snapshot.pending_revisions[operator]
+        if (
+            is_pending
+            and is_satisfiable(document, kept)
+            and not may_break_rule(document, revision.document, revisions, channels)
+        ):
             yield f"{operator} holds {sorted(keys)}, which fit the revisions in force"
     for cell in result.outside_band_plan:
         if saved["cells"].get(cell, {}).get("locked") == channels[cell]:

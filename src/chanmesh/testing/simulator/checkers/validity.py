@@ -18,6 +18,7 @@ from chanmesh.checkers.problem import (
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.checkers.held import check_held_entries
+from chanmesh.testing.simulator.checkers.held_rules import check_overtaken_rules
 from chanmesh.testing.simulator.fault_model import has_undetectable_fault, may_reveal_old_store
 from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 
@@ -103,6 +104,7 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
     views = _list_views(history, epoch)
     assignments = {operator: _find_channels(history, operator, epoch) for operator in epoch.in_force}
     for operator, revision in epoch.in_force.items():
+        yield from check_overtaken_rules(history, epoch, operator)
         if (assignment := assignments[operator]) is not None and (
             assignment.keys() != revision.document["cells"].keys()
         ):
