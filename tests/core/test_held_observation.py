@@ -98,12 +98,7 @@ def test_restored_store_derives_a_variant_that_has_inherited_marks():
     assert cooperative.read_latest("a").channels == {"x": 1, "m": 5, "n": 5}
 
 
-KEPT_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="any proof that names x keeps its mark"
-)
-
-
-@pytest.mark.parametrize("names_cell", [False, pytest.param(True, marks=KEPT_MARK)])
+@pytest.mark.parametrize("names_cell", [False, True])
 def test_proof_against_a_held_save_keeps_no_cell_observed(names_cell):
     cooperative = RadioCooperative(
         create_cell_document("a", [1, 3], "b", current=1),
@@ -124,3 +119,4 @@ def test_proof_against_a_held_save_keeps_no_cell_observed(names_cell):
     cooperative.run_for(10)
     set_mode(cooperative, "enforce", 90)
     assert cooperative.read_latest("b").status == "solved"
+    cooperative.check_promises()

@@ -10,15 +10,16 @@ from msgspec.structs import replace
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_conflicts
+from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.variants import Variant
 from chanmesh.model.entries import EntryKey, split_entry_key
 
-CoreLister = Callable[[], Iterable[UnsatCore]]
+Marks = dict[str, int | None]
+CoreLister = Callable[[Marks], Iterable[UnsatCore]]
+"""Returns the cores that hold on the variant with these marks."""
 
 
-def find_new_marks(
-    context: AgentContext, keys: Collection[EntryKey], list_cores: CoreLister
-) -> dict[str, int | None]:
+def find_new_marks(context: AgentContext, keys: Collection[EntryKey], list_cores: CoreLister) -> Marks:
     """Return the `observed` that each held cell among `keys` needs, where the one in force differs."""
     committed, saved = context.committed, context.revisions.saved_document.cells
     cells, values = committed.index.document.cells, committed.header.values
@@ -36,21 +37,28 @@ def find_new_marks(
         }
     if not (observed := [name for name in names if cells[name].observed is not None]):
         return {}
-    links = (committed.links[peer] for peer in committed.conflicts)
-    linked = {each.own_cell for link in links for each in iterate_conflicts(link.own, link.peer)}
-    own = {name for each in committed.find_own_conflicts().values() for name in each.channels}
-    kept = {
-        name
-        for core in list_cores()
-        for name in core.cells
-        if name in own or (name in linked and core.constraints)
-    }
+    kept = _collect_conflicting_cells(committed, list_cores(dict.fromkeys(observed)))
     return dict.fromkeys(name for name in observed if name not in kept)
 
 
-def apply_marks(context: AgentContext, variant: Variant, list_cores: CoreLister) -> Variant:
+def _collect_conflicting_cells(committed: CommittedState, cores: Iterable[UnsatCore]) -> set[str]:
+    """Return the cells of the conflicts in force that one of `cores` uses."""
+    cells: set[str] = set()
+    for core in cores:
+        for key, conflict in committed.find_own_conflicts().items():
+            section, name = split_entry_key(key)
+            if name in getattr(core, section):
+                cells |= conflict.channels.keys() & core.cells
+        for peer in core.constraints.keys() & committed.conflicts:
+            link, used = committed.links[peer], {(each.name, each.is_own) for each in core.constraints[peer]}
+            conflicts = iterate_conflicts(link.own, link.peer)
+            cells.update(each.own_cell for each in conflicts if (each.name, each.is_own) in used)
+    return cells
+
+
+def apply_marks(variant: Variant, marks: Marks) -> Variant:
     """`variant` must have its held entries from the revision in force."""
-    if not (marks := find_new_marks(context, variant.held, list_cores)):
+    if not marks:
         return variant
     cells = variant.versions.cells
     marked = {name: replace(cells[name], observed=channel) for name, channel in marks.items()}

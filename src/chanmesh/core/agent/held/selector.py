@@ -16,7 +16,7 @@ from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.band_plan_moves import find_holdable_moves, needs_shared_move
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.held.choice import Choice, HeldUnits, HoldChooser, ProgressCheck
-from chanmesh.core.agent.held.marks import apply_marks, find_new_marks
+from chanmesh.core.agent.held.marks import Marks, apply_marks, find_new_marks
 from chanmesh.core.agent.held.protections import iterate_protections, omits_protection
 from chanmesh.core.agent.held.units import MOVE_NUMBER, Unit
 from chanmesh.core.agent.held.variants import (
@@ -158,7 +158,7 @@ class VariantSelector:
         def is_progress(keys: list[EntryKey], kept_cells: list[str]) -> bool:
             if committed.is_newcomer:
                 return not {f"cells.{name}" for name in saved.cells}.issubset(keys)
-            if find_new_marks(self._context, keys, self._list_cores):
+            if self._find_marks(revision, keys, kept_cells):
                 return True
             # Results name the held entries of the variant in force, also those that a later save has undone.
             has_undone_entry = last is not None and bool(last.held.keys() - keys)
@@ -209,7 +209,7 @@ class VariantSelector:
         choice = plan.chooser.choose_variant(plan.cores, plan.held, parts, plan.is_progress, holds_free)
         if choice is None or not self._may_hold(plan, choice):
             return None
-        variant = self._build_variant(*choice)
+        variant = self._build_variant(plan.revision, *choice)
         used = (
             row for core in plan.cores for row in core.constraints.items() if row[0] not in committed.links
         )
@@ -219,19 +219,31 @@ class VariantSelector:
         named = committed.get_index(revision.completed).declarations
         return revision.include_peers(peer for peer in revision.deferred if peer not in named)
 
-    def _list_cores(self) -> list[UnsatCore]:
-        return self._auditor.list_known_cores(self._context.revisions.saved)
+    def _find_marks(
+        self, revision: Revision, keys: Collection[EntryKey], kept_cells: Collection[str]
+    ) -> Marks:
+        context = self._context
 
-    def _build_variant(self, keys: Collection[EntryKey], kept_cells: Collection[str]) -> Variant:
+        def list_cores(marks: Marks) -> list[UnsatCore]:
+            index = build_trial_index(context, revision, self._build_marked_variant(keys, kept_cells, marks))
+            cores = self._auditor.list_known_cores(context.revisions.saved)
+            return [core for core in cores if core.is_contained_in(index)]
+
+        return find_new_marks(context, keys, list_cores)
+
+    def _build_marked_variant(
+        self, keys: Collection[EntryKey], kept_cells: Collection[str], marks: Marks
+    ) -> Variant:
         context = self._context
         source = context.committed.header.in_force.completed
-        return apply_marks(
-            context,
-            build_variant(context, context.revisions.saved, keys, source, kept_cells),
-            self._list_cores,
-        )
+        return apply_marks(build_variant(context, context.revisions.saved, keys, source, kept_cells), marks)
+
+    def _build_variant(
+        self, revision: Revision, keys: Collection[EntryKey], kept_cells: Collection[str]
+    ) -> Variant:
+        return self._build_marked_variant(keys, kept_cells, self._find_marks(revision, keys, kept_cells))
 
     def _build_index(
         self, revision: Revision, keys: Collection[EntryKey], kept_cells: Collection[str]
     ) -> DeclarationIndex:
-        return build_trial_index(self._context, revision, self._build_variant(keys, kept_cells))
+        return build_trial_index(self._context, revision, self._build_variant(revision, keys, kept_cells))
