@@ -378,3 +378,18 @@ def test_swap_commits_beside_a_blocked_save():
     cooperative.set_channels("c", [8])
     cooperative.run_for(60)
     assert cooperative.read_latest("c").channels == {"x": 8}
+
+
+def test_cooperative_is_partial_while_an_epoch_leaves_out_a_blocked_save():
+    cooperative = block_move()
+    assert cooperative.get_leader_status().verdict == "solved"
+    save_patches(cooperative, "a", NEW_CELL)
+    status = cooperative.get_leader_status()
+    assert (status.verdict, status.history[-1].verdict, status.refuted) == ("partial", "partial", ())
+    cooperative.replace_leader()
+    cooperative.run_for(5)
+    assert cooperative.get_leader_status().verdict == "partial"
+    cooperative.start_agent("b")
+    cooperative.run_for(10)
+    assert cooperative.get_leader_status().verdict == "solved"
+    cooperative.check_promises()

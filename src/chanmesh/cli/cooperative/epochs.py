@@ -58,7 +58,7 @@ def _describe_verdict(status: CooperativeStatus) -> str:
             status.refuted
         )
         causes += [f"it has {format_count(status.conflict_count, 'conflict')}"] * bool(status.conflict_count)
-        return f"{status.epoch}, partial: {' and '.join(causes)}"
+        return f"{status.epoch}, partial: {' and '.join(causes) or 'it leaves out held saves'}"
     return f"{status.epoch}, {status.verdict}" if status.verdict else "none decided yet"
 
 

@@ -91,6 +91,8 @@ class RegistryState:
         """What the registry learned before this epoch may have been outdated by a lost one."""
         self.update_header(term=max(self.header.term + 1, minimum_epoch))
         self.refuted = {name: each.refuted for name, each in self.records.items() if each.refuted.number}
+        self._variant_owners = {name for name, each in self.records.items() if each.in_force.variant}
+        """The members whose revisions are in force without their held entries."""
         self._contradicted = {
             name for name, each in self.records.items() if each.certain_epoch == CONTRADICTED_EPOCH
         }
@@ -199,7 +201,11 @@ class RegistryState:
         is_unknown = loss_epoch and all(record.report_epoch < loss_epoch for record in self.records.values())
         if is_unknown or not self.header.epoch:
             return None
-        return "partial" if self.refuted or self.conflicts.total_count else "solved"
+        return "partial" if self._is_partial else "solved"
+
+    @property
+    def _is_partial(self) -> bool:
+        return bool(self.refuted or self._variant_owners or self.conflicts.total_count)
 
     # Deciding an epoch
 
@@ -271,6 +277,7 @@ class RegistryState:
     ) -> None:
         if (old := self.get_record(operator).in_force).deferred or in_force.deferred:
             self._update_deferrers(operator, old, in_force)
+        (self._variant_owners.add if in_force.variant else self._variant_owners.discard)(operator)
         self.update_record(
             operator,
             state_epoch=epoch,
@@ -360,7 +367,7 @@ class RegistryState:
         if self.logs.total_bytes > self._options.max_total_log_bytes:
             self._truncate_largest_logs()
         summary.conflict_count = self.conflicts.total_count
-        if (self.refuted or summary.conflict_count) and summary.verdict == "solved":
+        if self._is_partial and summary.verdict == "solved":
             summary.verdict = "partial"
         summary.refuted_count = len(self.refuted)
         self.timeline.set_verdict(summary.epoch, summary.refuted_count)
