@@ -1,5 +1,7 @@
 """Later saves end no attempt, and an entry that cannot commit holds back only itself."""
 
+from itertools import permutations
+
 import pytest
 
 from chanmesh.checkers.problem import merge_patch
@@ -367,17 +369,25 @@ def test_preview_keeps_a_blocked_save_without_which_the_edit_is_contradictory():
     assert (first.held, agent.preview_save(document, [core]).held) == (("cells.x",), ())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a joint attempt leaves out no blocked save")
-def test_swap_commits_beside_a_blocked_save():
+@pytest.mark.parametrize("is_refuted", [False, True])
+@pytest.mark.parametrize("order", list(permutations(range(3))), ids=str)
+def test_swap_commits_beside_a_blocked_save(order, is_refuted):
     document = create_document("a", [1], differs_from="b")
     document["cells"]["w"] = {"channels": [8]}
     document["constraints"]["c"] = create_separation("w", "c/x")
     cooperative = Cooperative(document, create_document("b", [2, 3], "a"), create_document("c", [9], "a"))
     cooperative.stop_agent("b")
-    save_patches(cooperative, "a", {"cells": {"x": {"channels": [2]}}}, {"cells": {"w": {"channels": [9]}}})
-    cooperative.set_channels("c", [8])
-    cooperative.run_for(60)
+    if is_refuted:
+        save_patches(cooperative, "a", CONTRADICTION)
+    saves = [("a", "x", 2), ("a", "w", 9), ("c", "x", 8)]
+    for operator, cell, channel in map(saves.__getitem__, order):
+        save_patches(cooperative, operator, {"cells": {cell: {"channels": [channel]}}})
+    cooperative.run_for(30)
     assert cooperative.read_latest("c").channels == {"x": 8}
+    cooperative.start_agent("b")
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").channels == {"x": 2, "w": 9}
+    cooperative.check_promises()
 
 
 def test_cooperative_is_partial_while_an_epoch_leaves_out_a_blocked_save():

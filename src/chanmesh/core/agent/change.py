@@ -157,6 +157,7 @@ class ChangeScheduler:
         self._variants.update_saves()
         if not saved.number or (committed.is_in_force and committed.header.in_force == saved):
             self._verdict = _COMMITTED
+            self._attempts.blocked_initiators.clear()
         else:
             self._verdict = _REFUTED if committed.header.refuted == saved else _BLOCKED if owned else None
         if saved != self._change.revision:
@@ -191,6 +192,9 @@ class ChangeScheduler:
             yield_count = 0 if self.shared_search_policy else count_yields(attempt.id, closure)
             self._yield_count = max(self._yield_count, yield_count)
         if attempt.id.is_joint:
+            if attempt.id.kind is AttemptKind.CHANGE and closure.waiting_for:
+                # A blocked save may need this group too, so attempts with and without it alternate.
+                self._attempts.blocked_initiators ^= {attempt.id.initiators}
             return
         is_relaxed = attempt.id.kind is AttemptKind.RELAXED
         if outcome is Outcome.REFUTED or (closure.waiting_for and not is_relaxed):
@@ -296,7 +300,8 @@ class ChangeScheduler:
             for attempt in self._attempts.open.values():
                 attempt.update_pins(now)
         is_cancelled = self._cancelled == self._change.revision
-        self._attempts.joint_variant = None if is_cancelled else self._variants.select_joint_variant()
+        blocked = self.remainder.list_all_blocked_units() if self._attempts.blocked_initiators else []
+        self._attempts.joint_variant = None if is_cancelled else self._variants.select_joint_variant(blocked)
         blocked_at = self._check_awaited_revisions(now)
         remainder_at, numbers = self.remainder.schedule_attempts(self._summarize_change(), now)
         self._connected_numbers.update(filter(self.remainder.is_variant_attempt, numbers))

@@ -81,31 +81,34 @@ class VariantSelector:
             self._plan = self._plan_key = None
             return None
         cores = self._auditor.list_known_cores(saved)
-        # Without a refutation, `_may_hold` depends on the links.
-        epoch = None if committed.header.refuted.number else committed.header.applied_epoch
-        key = (saved, committed.header.state_epoch, committed.restrictions.plan_version, cores, epoch)
-        if key != self._plan_key:
+        if (key := self._get_plan_key(cores)) != self._plan_key:
             self._plan, self._plan_key = self._derive_plan(cores), key
         if (plan := self._plan) is None:
             return None
         selections = (plan.parts, *(frozenset([unit]) for unit in plan.held.releasable))
         return next(filter(None, map(self.build_goal, selections)), None)
 
-    def select_joint_variant(self) -> Revision | None:
-        """Return the variant of the refuted revision that may commit together with a neighbour's.
+    def _get_plan_key(self, cores: list[UnsatCore]) -> object:
+        committed, saved = self._context.committed, self._context.revisions.saved
+        # Without a refutation, `_may_hold` depends on the links.
+        epoch = None if committed.header.refuted.number else committed.header.applied_epoch
+        return saved, committed.header.state_epoch, committed.restrictions.plan_version, cores, epoch
+
+    def select_joint_variant(self, blocked: Collection[Unit]) -> Revision | None:
+        """Return the variant that may commit together with a neighbour's, and leaves out `blocked`.
 
         It holds nothing for the proofs that another member's saved revision relaxes.
         """
         committed, revisions = self._context.committed, self._context.revisions
-        is_refuted = committed.is_in_force and committed.header.refuted == revisions.saved
-        if not (is_refuted and (relaxed := self._auditor.list_relaxed_cores())):
+        has_held_units = committed.is_in_force and (blocked or committed.header.refuted == revisions.saved)
+        if not (has_held_units and (relaxed := self._auditor.list_relaxed_cores())):
             return None
         cores = [each for each in self._auditor.list_known_cores(revisions.saved) if each not in relaxed]
-        key = (revisions.saved, committed.header.state_epoch, committed.restrictions.plan_version, cores)
+        key = (self._get_plan_key(cores), blocked)
         known_key, revision = self._joint
         if key != known_key or (revision and revisions.find_document(revision) is None):
             plan = self._derive_plan(cores)
-            self._joint = (key, None if plan is None else self._store_goal(plan, plan.parts))
+            self._joint = (key, plan and self._store_goal(plan, plan.parts.difference(blocked)))
         return self._joint[1]
 
     def list_parts(self) -> tuple[frozenset[Unit], list[Unit]]:

@@ -114,10 +114,10 @@ class RemainderScheduler:
 
     def list_blocked_units(self) -> list[Unit]:
         """Return the blocked units that a later save would leave out."""
-        units = self._list_blocked_units()
+        units = self.list_all_blocked_units()
         return units if units and self._variants.can_hold_units(units) else []
 
-    def _list_blocked_units(self) -> list[Unit]:
+    def list_all_blocked_units(self) -> list[Unit]:
         return [unit for group in self._variant_table.separated if group.is_blocked for unit in group.parts]
 
     def select_completion(self) -> Revision | None:
@@ -276,7 +276,7 @@ class RemainderScheduler:
         if self._blocked_change is not None and table.fresh.parts and not table.separated:
             self._record_failure(_OpenGoal(table, table.fresh, table.fresh.parts, 0), *self._blocked_change)
         self._blocked_change = None
-        if len(table.fresh.parts) > 1 and (blocked := self._list_blocked_units()):
+        if len(table.fresh.parts) > 1 and (blocked := self.list_all_blocked_units()):
             dependent = self._variants.find_dependent_units(table.fresh.parts, blocked)
             table.separate_parts(table.fresh, dependent)
         is_stopped = summary.is_cancelled and self._context.revisions.saved == committed.header.in_force.whole
