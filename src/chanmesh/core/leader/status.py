@@ -10,7 +10,7 @@ AttemptKindName = Literal[
 ]
 ChangeStateName = Literal["queued", "searching", "blocked", "cancelled", "refuted", "offline"]
 Verdict = Literal["solved", "partial", "unsatisfiable"]
-"""A partial epoch leaves out refuted or held saves, or has conflicts. Only a migrated one is unsatisfiable."""
+"""A partial epoch leaves out held saves, or has conflicts. Only a migrated one is unsatisfiable."""
 Certainty = Literal["confirmed", "unconfirmed", "behind"]
 """What is known about the last cold start: it followed no rollback, it may have, or epochs were lost."""
 

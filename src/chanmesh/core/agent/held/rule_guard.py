@@ -6,15 +6,16 @@ version since the revision in force. A rule that the channels in force violate p
 a separation protects their present distance.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from functools import cached_property
-from itertools import product
+from itertools import chain, product
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from chanmesh.core.agent.held.rule_history import Domain, UndoRow, find_domain
-from chanmesh.model.channel_sets import has_channel, unite_sets
+from chanmesh.model.channel_sets import ALL_CHANNELS, has_channel, list_intervals, unite_sets
 from chanmesh.model.document import Document
 from chanmesh.model.entries import EntryKey, split_entry_key
 from chanmesh.model.observation import restrict_rule
@@ -35,6 +36,13 @@ class _Projection(NamedTuple):
 
     domains: dict[str, Domain | None]
     rules: dict[str, Rule]
+
+    def restricts(self, other: "_Projection") -> bool:
+        """Return whether it has each rule of `other`, and no further channel."""
+        return other.rules.items() <= self.rules.items() and all(
+            domain == other.domains[cell] or (domain and set(other.domains[cell] or ()).issuperset(domain))
+            for cell, domain in self.domains.items()
+        )
 
 
 def _restrict_rules(rules: Mapping[str, Rule | None], cells: Set[str]) -> dict[str, Rule]:
@@ -60,12 +68,22 @@ class RuleGuard:
     ) -> None:
         """`rows` lead back from `saved`, `pending_keys` differ in `in_force`, and `values` are in force."""
         self._in_force, self._saved, self._rows, self._values = in_force, saved, rows, values
-        self._pending_keys = pending_keys
+        self._pending_keys = {
+            key
+            for key in pending_keys
+            for section, name in [split_entry_key(key)]
+            if section == "rules"
+            or (section == "cells" and find_domain(in_force, name) != find_domain(saved, name))
+        }
         names = {name for section, name in map(split_entry_key, pending_keys) if section == "rules"}
         self._versions: dict[str, list[Rule]] = {}
         """Every version of each rule that has changed."""
         for name in sorted(names.union(*(row.rules for row in rows))):
-            versions = (each.rules.get(name) for each in (in_force, saved, *rows))
+            versions = (
+                in_force.rules.get(name),
+                saved.rules.get(name),
+                *(row.rules.get(name) for row in rows),
+            )
             self._versions[name] = list(dict.fromkeys(filter(None, versions)))
         self._work = 0
         self._results: dict[frozenset[EntryKey], list[list[EntryKey]]] = {}
@@ -81,16 +99,37 @@ class RuleGuard:
 
     def list_losses(self, held: Iterable[EntryKey]) -> list[list[EntryKey]]:
         """Return, for each rule that the variant with `held` loses, the other entries that may cause that."""
-        keys = frozenset(key for key in held if key.startswith(("cells.", "rules.")))
-        if not (keys and self._versions) or keys.issuperset(self._pending_keys):
+        keys = frozenset(self._pending_keys.intersection(held))
+        if not (keys and self._versions) or keys == self._pending_keys:
             return []
         if keys not in self._results:
-            self._work, losses = 0, self._results.setdefault(keys, [])
-            for name, versions in self._versions.items():
-                kept = self._select_source(f"rules.{name}", keys).rules.get(name)
-                for rule in (each for each in versions if each != kept):
-                    losses += filter(None, [self._find_loss(name, rule, keys)])
+            self._work = 0
+            self._results[keys] = list(self._iterate_losses(keys))
         return self._results[keys]
+
+    def _iterate_losses(self, held: Set[EntryKey]) -> Iterator[list[EntryKey]]:
+        released = {key: self._list_entry_cells(key) for key in sorted(self._pending_keys - held)}
+        affected, _ = self._collect_scope(chain(*released.values()))
+        rules = [
+            (name, rule)
+            for name, versions in self._versions.items()
+            for rule in versions
+            if not affected.isdisjoint(rule.cells)
+            and rule != self._select_source(f"rules.{name}", held).rules.get(name)
+        ]
+        for index, (name, rule) in enumerate(rules):
+            try:
+                yield from filter(None, [self._find_loss(name, rule, held)])
+            except _WorkExhaustedError:
+                unchecked, _ = self._collect_scope(cell for _, each in rules[index:] for cell in each.cells)
+                yield from ([key] for key, cells in released.items() if not unchecked.isdisjoint(cells))
+                return
+
+    def _list_entry_cells(self, key: EntryKey) -> list[str]:
+        section, name = split_entry_key(key)
+        return (
+            [name] if section == "cells" else [cell for rule in self._versions[name] for cell in rule.cells]
+        )
 
     def _select_source(self, key: EntryKey, held: Set[EntryKey]) -> Document:
         return self._in_force if key in held else self._saved
@@ -102,10 +141,10 @@ class RuleGuard:
 
     def _collect_scope(self, cells: Iterable[str]) -> tuple[set[str], set[str]]:
         """Return `cells` with those that are tied to them, and the names of the rules on any of these."""
-        queue = list(cells)
+        queue = list(set(cells))
         scope, names, visited = set(queue), set[str](), set[int]()
         for cell in queue:
-            for name, rule in self._rules_by_cell[cell]:
+            for name, rule in self._rules_by_cell.get(cell, ()):
                 names.add(name)
                 if isinstance(rule, _TYING_TYPES) and id(rule) not in visited:
                     visited.add(id(rule))
@@ -138,25 +177,28 @@ class RuleGuard:
         existing = {cell for cell in rule.cells if cell in self._select_source(f"cells.{cell}", held).cells}
         if (restricted := restrict_rule(rule, existing)) is None:
             return []
-        cells, names = self._collect_scope(existing)
-        keys = [*(f"cells.{each}" for each in cells), *(f"rules.{each}" for each in names)]
-        released = [key for key in keys if key in self._pending_keys and key not in held]
-        if not released or held.isdisjoint(keys):
+        if self._project_scope(existing, held) is None:
             return []
-        if self._project_variant(cells, names, held) in self._project_revisions(cells, names):
-            return []
-        try:
-            parts = (self._find_part_loss(name, rule, part, held) for part in restricted.split())
-            return next(filter(None, parts), [])
-        except _WorkExhaustedError:
-            return released
+        parts = (self._find_part_loss(name, rule, part, held) for part in restricted.split())
+        return next(filter(None, parts), [])
+
+    def _project_scope(
+        self, named_cells: Iterable[str], held: Set[EntryKey]
+    ) -> tuple[_Projection, list[_Projection]] | None:
+        """Return the variant and the revisions, or None if the variant only restricts one of those."""
+        cells, names = self._collect_scope(named_cells)
+        self._charge_work(10 * (len(cells) + len(names)) + len(self._rows))
+        variant, revisions = self._project_variant(cells, names, held), self._project_revisions(cells, names)
+        return None if any(map(variant.restricts, revisions)) else (variant, revisions)
 
     def _find_part_loss(self, name: str, rule: Rule, part: BaseRule, held: Set[EntryKey]) -> list[EntryKey]:
-        cells, names = self._collect_scope(part.cells)
-        self._charge_work(20 * (len(cells) + len(names)) + len(rule.cells) + len(self._rows))
-        variant, revisions = self._project_variant(cells, names, held), self._project_revisions(cells, names)
-        is_recent = any(each.rules.get(name) == restrict_rule(rule, cells) for each in revisions)
-        if variant in revisions or not is_recent or (guard := _weaken_rule(part, self._values)) is None:
+        self._charge_work(len(rule.cells))
+        if (projections := self._project_scope(part.cells, held)) is None:
+            return []
+        variant, revisions = projections
+        version = restrict_rule(rule, variant.domains)
+        is_recent = any(each.rules.get(name) == version for each in revisions)
+        if not is_recent or (guard := _weaken_rule(part, self._values)) is None:
             return []
         for channels in self._iterate_violations(guard, variant):
             if self._allows(variant, channels) and not any(
@@ -177,11 +219,16 @@ class RuleGuard:
         return keys
 
     def _iterate_violations(self, rule: BaseRule, projection: _Projection) -> Iterator[dict[str, int]]:
-        *domains, last = (projection.domains[cell] or () for cell in rule.cells)
+        *domains, last = (sorted(projection.domains[cell] or ()) for cell in rule.cells)
         for first in product(*domains):
-            self._charge_work(len(last) * rule.conflict_cost // 4 + 1)
-            rows = ((*first, channel) for channel in last)
-            yield from (dict(zip(rule.cells, row, strict=True)) for row in rows if not rule.holds(row))
+            self._charge_work(1 + rule.conflict_cost)
+            # With more cells, `get_conflicts` omits the violations among the others.
+            conflicts = rule.get_conflicts(1, (*first, None)) if len(first) == 1 else ALL_CHANNELS
+            for start, stop in list_intervals(conflicts):
+                for channel in last[bisect_left(last, start) : bisect_left(last, stop)]:
+                    self._charge_work(rule.conflict_cost)
+                    if not rule.holds(row := (*first, channel)):
+                        yield dict(zip(rule.cells, row, strict=True))
 
     def _allows(self, projection: _Projection, channels: Mapping[str, int]) -> bool:
         self._charge_work(5 + 5 * len(projection.rules))

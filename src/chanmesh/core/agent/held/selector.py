@@ -108,7 +108,7 @@ class VariantSelector:
         known_key, revision = self._joint
         if key != known_key or (revision and revisions.find_document(revision) is None):
             plan = self._derive_plan(cores)
-            self._joint = (key, plan and self._store_goal(plan, plan.parts.difference(blocked)))
+            self._joint = (key, self._store_goal(plan, plan.parts.difference(blocked)) if plan else None)
         return self._joint[1]
 
     def list_parts(self) -> tuple[frozenset[Unit], list[Unit]]:
