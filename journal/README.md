@@ -89,6 +89,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Changes without a verdict, and agents without an answer](decisions/replaced-stores.md) | adopted |
 | [Why restarts did not free the hardest towns](decisions/restarted-lanes.md) | built |
 | [What an attempt keeps across restarts](decisions/resuming-attempts.md) | adopted |
+| [A variant allows no violation that every saved revision forbids](decisions/rules-beside-held-saves.md) | built |
 | [The CPU time of a whole run](decisions/run-cpu.md) | partly built |
 | [Bounding the time of one SAT call](decisions/sat-call-time.md) | adopted |
 | [From one machine to many](decisions/scale.md) | adopted |
@@ -237,6 +238,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Without a coordinator, a swap switched a radio off although neither cell could start](bugs/clearance/swap-stops-radio-that-cannot-start.md) | fixed |
 | [Outside the observation mode, a table's new `current` had no effect and no notice](bugs/clearance/table-current-ignored.md) | fixed |
 | [`confirm` exited with 4 although nothing was recorded](bugs/clearance/unrecorded-confirmation-exits-with-4.md) | fixed |
+| [The proof against a held save kept its cell observed after the cut-over](bugs/clearance/unrelated-proof-keeps-cell-observed.md) | fixed |
 | [A cell waited for a channel that its neighbour had never used](bugs/clearance/unused-target-stays-claimed.md) | fixed |
 | [The upgrade from 0.6.0 switched off a radio after a recent swap](bugs/clearance/upgrade-switches-radio-off.md) | fixed |
 | [A restored store could not derive a variant that had inherited marks](bugs/clearance/variant-with-marks-not-restored.md) | fixed |
@@ -319,6 +321,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The command of a stopped `watch` overwrote later changes](bugs/clients/watch-orphan-command-reorders.md) | fixed |
 | [A catch-up replayed the channels of an operator that had none in force](bugs/clients/watch-replays-withdrawn-channels.md) | fixed |
 | [`watch` was silent after a revocation](bugs/clients/watch-silent-after-revocation.md) | fixed |
+| [A what-if was `unsatisfiable` for a list edit that came into force when saved](bugs/clients/what-if-blames-held-typo.md) | fixed |
 | [Beside a held save, a save took other channels than its what-if showed](bugs/clients/what-if-channels-differ-beside-held-save.md) | fixed |
 | [A what-if fitted outdated links](bugs/clients/what-if-fits-on-stale-state.md) | fixed |
 | [A what-if took a missing link for missing consent](bugs/clients/what-if-fits-without-link.md) | fixed |
@@ -398,6 +401,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A failed `revoked` run was not repeated after a readmission](bugs/coordinator/failed-revoked-run-not-repeated.md) | fixed |
 | [`feature-level` passed a member of 0.5.0 whose key was just replaced](bugs/coordinator/feature-level-passes-rekeyed-member.md) | fixed |
 | [A new leader's first epochs were 404 at some members](bugs/coordinator/first-epochs-of-a-new-leader.md) | partly fixed |
+| [A healthy search was marked as stalled](bugs/coordinator/healthy-search-marked-stalled.md) | fixed |
 | [An agent on a parent directory overwrote another cooperative's files](bugs/coordinator/host-overwrites-other-cooperatives-files.md) | fixed |
 | [`cooperative init` overwrote the authority's key](bugs/coordinator/init-overwrites-authority-key.md) | fixed |
 | [After a lost registry, `invite` gave away an offline member's name](bugs/coordinator/invite-reuses-offline-name.md) | partly fixed |
@@ -457,6 +461,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A band plan that only agents hold reaches no new member](bugs/core/band-plan-that-only-agents-hold.md) | fixed |
 | [Blocked changes that need each other through a third operator stay blocked](bugs/core/blocked-changes-through-third-operator.md) | fixed |
 | [A neighbour read `solved` beside a blocked constraint that was held](bugs/core/blocked-held-constraint-reported-solved.md) | fixed |
+| [A rule that a blocked list edit made redundant protected nothing](bugs/core/blocked-list-edit-drops-rule.md) | fixed |
 | [Blocked joint attempts kept the searches of a whole network apart](bugs/core/blocked-pairs-prevent-merges.md) | fixed |
 | [One offline neighbour kept all shared cells on a withdrawn channel](bugs/core/blocked-plan-move-delays-other-cells.md) | fixed |
 | [Deferred constraints stay unbound after the neighbour returns](bugs/core/blocked-removal-stops-completion.md) | open |
@@ -465,6 +470,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A neighbour's cell named `(unknown)` gave an unsound nogood](bugs/core/cell-named-like-pin-placeholder.md) | fixed |
 | [A large first night retunes cells on the air for new cells that had free channels](bugs/core/checkpoint-retunes-on-air-cells-for-new-ones.md) | fixed |
 | [A self-contradictory revision stayed blocked on an offline member](bugs/core/contradiction-blocked-by-offline-relaxation.md) | fixed |
+| [The cooperative read `solved` for an epoch that left out a blocked save](bugs/core/cooperative-solved-beside-held-blocked-save.md) | fixed |
 | [A cut-over moves the acceptor, although the declarer can move](bugs/core/cut-over-moves-acceptor.md) | fixed |
 | [A deferred constraint never bound behind a later revision](bugs/core/deferred-constraint-never-completed.md) | fixed |
 | [A deferred constraint on a cell without a channel in the plan got no verdict](bugs/core/deferred-link-outside-plan-not-refuted.md) | fixed |
@@ -491,6 +497,8 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A restarted initiator repeated a search of 400 operators](bugs/core/initiator-restart-repeats-search.md) | fixed |
 | [A malformed `--advertise` gave no session and no cause](bugs/core/invalid-advertise-no-cause.md) | fixed |
 | [One item of lane values could show several new channels](bugs/core/lane-values-of-a-late-neighbour.md) | fixed |
+| [A later refuted rule kept an earlier valid save out of force](bugs/core/later-typo-holds-earlier-save.md) | fixed |
+| [A list edit came into force without the blocked rule that was saved before it](bugs/core/list-edit-overtakes-blocked-rule.md) | fixed |
 | [`lock` exited with 0, and the cell was on another channel](bugs/core/lock-acknowledged-cell-moves.md) | fixed |
 | [The log's allowance stalled a refutation that 0.5.0 finished in a minute](bugs/core/log-allowance-stalls-refutation.md) | fixed |
 | [A log entry depended on the hash seed](bugs/core/log-entry-depends-on-hash-seed.md) | fixed |
@@ -535,9 +543,11 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A swap that fitted an offline member stayed blocked](bugs/core/swap-blocked-beside-offline-member.md) | fixed |
 | [A swap stayed refuted beside another held save](bugs/core/swap-refuted-beside-held-save.md) | fixed |
 | [A swap stayed refuted because of a third operator's revision](bugs/core/swap-refuted-by-third-party.md) | fixed |
+| [A swap waited for an offline member that only another save needed](bugs/core/swap-waits-behind-blocked-save.md) | fixed |
 | [A symlinked store acknowledged saves into a deleted log](bugs/core/symlinked-store-acknowledges-into-deleted-log.md) | fixed |
 | [A patch past the cell limit was expanded before it was refused](bugs/core/text-patch-past-cell-limit-blocks-agent.md) | fixed |
 | [Text tuples were converted on the event loop](bugs/core/text-tuples-block-event-loop.md) | fixed |
+| [A save that only tightened a rule was held beside a refuted rule](bugs/core/tightened-rule-is-held.md) | fixed |
 | [`timeout` bounded neither a long poll nor a local what-if](bugs/core/timeout-not-honoured.md) | fixed |
 | [An uncalculated string formula was read as empty](bugs/core/uncalculated-string-formula-read-as-empty.md) | fixed |
 | [A refuted or reverted revision has retuned cells](bugs/core/uncommitted-revision-retunes-cells.md) | fixed |
