@@ -78,7 +78,7 @@ def test_regions_of_one_agent_take_turns_once_their_ticks_exceed_the_work_of_a_s
         assert network.run(network.now + 0.5) == "timeout" and network.now < 20
     ticks = []
     monkeypatch.setattr(Population, "estimate_tick_work", lambda _: MAX_STEP_WORK)
-    monkeypatch.setattr(Region, "run_searches", lambda region: ticks.append(region) or [])
+    monkeypatch.setattr(Region, "run_searches", lambda region, _: ticks.append(region) or [])
     now = network.now + 1
     for expected_count in (1, 2):
         output = network.engines["hub"].step(now)

@@ -114,6 +114,7 @@ class Planner:
             self._take_flood(total) or phase >= Phase.ADOPT,
             plan.is_tentative and not is_connected,
             lanes.return_probability,
+            has_yielding_spaces=self._spaces.is_yielding,
         )
 
     def _take_flood(self, total: Echo) -> bool:

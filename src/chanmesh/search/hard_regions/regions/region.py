@@ -12,6 +12,7 @@ from chanmesh.search.hard_regions.regions.boundary import Boundary
 from chanmesh.search.hard_regions.regions.locations import CellLocations
 from chanmesh.search.hard_regions.regions.planner import Planner
 from chanmesh.search.hard_regions.regions.wave import Wave
+from chanmesh.search.hard_regions.spaces.pacer import SpacePacer
 from chanmesh.search.hard_regions.spaces.search import SpaceSearch
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
@@ -53,6 +54,7 @@ class Region:
         self.lanes.enter_wave(plan.wave, bytes(4 * plan.lane_count), {})
         self.boundary = Boundary(scope, self.lanes, locations)
         self.spaces = SpaceSearch(scope, plan.region, random, self.lanes.compute_cell_weight)
+        self._space_pacer = SpacePacer()
         self.cells = self.lanes.cells.keys()
         self.is_contested = self.is_root
         """Whether backtracking has worked on a member since the last echo."""
@@ -79,8 +81,9 @@ class Region:
         return self._planner is not None
 
     def request_tick(self, now: float) -> float:
-        """Return the time of the next tick."""
-        return self._ticker.request_tick(self.plan.tick_s or self._scope.options.scheduler.tick_s, now)
+        """Return the time of the next tick, of the lanes or of the spaces."""
+        tick_at = self._ticker.request_tick(self.plan.tick_s or self._scope.options.scheduler.tick_s, now)
+        return min(tick_at, self._space_pacer.tick_at)
 
     def take_tick(self, now: float) -> bool:
         return self._ticker.take_tick(now) and not self.is_over
@@ -185,15 +188,24 @@ class Region:
         peer = self._scope.problem.peers.get(cell[0])
         return peer is not None and (link := self._wave.links.get(peer)) is not None and cell[1] in link.cells
 
-    def run_searches(self) -> list[Cell]:
-        """Run a tick of the lanes and the spaces. Return the own cells that are to join."""
+    def run_searches(self, now: float) -> list[Cell]:
+        """Run a tick of the lanes, and run or schedule the spaces. Return the own cells that are to join."""
         own_cells = self._run_lanes() if self.plan.phase is Phase.SEARCH else []
         if not self._has_entered_wave:
             self._update_boundary()
+        if self._space_pacer.record_lane_tick(self.plan, self._ticker.lateness_s, now):
+            self._run_spaces()
+        return own_cells
+
+    def run_scheduled_spaces(self, now: float) -> None:
+        """Run the spaces if their tick between two of the lanes is due."""
+        if self._space_pacer.take_tick(now) and not self.is_over:
+            self._run_spaces()
+
+    def _run_spaces(self) -> None:
         if self.spaces.is_due(self.plan.round_number):
             self.send_probes()
             self.spaces.run_tick(self.plan.round_number)
-        return own_cells
 
     def _run_lanes(self) -> list[Cell]:
         """Invite the blocking cells that the size limit allows, and return the own ones."""

@@ -123,11 +123,13 @@ class RegionTable:
                 if not region.is_over:
                     region.advance_wave(now)
                 if not region.is_over:
-                    cells = region.run_searches()
+                    cells = region.run_searches(now)
                     needed = [
                         name for each, name in region.boundary.needed_cells if each == self._scope.operator
                     ]
                     self.offer_cells(cells, region.plan, needed, now)
+            elif work < MAX_STEP_WORK:
+                region.run_scheduled_spaces(now)
         for region in self.regions.values():
             region.send_probes()
 
