@@ -6,18 +6,12 @@ from msgspec.structs import replace
 
 from chanmesh.search.hard_regions.local_search.lane_planner import LanePlanner
 from chanmesh.search.hard_regions.local_search.selection import find_best_lane
+from chanmesh.search.hard_regions.regions.tick_control import TickControl
 from chanmesh.search.hard_regions.spaces.schedule import SpaceSchedule
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import round_interval
 from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan, Reach
 
-_LATE_FRACTION = 0.25
-"""The fraction of the frames that may miss their receiver's next tick.
-
-At 0.4 a town takes 1.6 times the ticks.
-"""
-_MIN_PROBE_COUNT = 200
-"""Fewer probes measure the delay only if no cell joined, because the two ends of a new link differ."""
 _HANDOVER_FACTOR = 4
 """A handover discards the weights, and the candidate soon has twice an unfinished lane's conflicts."""
 _GROWTH_FACTOR = 1.25
@@ -33,6 +27,7 @@ class Planner:
         self._contested_at = self._had_room_at = now
         self._spaces = SpaceSchedule(scope, random, now)
         self._lanes = LanePlanner(options.lanes)
+        self._ticks = TickControl(options)
         self._growth_wave = self._grown_cell_count = 1
         """The last wave in which the region counted as growing, and its cell count then."""
         self._flooded_cell_count = 0
@@ -84,7 +79,7 @@ class Planner:
         )
         is_connected = total.edge_count >= options.dense_degree * cell_count
         cluster = plan.cluster or (is_dense and is_connected) * plan.region
-        tick_s = self._adapt_tick(plan.tick_s, total, is_dense)
+        tick_s = self._ticks.choose_tick(plan.tick_s, total, is_dense)
         round_number = self._spaces.advance_round(plan, is_dense, best_cost == 0, now)
         # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
         is_overloaded = tick_s > 2 * options.max_tick_s
@@ -129,18 +124,6 @@ class Planner:
             self._growth_wave, self._grown_cell_count = wave, cell_count
         level = (wave - self._growth_wave) // self._options.regions.waves_per_reach
         return Reach(min(max(level, Reach.FREE if cell_count == 1 else Reach.SUPPORTED), Reach.BLOCKERS))
-
-    def _adapt_tick(self, tick_s: float, total: Echo, is_dense: bool) -> float:
-        """Return the tick at which about `_LATE_FRACTION` of the frames are late.
-
-        A frame is read at a tick, so the measured delay is the tick times 1 plus the late fraction.
-        """
-        if total.probe_count < (_MIN_PROBE_COUNT if total.is_changing else 1):
-            return tick_s
-        max_tick_s = max(tick_s, self._options.regions.max_tick_s)
-        timely_tick_s = min(total.delay_s / (1 + _LATE_FRACTION), max_tick_s)
-        min_tick_s = self._options.lanes.min_tick_s if is_dense else self._options.scheduler.tick_s
-        return round_interval(max(timely_tick_s, min_tick_s))
 
     def _choose_phase(self, plan: Plan, total: Echo, best_cost: int, now: float) -> Phase:
         options, phase = self._options.regions, plan.phase

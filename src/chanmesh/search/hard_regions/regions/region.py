@@ -16,7 +16,7 @@ from chanmesh.search.hard_regions.spaces.pacer import SpacePacer
 from chanmesh.search.hard_regions.spaces.search import SpaceSearch
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.ticker import Ticker
+from chanmesh.search.ticker import REGION_TICK_STEP_S, Ticker
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe, Reach
 from chanmesh.wire.search.spaces import encode_spaces
@@ -48,7 +48,7 @@ class Region:
         """The cells that this agent has invited in this wave, or in a cluster since its members changed."""
         self._has_entered_wave = False
         """False until `boundary` has had a plan, which needs a tick of the lanes."""
-        self._ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000)
+        self._ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000, REGION_TICK_STEP_S)
         self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
         self.lanes.enter_wave(plan.wave, bytes(4 * plan.lane_count), {})
