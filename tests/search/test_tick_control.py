@@ -23,18 +23,18 @@ def list_ticks(tick_s, get_delay_s, is_dense=True):
     return ticks[2:]
 
 
-@pytest.mark.parametrize(("first_tick_s", "wave_count"), [(0.0625, 3), (0.1, 6), (0.4, 13)])
+@pytest.mark.parametrize(("first_tick_s", "wave_count"), [(0.0625, 3), (0.1, 8), (0.4, 18)])
 def test_tick_settles_at_the_delay_of_the_network(first_tick_s, wave_count):
     ticks = list_ticks(first_tick_s, lambda _, *ticks: compute_delay_s(*ticks))
     assert ticks[wave_count:] == pytest.approx([0.06875] * (30 - wave_count))
 
 
 def test_one_slow_wave_does_not_change_the_tick():
-    assert list_ticks(0.075, lambda wave, *_: 0.3 if wave == 10 else 0.105) == pytest.approx([0.075] * 30)
+    assert list_ticks(0.075, lambda wave, *_: 0.3 if wave == 10 else 0.1) == pytest.approx([0.075] * 30)
 
 
 def test_lasting_delay_lengthens_the_tick_up_to_its_limit():
-    assert list_ticks(0.075, lambda wave, *_: 0.105 if wave < 10 else 2.0)[11:] == pytest.approx([0.4] * 19)
+    assert list_ticks(0.075, lambda wave, *_: 0.1 if wave < 10 else 2.0)[11:] == pytest.approx([0.4] * 19)
 
 
 def test_sparse_region_keeps_its_longer_minimum():
