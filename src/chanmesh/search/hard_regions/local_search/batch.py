@@ -42,8 +42,8 @@ _MAX_BLOCKER_COUNT = 2
 """A state that more edges block is no reason to invite their cells. A hub's cell would invite hundreds."""
 _GROWTH_STEP_COUNT = 16
 """For this many steps, a new batch looks for blocking cells in each step, and then with the weights."""
-_TIE_WAIT_COUNT = 3
-"""The other end of a tie follows a tick later, and either datagram may be a tick late."""
+_TIE_WAIT_COUNT = 2
+"""The other end of a tie follows a tick later, and one of the two datagrams may be a tick late."""
 _MAX_SAMPLE_SIZE = 128
 """The bytes of each plane in which the violations are counted for the weights."""
 _MAX_UNPACKED_SIZE = 2**20
@@ -112,6 +112,7 @@ class Batch:
         """The terms that precede those of the ties."""
         if self._ties is not None:
             lists.append(self._ties.list_terms(reader, plane_count))
+            self._states.support_counts = self._ties.count_supports()
         terms = lists[0] if len(lists) == 1 else TermList(*map(np.concatenate, zip(*lists, strict=True)))
         self._fixed_states = self._weights.blocker_counts.ravel().nonzero()[0]
         """Each has one further term, for the sum of its fixed edges."""
@@ -321,9 +322,8 @@ class Batch:
         if self._ties is not None and view.tie_violations is not None:
             rates = self._ties.measure_refusals(view.tie_violations, view.states, chosen)
             edge_rates[self._ties.edge_rows] = options.tie_edge_factor * rates
-            weights.raise_tuple_weights(
-                self._ties.edge_rows * self._shape[1], options.tie_tuple_factor * rates
-            )
+            rates = self._ties.measure_blocked_choices(view.tie_violations, chosen)
+            weights.raise_tuple_weights(self._ties.weight_indices, rates)
         fixed_rates = None if state_rates is None else weights.spread_fixed_rates(state_rates)
         weights.raise_edge_weights(edge_rates, fixed_rates)
         self.has_new_weights = True

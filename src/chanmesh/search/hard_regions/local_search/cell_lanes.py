@@ -101,9 +101,9 @@ class CellLanes:
         np.copyto(codes[: len(values)], self.shown.codes.take(values), where=self.shown.is_shown.take(values))
         self.slot.data = encode_codes(codes, len(self.shown.channels))
 
-    def earn_channel(self, indices: Indices, lane_fractions: Costs) -> bool:
+    def earn_channel(self, indices: Indices, lane_fractions: Costs, support_counts: Indices) -> bool:
         """Call `ShownChannels.earn_channel`, and make room for the new code, which no lane has yet."""
-        if has_earned := self.shown.earn_channel(indices, lane_fractions):
+        if has_earned := self.shown.earn_channel(indices, lane_fractions, support_counts):
             size = count_code_bits(len(self.shown.channels)) * self._table.plane_size
             self.slot.data = self.slot.data.ljust(size, b"\0")
         return has_earned

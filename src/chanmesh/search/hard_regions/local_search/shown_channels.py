@@ -50,19 +50,23 @@ class ShownChannels:
                 self.indices.append(index)
                 self.channels += (self._cell.channels[index],)
 
-    def earn_channel(self, indices: Indices, lane_fractions: Costs) -> bool:
+    def earn_channel(self, indices: Indices, lane_fractions: Costs, support_counts: Indices) -> bool:
         """Count that `lane_fractions` of the lanes chose the channels at `indices`, which have no code.
 
         Return whether one of them got a code. A channel that the candidate has had gets one at once, because
         the neighbours know it. It counts towards the limit, so it delays those that they do not know.
+
+        `support_counts` has, for each of `indices`, the ties whose partner has shown a matching channel.
+        Such a channel comes first, and counts as a whole dead end, because the partner soon avoids it.
         """
         if not self.is_earning or len(self.indices) == MAX_LANE_CHANNEL_COUNT:
             return False
         held_mask = self._assignment.held_masks.get(self._cell, 0)
-        dead_end_count = min(1.0, float(lane_fractions.sum()) / _DEAD_END_FRACTION)
+        priorities = lane_fractions + support_counts
+        dead_end_count = min(1.0, float(priorities.sum()) / _DEAD_END_FRACTION)
         limit = self._budget.earn_lane_channels(self._cell, dead_end_count)
         known_count = held_mask.bit_count() + sum([~held_mask >> index & 1 for index in self.indices])
-        order = indices.take(lane_fractions.argsort()[::-1]).tolist()
+        order = indices.take(priorities.argsort()[::-1]).tolist()
         earned = [index for index in order if held_mask >> index & 1] or order * (known_count < limit)
         self.show_channels(earned[:1])
         return bool(earned)

@@ -49,6 +49,8 @@ class States:
             self._retuning_counts[index, : group.state_count] = group.retuning_counts
         self._initial_states: Indices = np.array([group.initial_state or 0 for group in groups])
         self._initial_states += self.first_states[:, 0]
+        self.support_counts: Indices = np.zeros(self.shape, np.intp)
+        """By group and state: the result of `Ties.count_supports`."""
         self.order_costs = self.state_costs
         """By group and state: what `state_costs` adds to in the order among the states of equal cost."""
         self.min_costs: Costs | None = None
@@ -150,7 +152,8 @@ class States:
             for member, values in zip(group.members, group.states.take(states, axis=1), strict=True):
                 is_hidden = ~member.shown.is_shown.take(values)
                 rates = fractions[index].take(states)[is_hidden]
-                if len(rates) and member.earn_channel(values[is_hidden], rates):
+                counts = self.support_counts[index].take(states)[is_hidden]
+                if len(rates) and member.earn_channel(values[is_hidden], rates, counts):
                     changed_members.append(member)
         return moves ^ hidden
 

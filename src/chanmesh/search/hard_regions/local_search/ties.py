@@ -36,7 +36,10 @@ _FORWARDING_PERIOD = 32
 
 
 class Ties:
-    """The ties of one batch, each of which has one weight. The arrays are by tie and state."""
+    """The ties of one batch. The arrays are by tie and state.
+
+    A tie has one edge weight, and each state has a tuple weight where the partner cannot follow.
+    """
 
     def __init__(
         self,
@@ -60,11 +63,18 @@ class Ties:
         self._states: Indices = self._tie_groups[:, None] * state_count + np.arange(state_count)
         """Numbered through all groups."""
         edge_rows = np.tile(self.edge_rows.repeat(state_count), 3)
+        columns = np.arange(state_count)
+        self.weight_indices: Indices = (self.edge_rows[:, None] * state_count + columns).ravel()
+        """By tie and state: the index in `Weights.tuple_weights`."""
+        empty_rows = [first_edge_rows[index] + groups[index].first_numbers[-1] for index, *_ in ties]
+        constant_indices = np.repeat(empty_rows, state_count) * state_count  # An empty edge has weight 1.
+        is_padding = columns >= np.array([[groups[index].state_count] for index, *_ in ties])
+        blocked_indices = np.where(is_padding.ravel(), constant_indices, self.weight_indices)
         factors = options.free_tie_factor, 1, options.free_tie_factor + options.blocked_tie_factor
         self._terms = TermList(
             np.tile(self._states.ravel(), 3),
             np.arange(len(edge_rows)),
-            edge_rows * state_count,
+            np.concatenate((constant_indices, constant_indices, blocked_indices)),
             edge_rows,
             np.array(factors, np.float32).repeat(self._states.size),
         )
@@ -98,6 +108,12 @@ class Ties:
         self._answer_index, self._answer_sizes = np.concatenate(blocks, axis=2), []
         return self._terms._replace(planes=self._terms.planes + first_plane)
 
+    def count_supports(self) -> Indices:
+        """Return, by group and state, the ties whose partner has shown a channel that fits."""
+        shape = len(self._groups), self._states.shape[1]
+        states = self._states[self._supports[0] >= 0]
+        return np.bincount(states, minlength=shape[0] * shape[1]).reshape(shape)
+
     def _update_tie(self, tie: int, entry: MemberEdge) -> None:
         index, shown = int(self._tie_groups[tie]), entry.member.shown
         group = self._groups[index]
@@ -105,9 +121,13 @@ class Ties:
         is_free = entry.weights[: len(entry.channels)] == 0
         is_free[[code for code, each in enumerate(entry.channels) if each is None]] = False
         codes = is_free.argmax(axis=0), len(is_free) - 1 - is_free[::-1].argmax(axis=0)
-        self._supports[:, tie, columns] = np.where(is_free.any(axis=0), codes, -1)
-        # The partner has not taken a channel that the member has shown. Any other gets a try.
-        self._default_rows[tie, columns] = np.where(shown.is_shown.take(values), ALL_LANES_ROW, NO_LANE_ROW)
+        is_supported = is_free.any(axis=0)
+        self._supports[:, tie, columns] = np.where(is_supported, codes, -1)
+        # A channel that neither end has shown counts as free only while their shown channels all match.
+        # Otherwise the end with the longer list would spend its budget on channels that the other lacks.
+        is_shown = shown.is_shown.take(values)
+        is_unmatched = (is_shown != is_supported).any()
+        self._default_rows[tie, columns] = ALL_LANES_ROW if is_unmatched else NO_LANE_ROW
         # An answer unites a state's own conflicts with the answers of the ties to other operators.
         state_count = self._states.shape[1]
         first_rows = [index * state_count] + [
@@ -163,6 +183,11 @@ class Ties:
             for each in (states, chosen)
         )
         return count_lanes(before & after) / np.float32(8 * before.shape[1])
+
+    def measure_blocked_choices(self, is_violated: Planes, chosen: Planes) -> Costs:
+        """Return, by tie and state, the share of the lanes that have `chosen` it although it is blocked."""
+        planes = is_violated & self._is_blocked & chosen.take(self._states, axis=0)
+        return count_lanes(planes.reshape(-1, planes.shape[2])) / np.float32(8 * planes.shape[2])
 
     def build_answers(self, is_blocked: Planes) -> dict[CellLanes, Answers]:
         """`is_blocked` has, by state, the lanes in which an edge other than a tie is violated."""
