@@ -4,6 +4,7 @@ import pytest
 
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.core.agent.batch import completion_scheduler
+from chanmesh.core.agent.batch.completion import Completion
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from tests.support.batches import (
@@ -122,3 +123,25 @@ def test_completion_of_a_small_batch_yields_soon(monkeypatch):
     night.solve_all_but_d()
     night.cooperative.run_for(8)
     assert night.count_completions() >= 2
+
+
+def test_waiting_completion_is_stepped_only_for_its_reports(night, monkeypatch):
+    night.cooperative.run_for(10)
+    steps, follow_search = [], Completion._follow_search
+    monkeypatch.setattr(Completion, "_follow_search", lambda *each: steps.append(1) or follow_search(*each))
+    night.cooperative.run_for(10)
+    assert 0 < len(steps) <= 10
+
+
+def test_completion_covers_the_cells_beside_its_moves_once_it_lasts(night):
+    def covers_cell_of_d():
+        agent = night.cooperative.agents["d"].agent
+        (completion,) = [each for each in agent.attempts.open.values() if isinstance(each, Completion)]
+        scheduler = agent._batch._completions
+        scheduler._stepped_at = night.cooperative.agents["d"].read_clock()
+        return scheduler._covers_cells(completion, {"x"})
+
+    assert night.cooperative.run_until(lambda: len(night.cooperative.agents["d"].agent.attempts.open) > 1, 5)
+    assert not covers_cell_of_d()
+    night.cooperative.run_for(3)
+    assert covers_cell_of_d()

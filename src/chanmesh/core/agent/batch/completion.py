@@ -14,7 +14,7 @@ completion grows with the solved towns, and commits once the last town that it n
 after a timeout, because the members whose cells it has moved may not need that town.
 """
 
-from collections.abc import Collection, Iterator, Mapping, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from math import inf
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
@@ -27,12 +27,9 @@ from chanmesh.core.agent.link.state import build_end, map_values
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.wire.control import Revision
 
-RECHECK_INTERVAL_S = 0.25
-"""While a cell waits for another completion, or for the search to settle it."""
 MIN_UNSETTLED_TIMEOUT_S = 2.0
 """The members of a region take its result within this time of each other. It doubles for each
 `AttemptId.yield_count` of the completion."""
-_MAX_RECHECK_INTERVAL_S = 1.0
 
 
 def find_search(attempts: Mapping[int, AttemptState], batch_number: int) -> BatchSearch | None:
@@ -76,6 +73,10 @@ class Completion(AttemptState):
         self.forced_cells: Collection[str] = ()
         """The initiator moves these, although its revision does not require that."""
         self.moved_cells: set[str] = set()
+        self._needed_cells: set[str] = set()
+        """The cells that violate a constraint, or lack their candidate although they have to take it."""
+        self._awaited_cells: set[str] = set()
+        """The unsettled cells that keep some of those from moving."""
         self._waiting_since = inf
         self._is_reported = overlay.is_initiator
         self._may_take_goal = not overlay.is_initiator
@@ -89,6 +90,22 @@ class Completion(AttemptState):
         super().close()
         if (search := find_search(self._attempts, self.id.batch_number)) is not None:
             search.followers.pop(self.id.number, None)
+        for other in self._attempts.values() if self.moved_cells else ():
+            if isinstance(other, Completion) and other._waiting_since < inf:
+                other.wake_at = -inf
+
+    def _on_search_step(self, changed: Set[str], unsettled: Set[str], now: float) -> None:
+        """The search has a new candidate for the `changed` cells. A hub has hundreds of completions."""
+        is_outdated = not (changed.isdisjoint(self.moved_cells) and changed.isdisjoint(self._needed_cells))
+        if is_outdated or not self._awaited_cells <= unsettled:
+            self.wake_at = now
+
+    def has_moves_beside(self, cells: Iterable[str]) -> bool:
+        """Return whether a neighbour of one of `cells` has moved a cell that it shares with this agent."""
+        links, peers = self._overlay.links, self.index.peers_by_cell
+        return any(
+            peer in links and links[peer].received_values for cell in cells for peer in peers.get(cell, ())
+        )
 
     def _advance_search(self, now: float) -> float:
         wake_at = self._follow_search(now)
@@ -114,51 +131,55 @@ class Completion(AttemptState):
                 if candidate.get(cell) not in (None, values.get(cell))
             }
             if not forced and self._builder.check_candidate(values):
-                self._waiting_since = inf
+                self._waiting_since, self._needed_cells, self._awaited_cells = inf, set(), set()
                 return self._try_vote(now)
             self._begin_moving()
             if search is None:
                 return None
+            search.followers[self.id.number] = self._on_search_step
             unsettled = search.list_unsettled_cells()
+            self._needed_cells, self._awaited_cells = set(forced), set()
             cells = self._find_cells_to_move(values, search, unsettled)
             if cells is None and not forced:
                 return None
-            cells = forced.union(cells or ())
+            if not (cells := forced.union(cells or ())):
+                self._waiting_since = inf
+                return inf
             blocked = set(unsettled).union(*self._iterate_preceding_moves())
             followed = self._follow_unblocked(values, candidate, cells, blocked)
             if followed == values:
-                return self._wait_for_cells(now) if cells else self._get_recheck_time(now)
+                self._awaited_cells &= unsettled
+                return self._wait_for_cells(now)
             if has_moved_pin(overlay.pins, followed) or not satisfies_document(self.index.document, followed):
                 return None
             self.moved_cells.update(cell for cell, channel in followed.items() if channel != values[cell])
-            search.followers[self.id.number], values = self, followed
+            values = followed
         return None
 
     def _follow_unblocked(
         self, values: Mapping[str, int], candidate: Mapping[str, int], cells: Set[str], blocked: Set[str]
     ) -> Mapping[str, int]:
         """Return `values` with the candidate of each of `cells` whose move needs none of `blocked`."""
+        self._awaited_cells |= cells & blocked
         if not (free := sorted(cells - blocked)):
             return values
         followed = follow_candidate(self.index.document, values, candidate, free)
-        if all(followed.get(each) == values.get(each) for each in blocked):
+        if not (awaited := {each for each in blocked if followed.get(each) != values.get(each)}):
             return followed
+        self._awaited_cells |= awaited
         for cell in free if len(free) > 1 else ():
             values = self._follow_unblocked(values, candidate, {cell}, blocked)
         return values
 
     def _wait_for_cells(self, now: float) -> float | None:
-        """Return when to check the blocked cells again, or None once the completion has yielded."""
+        """Return when to report or to time out, or None once the completion has yielded."""
         self._waiting_since = min(self._waiting_since, now)
-        if now < self._waiting_since + MIN_UNSETTLED_TIMEOUT_S * 2**self.id.yield_count:
+        if now < (deadline := self._waiting_since + MIN_UNSETTLED_TIMEOUT_S * 2**self.id.yield_count):
             self.report_progress(now)
-            return self._get_recheck_time(now)
+            return min(deadline, self._progress_at)
         self._may_take_goal = False
         self.request_yield()
         return None
-
-    def _get_recheck_time(self, now: float) -> float:
-        return now + min(max(RECHECK_INTERVAL_S, (now - self.started_at) / 32), _MAX_RECHECK_INTERVAL_S)
 
     def _try_take_goal(self, now: float) -> bool:
         """Continue at the revision that this agent has in the search, if that may permit the candidate."""
@@ -191,7 +212,7 @@ class Completion(AttemptState):
             link = overlay.links[peer]
             assert link.end is not None
             for bound in iterate_violated(build_end(link.own, values), link.end):
-                cell = bound.own_cell
+                self._needed_cells.add(cell := bound.own_cell)
                 if cell in unsettled or candidate.get(cell) not in (None, values[cell]):
                     cells.add(cell)
                     continue

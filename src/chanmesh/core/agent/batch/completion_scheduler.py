@@ -162,7 +162,7 @@ class CompletionScheduler:
     def _advance_wait(self, cells: set[str], elapsed_s: float) -> bool:
         """Return whether the own completion that would move `cells` has to wait longer."""
         for number, other in self._attempts.open.items():
-            if isinstance(other, Completion) and not cells.isdisjoint(other.moved_cells):
+            if isinstance(other, Completion) and self._covers_cells(other, cells):
                 self._foreign_count += number != self._foreign_number
                 self._foreign_number, self._wait_s = number, None
                 return True
@@ -184,6 +184,11 @@ class CompletionScheduler:
         if not (is_waiting := self._wait_s > 0):
             self._wait_s = None
         return is_waiting
+
+    def _covers_cells(self, other: Completion, cells: set[str]) -> bool:
+        """A completion that lasts waits for an unsolved town, as would another one in the same area."""
+        is_lasting = self._stepped_at >= other.started_at + MIN_UNSETTLED_TIMEOUT_S
+        return not cells.isdisjoint(other.moved_cells) or (is_lasting and other.has_moves_beside(cells))
 
     def _collect_needed_cells(self, goal: Revision, search: BatchSearch | None) -> dict[str, list[str]]:
         """Return, for each part of `goal` that can commit alone, the own cells that it puts in a conflict."""

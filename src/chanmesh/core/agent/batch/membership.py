@@ -12,7 +12,7 @@ from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.batch.audit import SearchAudit
 from chanmesh.core.agent.batch.checkpoint import Checkpoint
-from chanmesh.core.agent.batch.completion import RECHECK_INTERVAL_S, find_search
+from chanmesh.core.agent.batch.completion import find_search
 from chanmesh.core.agent.batch.completion_scheduler import CompletionScheduler
 from chanmesh.core.agent.batch.search import BatchSearch
 from chanmesh.core.agent.batch.state import BatchState
@@ -33,6 +33,8 @@ from chanmesh.wire.control import (
 )
 from chanmesh.wire.peer import AttemptKind
 
+RECHECK_INTERVAL_S = 0.25
+"""A member checks this often whether it can start a completion."""
 CANCELLATION_S = 64.0
 """For this long after the cooperative has cancelled its search or completion, a member joins no batch."""
 MAX_AUDIT_FAILURE_COUNT = 2

@@ -7,7 +7,7 @@ No event ends it. An empty nogood, a detached peer and a returned one each resta
 they concern. Its nogoods can be invalid after a member has left, which the audit of an empty one detects.
 """
 
-from collections.abc import Set
+from collections.abc import Callable, Mapping, Set
 from math import inf
 
 from msgspec.structs import replace
@@ -42,8 +42,9 @@ class BatchSearch(BatchState):
         """The derivation of such a nogood has reached this agent. The membership resets it."""
         self.awaits_checkpoint = False
         """A proof holds on the saved revisions, so the search stays paused while it has votes."""
-        self.followers: dict[int, AttemptState] = {}
-        """The completions that have taken channels from the candidate, by number."""
+        self.followers: dict[int, Callable[[Set[str], Set[str], float], None]] = {}
+        """By completion number: takes the changed cells, the unsettled ones and the time of each step."""
+        self._followed_candidate: Mapping[str, int] = {}
         committed = overlay.context.committed
         self._is_joiner = not committed.is_in_force
         self._is_voting = not (self.id.retry_count or (overlay.is_initiator and committed.is_in_force))
@@ -208,12 +209,22 @@ class BatchSearch(BatchState):
         if self._is_voting and self._is_behind != self._was_behind:
             self._was_behind = self._is_behind
             self._send_progress(self._is_refuted, ())
-        previous = self._overlay.values
         super().step(now)
-        for follower in self.followers.values() if self._overlay.values is not previous else ():
-            follower.wake_at = now
+        self._notify_followers(now)
         if self.restart_at != self._announced_restart_at:  # The membership asks for a new incarnation.
             self._announced_restart_at, self.wake_at, self._context.has_event = self.restart_at, now, True
+
+    def _notify_followers(self, now: float) -> None:
+        previous, self._followed_candidate = self._followed_candidate, self.candidate
+        if self.followers:
+            changed = (
+                {cell for cell, _ in self.candidate.items() - previous.items()}
+                if self.candidate is not previous
+                else set()
+            )
+            unsettled = self.list_unsettled_cells()
+            for follower in self.followers.values():
+                follower(changed, unsettled, now)
 
     # Peers that leave and return
 
