@@ -11,14 +11,14 @@ No existing test got a skip. Of the tests that lost an xfail mark, only that of 
 | Commits | Verdict | Reason |
 | --- | --- | --- |
 | a62a8553 | LOOSER | `_follows_radio` is a new exemption: a cell that was once in a conflict may be observed where its radio is. It could hide a needless move of a target onto the true channel, but no wrong channel. Kept, as that is the new behaviour. The workload gains exports and reverts, and an xfail ends. |
-| ee266bdc | LOOSER | `_find_earlier_statement` accepted any `current` from before the mode, so an overwritten one could win. **Repaired:** only the last one counts. |
+| ee266bdc | LOOSER | `_find_earlier_statement` accepted any `current` from before the mode, so an overwritten one could win. **Repaired:** only the last one counts, and `test_statement_checker.py` rejects an overwritten one. Kept: the last one still excuses a move, because the agent believes it. |
 | 397681e7 | LOOSER | A cell without `current` may move if it was added after the epoch that its agent had applied when it heard of the mode. A false statement in a file counts as a statement. This could hide a move of such a cell just after the mode begins, at an agent that lags. Kept: that agent cannot tell the order. |
 | efaba9de | LOOSER | The recorder copies `Variant.marks` from the product, and only `checkers/observation.py` judges them. A wrong mark that moves no cell could pass. Kept: an independent model of the marks is no small repair. The exit code in `test_confirm.py` follows the interface. |
-| 0a4e8b1e | LOOSER | `StopChecker` skipped every repetition of a stop, also after its cycle had ended. **Repaired:** it judges a repetition with the channels from before the first order. `test_repeated_stops.py` fails without that. |
+| 0a4e8b1e | LOOSER | `StopChecker` skipped every repetition of a stop, also after its cycle had ended. **Repaired:** it judges a repetition with the channels from before the first order. A second reader found that the order's old epoch still excused a late repetition. Such an epoch now counts for 8 s only. `test_repeated_stops.py` fails without either. |
 | a1a23e26 | LOOSER | The walk accepts a radio on a claimed channel while it is confirmed off. Kept: a claim promises no more, and the cell must still reach `on_air`. |
 | a1bfdbc4 | LOOSER | Took the radios out of seed 71011425, whose xfail later ended without them. **Repaired:** it runs both ways, and passes. |
 | 9dee2210 | LOOSER | A scripted xfail replaces seed 82001163, which was deleted. **Repaired:** the seed is back, and passes. |
-| f496b2ee | LOOSER | A person replaced one of two hooks, so their swap before the mode had no test. **Repaired:** a new test accepts either cell as the one that stops. |
+| f496b2ee | LOOSER | A person replaced one of two hooks, so their swap before the mode had no test. **Repaired:** a new test sets the tokens, and checks the stop of each cell. Its first version did not assert that both occur. |
 | f63b04a5 | LOOSER | Two repeated events were compared only in `transmit`. **Repaired:** a report must be equal but for its epoch, and a revocation must again list its cell. Kept: the events of a frozen agent may be empty, which the changelog lists as a break. It could hide a missing channel in `assignment`. The new expectation `[1, 1]` of a first event also hid that the example hook of 0.7.0 then switches radios off; 84b3c81c has a strict xfail for that. |
 | d2470790 | LOOSER | Without `--per-cell`, a hung stop now delays another stop of its run for the whole timeout, not for 5 s. Kept: the strict xfail `test_stop_that_hangs_delays_no_stop_of_its_run` records it. |
 | f308f9f1 | LOOSER | One test replaced a person's stop by a hook's. **Repaired:** it has both. Kept: after an upgrade, a hooked swap now waits for a confirmation, as the upgrade steps say. |
@@ -34,7 +34,7 @@ No existing test got a skip. Of the tests that lost an xfail mark, only that of 
 | 97e95c45 | as strict | Waits for the precondition of a new workload. Its limits are unchanged. |
 | 425591b8, 088a7d21, d5176565 | as strict | The models of the schedule follow the new rules, and still compare whole states. |
 | 8eba2f37, 2b8e24ad, fe118644 | as strict | The wire audit classifies new messages. `CycleProbe` has a channel, which is audited as an own claim. The others may have none. |
-| eab7a0a0 | as strict | A scripted case replaces seed 68, and checks both directions. The seed is back too. |
+| eab7a0a0 | as strict | A scripted case replaces seed 68, and checks both directions. The seed is back too, but without its sabotage check, because it no longer reaches that case. |
 | 75545e14 | stricter | A stale event must again have the channels. |
 | 52f507b7 | as strict | An xfail ends unchanged. Early moves are now required for the band plan only, with the same towns and times. |
 | 42714383, 9e16bc25, 5572ffaf, b1fdfd7c, 319cb877, effce3bd | as strict | The setup changes so that the same state is still reached. The assertions are unchanged. |

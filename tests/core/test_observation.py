@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from chanmesh.clearance.cycles import CycleBreaker
 from chanmesh.model.plan_schedule import NO_SCHEDULE
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from tests.support.band_plans import schedule_withdrawal
@@ -223,16 +224,16 @@ def test_retuning_from_before_the_mode_ends_and_a_reported_channel_stays():
     assert [each.cause for each in cooperative.get_cell("b").waiting_for] == ["observation"]
 
 
-@pytest.mark.parametrize("delay_s", [0.0, 0.7, 1.4, 2.1])
-def test_swap_of_two_hooks_from_before_the_mode_ends(delay_s):
-    """A random token decides which cell goes off, and `delay_s` varies it."""
+@pytest.mark.parametrize(("stopped", "air"), [("a", {"a": None, "b": 2}), ("b", {"a": 1, "b": 2})])
+def test_swap_of_two_hooks_from_before_the_mode_ends(monkeypatch, stopped, air):
+    """The cell with the higher token goes off."""
+    monkeypatch.setattr(CycleBreaker, "_derive_token", lambda self, _: 1 + (self._view.operator == stopped))
     documents = (create_cell_document("a", [1], "b", "b"), create_cell_document("b", [2, 1], "a"))
     cooperative = RadioCooperative(*documents)
-    cooperative.run_for(delay_s)
     cooperative.set_client("b", "absent")
     cooperative.move_cell("a", 2)
     set_mode(cooperative, "observe")
-    assert cooperative.get_air() in ({"a": None, "b": 2}, {"a": 1, "b": 2})
+    assert cooperative.get_air() == air
     cooperative.set_client("b", "per_cell")
     cooperative.run_for(60)
     assert (cooperative.get_air(), cooperative.count_stops()) == ({"a": 2, "b": 1}, 1)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from chanmesh.testing.air.log import Order
 from chanmesh.testing.air.progress import StopChecker
 from chanmesh.testing.air.relations import Timeline
+from chanmesh.testing.air.safety import MAX_ORDER_DELAY_S
 from tests.support.radios import create_radio_pair
 
 
@@ -24,4 +25,6 @@ def test_repeated_stop_needs_a_cycle():
 
     assert check_repetition(stop) == []
     (violation,) = check_repetition(replace(stop, time=last.time + 1, epoch=last.number))
+    assert violation.startswith("off without a cycle")
+    (violation,) = check_repetition(replace(stop, time=last.time + MAX_ORDER_DELAY_S + 1))
     assert violation.startswith("off without a cycle")

@@ -8,6 +8,7 @@ from chanmesh.checkers.problem import CONFLICT, is_shared
 from chanmesh.testing.air.deadlines import is_past_deadline
 from chanmesh.testing.air.log import AirLog, Cell, Confirmation, Order, Tuning
 from chanmesh.testing.air.relations import EpochRelations, Timeline, find_unbound_cells
+from chanmesh.testing.air.safety import MAX_ORDER_DELAY_S
 
 Channels = dict[Cell, set[int]]
 
@@ -115,9 +116,12 @@ class StopChecker:
         cells = {(order.operator, name): channel for name, channel in order.channels.items()}
         for cell in (cell for cell, channel in cells.items() if channel is None):
             possible = self._collect_possible_channels()
+            first = self._timeline.get_index(order.epoch)
+            if cell in self._stopping:  # An old epoch excuses no late repetition.
+                first = max(first, self._timeline.get_index_at(order.time - MAX_ORDER_DELAY_S))
             possible.setdefault(cell, set()).update(self._stopping.get(cell, ()))
             self._stopping[cell] = possible[cell]
-            if not self._is_stop_needed(cell, order, possible):
+            if not self._is_stop_needed(cell, order, possible, first):
                 yield f"off without a cycle: {'/'.join(cell)} at {order.time}"
         for cell, channel in cells.items():
             if channel is None:
@@ -138,8 +142,8 @@ class StopChecker:
                     possible.setdefault(cell, set()).add(target)
         return possible
 
-    def _is_stop_needed(self, cell: Cell, order: Order, possible: Channels) -> bool:
-        """The reason may be that of any epoch from the order's on, because no later one recalls it."""
+    def _is_stop_needed(self, cell: Cell, order: Order, possible: Channels, first: int) -> bool:
+        """The reason may be that of any epoch from the index `first` on, because no later one recalls it."""
         timeline = self._timeline
         withdrawn = {channel for time, each in self._log.band_plans if time <= order.time for channel in each}
         return is_past_deadline(self._log, possible.get(cell, set()), order.time) or any(
@@ -150,7 +154,7 @@ class StopChecker:
             )
             or (cell not in self._confirmed and timeline.epochs[index].targets[cell] in withdrawn)
             or _is_on_cycle(cell, possible, timeline, index)
-            for index in range(timeline.get_index(order.epoch), timeline.get_index_at(order.time) + 1)
+            for index in range(first, timeline.get_index_at(order.time) + 1)
         )
 
 
