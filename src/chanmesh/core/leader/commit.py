@@ -136,6 +136,11 @@ class CommitRule:
                 return False
         return True
 
+    def list_rejected_skips(self, operator: str, vote: Vote) -> list[str]:
+        """Return the peers whose links `vote` skips, although the registry no longer allows that."""
+        skips = ((peer, link.skip_reason) for peer, link in vote.links.items() if link.skip_reason)
+        return [peer for peer, reason in skips if not self.may_skip_link(operator, peer, reason)]
+
     def may_skip_link(self, operator: str, peer: str, reason: SkipReason) -> bool:
         registry = self._registry
         if registry.is_absent(peer):

@@ -4,6 +4,7 @@ Its votes list their links, and commit by the ordinary rule. The links are compa
 the leader always knows which ends are unmatched, and checks the whole set only when none is.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
 
@@ -80,6 +81,11 @@ class BatchAttempt(OpenAttempt):
         for peer in filter(self.votes.__contains__, vote.links):
             if (other := self.votes[peer].links.get(operator)) is not None:
                 self._set_matched(peer, operator, is_link_balanced(other, None))
+
+    def reject_skips(self, operator: str, peers: Iterable[str]) -> None:
+        """The vote of `operator` skips `peers`, which have come into force since. It now waits for them."""
+        for peer in peers:
+            self._set_matched(operator, peer, False)
 
     def _set_matched(self, operator: str, peer: str, is_matched: bool) -> None:
         peers = self.unmatched.get(operator)
