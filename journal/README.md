@@ -454,6 +454,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | --- | --- |
 | [A save during an announced withdrawal blocked the event loop](bugs/core/announcement-check-blocks-event-loop.md) | fixed |
 | [`apply` exited with 0 while its removal of a shared cell was refuted](bugs/core/apply-hides-refuted-cell-removal.md) | fixed |
+| [The audit of a batch's search waited for an agent that had left it](bugs/core/audit-waits-for-an-agent-that-has-left.md) | fixed |
 | [A cold solve left out the healthy neighbours of an overloaded member](bugs/core/backlog-detaches-neighbours.md) | fixed |
 | [Four kinds of bad input got 500](bugs/core/bad-input-gets-500.md) | fixed |
 | [`outside_band_plan` hides a member's other conditions](bugs/core/band-plan-condition-hides-others.md) | fixed |
@@ -469,6 +470,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A blocked save kept all later saves out of force](bugs/core/blocked-save-holds-later-saves.md) | fixed |
 | [A neighbour's cell named `(unknown)` gave an unsound nogood](bugs/core/cell-named-like-pin-placeholder.md) | fixed |
 | [A large first night retunes cells on the air for new cells that had free channels](bugs/core/checkpoint-retunes-on-air-cells-for-new-ones.md) | fixed |
+| [A checkpoint stalled for 65 s on votes that skipped a member](bugs/core/checkpoint-waits-for-a-skipped-member.md) | fixed |
 | [A self-contradictory revision stayed blocked on an offline member](bugs/core/contradiction-blocked-by-offline-relaxation.md) | fixed |
 | [The cooperative read `solved` for an epoch that left out a blocked save](bugs/core/cooperative-solved-beside-held-blocked-save.md) | fixed |
 | [A cut-over moves the acceptor, although the declarer can move](bugs/core/cut-over-moves-acceptor.md) | fixed |

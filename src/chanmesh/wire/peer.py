@@ -247,7 +247,7 @@ class Ping(Struct, frozen=True, array_like=True, tag=7, gc=False):
 
 
 class Refusal(Struct, frozen=True, array_like=True, tag=16, gc=False):
-    """In a batch: the sender has no revision in force, and is no member. Otherwise: it retracts its vote."""
+    """The sender retracts its vote, or has left an audit. In a batch, it is neither in force nor a member."""
 
     attempt: AttemptId
 

@@ -24,6 +24,7 @@ from chanmesh.wire.peer import (
     AttemptKind,
     AuditMessage,
     NonceMessage,
+    Refusal,
     TraceRequest,
 )
 
@@ -165,6 +166,13 @@ class Auditor:
                 proof.trace.receive_reply(sender, message)
         elif (trace := self._find_trace(message, now)) is not None:
             trace.receive_request(sender, message)
+        elif message.round == FIRST_AUDIT_ROUND and self._has_left_audit(message.attempt):
+            self._context.output.peer_messages.append((sender, Refusal(message.attempt)))
+
+    def _has_left_audit(self, attempt: AttemptId) -> bool:
+        """The audit of a batch's search has no initiator whose sync would end it, and it pauses searches."""
+        numbers = (attempt.number, attempt.batch_number)
+        return attempt.kind is AttemptKind.AUDIT and any(map(self._attempts.has_left, numbers))
 
     def _only_retracts(self, attempt: AttemptId) -> bool:
         """Return whether `attempt` searches only revisions in force, or audits in attempts of their own."""

@@ -34,6 +34,11 @@ class SearchAudit(AttemptState):
     def receive_frame(self, peer: str, frame: Frame, now: float) -> None:
         """An audit has no frames."""
 
+    def receive_refusal(self, peer: str, now: float) -> None:
+        """`peer` has left the audit or its search, so it will answer no request."""
+        self._context.has_event = True
+        self._request_abort()
+
     def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
         """The steps are checked against the revision at which the audit began."""
 
