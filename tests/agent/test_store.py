@@ -92,6 +92,18 @@ def test_full_disk_refuses_the_whole_transaction(tmp_path, deletion_count):
         assert store.scan("") == [("kept", b"1"), ("later", b"3")]
 
 
+def test_full_disk_refuses_all_rows_of_a_commit_without_deletions(tmp_path):
+    with open_store(tmp_path) as store:
+        store.stage([], {"kept": b"1"})
+        store.commit()
+        store._connection.execute("PRAGMA max_page_count = 8")
+        store.stage([], {"kept": b"2", "small": b"2", "large": bytes(1 << 20)})
+        with pytest.raises(StorageError, match="full"):
+            store.commit()
+        assert store.scan("") == [("kept", b"1")]
+        store.verify_rows()
+
+
 def test_files_are_for_the_owner_only(tmp_path):
     with open_store(tmp_path) as store:
         store.stage([], {"key": b"value"})

@@ -49,7 +49,7 @@ _TOMBSTONE_VALUE = b"\xc0"  # A backup's rows must be valid MessagePack.
 _WRITE_VERSION_OFFSET = 18
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
 
-# Most commits are one INSERT into the view `changes`. `sqlite3` releases the GIL for each statement and each
+# Most commits are one INSERT, thanks to the view. `sqlite3` releases the GIL for each statement and each
 # row of `executemany`, and then waits for a busy event loop to yield it (journal/decisions/storage.md).
 # A commit logs each page that it changes, and most rows have under 300 bytes
 # (journal/decisions/cold-solve-time.md).
@@ -69,6 +69,11 @@ CREATE TRIGGER apply_change INSTEAD OF INSERT ON changes BEGIN
     DELETE FROM entries WHERE new.action = {_DELETE_PREFIX} AND key >= new.key AND key < new.value;
 END;
 """
+_UPSERT = """
+INSERT INTO entries SELECT column2, column3 FROM (VALUES {}) WHERE true
+    ON CONFLICT (key) DO UPDATE SET value = excluded.value
+"""
+"""For rows of `changes` that are all puts. Compiling the trigger would take an eighth of such a commit."""
 # The core holds its state in memory, so a page cache would only cost 80 KiB for each co-hosted agent.
 # `shrink_memory` frees the pages that SQLite has preallocated.
 _SETTINGS = """
@@ -385,10 +390,11 @@ class Store:
         self._tombstones = tombstones
 
     def _insert_changes(self, rows: list[tuple[int, bytes, bytes]], has_prefixes: bool) -> None:
-        # Prefix deletions must precede puts.
-        statement = "INSERT INTO changes " + (
-            "SELECT * FROM (VALUES {}) ORDER BY 1 DESC" if has_prefixes else "VALUES {}"
-        )
+        statement = "INSERT INTO changes VALUES {}"
+        if has_prefixes:  # Their deletions must precede the puts.
+            statement = "INSERT INTO changes SELECT * FROM (VALUES {}) ORDER BY 1 DESC"
+        elif all(row[0] == _PUT for row in rows):
+            statement = _UPSERT
         # `executescript` would commit an open transaction.
         if self._connection.in_transaction or sum([len(row[2]) for row in rows]) > MAX_SCRIPT_BYTES:
             placeholders = ",".join(["(?,?,?)"] * len(rows))
