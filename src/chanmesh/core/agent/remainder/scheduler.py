@@ -7,7 +7,8 @@ never dropped for a newer one, and an attempt that another own commit overtakes 
 from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
@@ -37,7 +38,7 @@ _MIN_SUSPECT_COUNT = 2
 """After a refutation, the other parts go first if this many may each be refuted in a further attempt."""
 
 
-class ChangeSummary(NamedTuple):
+class ChangeSummary(Struct, frozen=True, gc=False):
     """What the remainder's attempts depend on in the state of the saved revision."""
 
     is_searching: bool = True
@@ -111,6 +112,12 @@ class RemainderScheduler:
         groups = (*self._variant_table.iterate_groups(), *self._link_table.iterate_groups())
         names = {name for group in groups if group.is_blocked for name in group.retry.waiting_for}
         return tuple(sorted(names))[:MAX_WAITING_FOR_COUNT]
+
+    @property
+    def _has_parts(self) -> bool:
+        """False for almost every member, in almost every step."""
+        variants, links, repairs = self._tables
+        return bool(variants.union.parts or variants.singles or links.union.parts or repairs.union.parts)
 
     def list_blocked_units(self) -> list[Unit]:
         """Return the blocked units that a later save would leave out."""
@@ -208,7 +215,7 @@ class RemainderScheduler:
     def on_peer_returned(self, peer: str, now: float) -> None:
         """`peer` has become reachable, or has no state to wait for."""
         committed = self._context.committed
-        for table in self._tables:
+        for table in self._tables if self._has_parts else ():
             if table.merge_blocked(peer):
                 delay_s = PRESENCE_DELAY_S if table is self._variant_table else REPAIR_DELAY_S
                 self._start_at[table] = now + delay_s
@@ -298,6 +305,9 @@ class RemainderScheduler:
         self.update_parts(summary)
         if self._resumed_numbers:
             self._adopt_resumed_attempts()
+        if not (self._open or self._has_parts):
+            self._next_table_index, self._is_converging, self.searched_number = 0, False, inf
+            return inf, []
         for number in filter(self.is_variant_attempt, previous if summary.is_cancelled else ()):
             self._attempts.leave_attempt(number)
         tables = self._tables[self._next_table_index :] + self._tables[: self._next_table_index]
