@@ -23,7 +23,7 @@ def list_ticks(tick_s, get_delay_s, is_dense=True):
     return ticks[2:]
 
 
-@pytest.mark.parametrize(("first_tick_s", "wave_count"), [(0.0625, 3), (0.1, 8), (0.4, 18)])
+@pytest.mark.parametrize(("first_tick_s", "wave_count"), [(0.0625, 3), (0.1, 6), (0.4, 13)])
 def test_tick_settles_at_the_delay_of_the_network(first_tick_s, wave_count):
     ticks = list_ticks(first_tick_s, lambda _, *ticks: compute_delay_s(*ticks))
     assert ticks[wave_count:] == pytest.approx([0.06875] * (30 - wave_count))

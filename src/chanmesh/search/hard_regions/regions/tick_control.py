@@ -4,10 +4,10 @@ from chanmesh.search.options import SearchOptions
 from chanmesh.search.ticker import REGION_TICK_STEP_S, round_interval
 from chanmesh.wire.search.regions import Echo
 
-_TARGET_DELAY = 1.35
+_TARGET_DELAY = 1.4
 """In ticks. About a quarter of the lanes' values then miss their receiver's next tick.
 
-A town takes 1.06 times the ticks if 30% do, and 1.6 times if half do. Retransmissions add 0.1 to the delay.
+A town takes 1.08 times the ticks if 30% do, and 1.3 times if half do. Retransmissions add 0.1 to the delay.
 """
 _MAX_DAMPED_CHANGE_S = 0.025
 """A smaller change is halved, because the late fraction is steep near the network's delay."""
