@@ -2,10 +2,13 @@
 
 from collections import defaultdict
 from dataclasses import replace
+from fractions import Fraction
 from itertools import combinations
 
 import pytest
 
+from chanmesh.search.hard_regions.regions import boundary
+from chanmesh.search.hard_regions.regions.admission import Admission
 from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Phase, Probe
@@ -259,6 +262,52 @@ def test_a_hub_cell_that_two_solved_towns_block_leaves_its_conflict_to_one_of_th
     assert assert_central_verdict(network, network.now + 20.0) == "solved"
     results = [(plan.cell_count, plan.is_cluster, is_repair(plan)) for plan in plans.values()]
     assert results[-2:] == [(1, True, False), (1, True, True)]
+
+
+def forbid_pairs(network, instance, pairs):
+    """Replace the tuples of the last edge."""
+    first, second, _ = instance.edges[-1]
+    instance.edges[-1] = (first, second, {"type": "forbidden", "tuples": pairs})
+    for document in instance.build_documents():
+        if document.operator in (f"op{first}", f"op{second}"):
+            network.rebase(document)
+
+
+def start_futile_repairs(has_open_town):
+    """Solve two towns, and then forbid all their results. The first may conflict with an unsolvable town."""
+    instance = Instance()
+    first, second = instance.add_town(0, (18, 19)), instance.add_town(30, (48, 49))
+    if has_open_town:
+        pairs = [[own, other] for own in range(11) for other in range(60, 71)]
+        other = instance.add_clique(12, range(60, 71))[0]
+        instance.edges.append((first[1], other, {"type": "forbidden", "tuples": pairs}))
+    instance.edges.append((first[0], second[0], {"type": "forbidden", "tuples": [[99, 99]]}))
+    network = instance.start_network(0, has_current=True)
+    network.run(15.0)
+    forbid_pairs(network, instance, [[own, other] for own in (18, 19) for other in (48, 49)])
+    return network, instance
+
+
+def test_a_conflict_with_a_town_in_its_first_search_keeps_no_repair_going():
+    network, instance = start_futile_repairs(has_open_town=True)
+    members, plans = record_regions(network)
+    while not any(len(cells) == 12 and 0 in cells for cells in members.values()):
+        assert network.run(network.now + 0.5) == "timeout" and network.now < 40.0
+    (region,) = (number for number, cells in members.items() if len(cells) == 12 and 0 in cells)
+    forbid_pairs(network, instance, [[99, 99]])
+    network.run(network.now + 5.0)
+    assert plans[region].phase is Phase.END
+
+
+def test_a_failed_repair_of_one_cell_counts_as_that_of_its_town(monkeypatch):
+    monkeypatch.setattr(boundary, "_CELLS_PER_FAILURE", 4)
+    network, _ = start_futile_repairs(has_open_town=False)
+    monkeypatch.setattr(Admission, "is_admitted", lambda *_: False)
+    tables = [network.engines[name]._attempt.hard_regions._locations for name in ("op0", "op12")]
+    while not any(each.failure_counts for each in tables):
+        assert network.run(network.now + 0.2) == "timeout" and network.now < 60.0
+    counts = {count for each in tables for row in each.failure_counts.values() for count in row.values()}
+    assert counts == {Fraction(1, 4)}
 
 
 def start_conflict_with_solved_town(hub_domain, options=OPTIONS):

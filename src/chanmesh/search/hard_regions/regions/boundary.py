@@ -18,8 +18,8 @@ from fractions import Fraction
 
 from chanmesh.search.hard_regions.local_search.edges import CellId, LaneEdge
 from chanmesh.search.hard_regions.local_search.population import Population
-from chanmesh.search.hard_regions.regions.locations import CellLocations
-from chanmesh.search.problem import Cell
+from chanmesh.search.hard_regions.regions.locations import CellLocations, get_peer_cell
+from chanmesh.search.problem import Arc, Cell
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search.regions import Plan, Reach
 
@@ -114,7 +114,9 @@ class Boundary:
                 self.needed_cells.update(edges[index].neighbours)
         half_life = self._scope.options.regions.weight_half_life
         for index, age in ages.items():
-            is_firm = _CELLS_PER_FIRM_WAVE * age < plan.cell_count and self._is_solved(edges[index])
+            is_firm = _CELLS_PER_FIRM_WAVE * age < self._get_town_size(cell, plan) and self._is_solved(
+                edges[index]
+            )
             weights[index] = _FIRM_WEIGHT if is_firm else weights[index] * 0.5 ** (age // half_life)
         self._lanes.set_soft_edges(cell, weights)
 
@@ -130,7 +132,24 @@ class Boundary:
                 if not is_arbitrary and self._is_violated(cell, edge, result):
                     counts = self._locations.failure_counts.setdefault(cell, defaultdict(Fraction))
                     for neighbour in edge.neighbours:
-                        counts[neighbour] += Fraction(1, 1 + plan.cell_count // _CELLS_PER_FAILURE)
+                        counts[neighbour] += Fraction(
+                            1, 1 + self._get_town_size(cell, plan) // _CELLS_PER_FAILURE
+                        )
+        self._locations.result_sizes.update({cell: self._get_town_size(cell, plan) for cell in result})
+
+    def _get_town_size(self, cell: Cell, plan: Plan) -> int:
+        """A repair starts with one cell, and would otherwise give up and count as a small town's failure."""
+        return max(plan.cell_count, self._locations.result_sizes.get(cell, 0))
+
+    def is_arbitrary(self, arc: Arc, plan: Plan) -> bool:
+        """Return whether `arc` joins a solved cell to a cell in another cluster's first search.
+
+        Its conflict must not keep a repair going whose own conflicts the other ends have removed.
+        """
+        neighbour = get_peer_cell(arc)
+        owner = self._locations.find_plan(neighbour) if arc.cell in self._scope.solved_cells else None
+        is_in_other_cluster = owner is not None and owner.is_cluster and owner.cluster != plan.cluster
+        return is_in_other_cluster and not self._locations.get_cluster(neighbour)
 
     def _is_violated(self, cell: Cell, edge: LaneEdge, result: Mapping[Cell, int]) -> bool:
         """Return whether `edge` is violated by `result`, and by the candidate for all other cells."""

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 class CellLocations:
     """A member sends a probe to all its neighbours when it joins, when it leaves and when its region ends."""
 
-    __slots__ = ("_plans", "_scope", "failure_counts", "own_regions", "solved_neighbours")
+    __slots__ = ("_plans", "_scope", "failure_counts", "own_regions", "result_sizes", "solved_neighbours")
 
     def __init__(self, scope: AttemptScope) -> None:
         self.own_regions: dict[Cell, Region] = {}
@@ -29,6 +29,8 @@ class CellLocations:
 
         A large repair counts as a fraction of one.
         """
+        self.result_sizes: dict[Cell, int] = {}
+        """By solved own cell: the cell count of the largest cluster whose result it has taken."""
         self._scope = scope
         self._plans: dict[str, dict[str, Plan]] = {}
         """By operator and cell name: the plan of the last probe."""

@@ -323,7 +323,7 @@ class Region:
         plan, assignment, links = self.plan, self._scope.assignment, self._wave.links
         conflict_count = 2 * sum(cell in self.cells for cell in assignment.unchecked_cells)
         for arc in assignment.violated_arcs:
-            if arc.cell in self.cells:
+            if arc.cell in self.cells and not self.boundary.is_arbitrary(arc, plan):
                 conflict_count += 1 if arc.peer in links and arc.peer_cell in links[arc.peer].cells else 2
         echo = Echo(
             plan.region,
