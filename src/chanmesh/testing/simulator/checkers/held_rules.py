@@ -83,6 +83,8 @@ def check_overtaken_rules(history: History, epoch: Epoch, operator: str) -> Iter
     for rule in {repr(part): part for each in revisions for part in _list_parts(each)}.values():
         if not committed.keys() >= set(rule["cells"]):
             continue
+        if all(in_force.document["cells"][cell].get("observed") is not None for cell in rule["cells"]):
+            continue  # The operator has given these channels, and `observation` checks their conflict.
         channels = {cell: committed[cell] for cell in rule["cells"]}
         if (
             all(_is_worse(rule, channels, each) for each in states or [{}])
