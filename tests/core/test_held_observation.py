@@ -120,3 +120,22 @@ def test_proof_against_a_held_save_keeps_no_cell_observed(names_cell):
     set_mode(cooperative, "enforce", 90)
     assert cooperative.read_latest("b").status == "solved"
     cooperative.check_promises()
+
+
+def test_cell_stays_observed_if_only_another_observed_cell_keeps_it_from_moving():
+    """The conflict of x has no solution, and that of v has one only if x leaves channel 1."""
+    cooperative = create_pair()
+    cells = {"v": {"channels": [1, 6], "current": 6, "shared_with": ["b"]}}
+    cooperative.patch_document("a", {"cells": cells, "rules": {"mast": create_separation("x", "v")}})
+    cooperative.run_for(10)
+    set_mode(cooperative, "observe")
+    constraints = {"a": create_separation("x", "a/x", 9), "v": create_separation("y", "a/v")}
+    cooperative.patch_document(
+        "b", {"cells": {"y": {"channels": [6], "current": 6}}, "constraints": constraints}
+    )
+    cooperative.run_for(10)
+    set_mode(cooperative, "enforce", 90)
+    cooperative.patch_document("a", {"cells": {"later": {"channels": [9]}}})
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").channels == {"x": 1, "v": 6, "later": 9}
+    cooperative.check_promises()

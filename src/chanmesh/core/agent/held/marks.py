@@ -37,8 +37,11 @@ def find_new_marks(context: AgentContext, keys: Collection[EntryKey], list_cores
         }
     if not (observed := [name for name in names if cells[name].observed is not None]):
         return {}
-    kept = _collect_conflicting_cells(committed, list_cores(dict.fromkeys(observed)))
-    return dict.fromkeys(name for name in observed if name not in kept)
+    marks: Marks = dict.fromkeys(observed)
+    # A cell that stays observed cannot move, so further proofs may hold.
+    while marks and (kept := marks.keys() & _collect_conflicting_cells(committed, list_cores(marks))):
+        marks = {name: None for name in marks if name not in kept}
+    return marks
 
 
 def _collect_conflicting_cells(committed: CommittedState, cores: Iterable[UnsatCore]) -> set[str]:
