@@ -264,10 +264,10 @@ def test_a_hub_cell_that_two_solved_towns_block_leaves_its_conflict_to_one_of_th
     assert results[-2:] == [(1, True, False), (1, True, True)]
 
 
-def forbid_pairs(network, instance, pairs):
-    """Replace the tuples of the last edge."""
-    first, second, _ = instance.edges[-1]
-    instance.edges[-1] = (first, second, {"type": "forbidden", "tuples": pairs})
+def forbid_pairs(network, instance, pairs, edge_index=-1):
+    """Replace the tuples of the edge at `edge_index`."""
+    first, second, _ = instance.edges[edge_index]
+    instance.edges[edge_index] = (first, second, {"type": "forbidden", "tuples": pairs})
     for document in instance.build_documents():
         if document.operator in (f"op{first}", f"op{second}"):
             network.rebase(document)
@@ -278,11 +278,15 @@ def start_futile_repairs(has_open_town):
     instance = Instance()
     first, second = instance.add_town(0, (18, 19)), instance.add_town(30, (48, 49))
     if has_open_town:
-        pairs = [[own, other] for own in range(11) for other in range(60, 71)]
         other = instance.add_clique(12, range(60, 71))[0]
-        instance.edges.append((first[1], other, {"type": "forbidden", "tuples": pairs}))
+        instance.edges.append((first[1], other, {"type": "forbidden", "tuples": [[99, 99]]}))
     instance.edges.append((first[0], second[0], {"type": "forbidden", "tuples": [[99, 99]]}))
     network = instance.start_network(0, has_current=True)
+    if has_open_town:  # Backtracking would refute the edge, unless the clusters have suspended it.
+        _, plans = record_regions(network)
+        while sum(plan.is_cluster for plan in plans.values()) < 3:
+            assert network.run(network.now + 0.1) == "timeout" and network.now < 15.0
+        forbid_pairs(network, instance, [[own, other] for own in range(11) for other in range(60, 71)], -2)
     network.run(15.0)
     forbid_pairs(network, instance, [[own, other] for own in (18, 19) for other in (48, 49)])
     return network, instance
