@@ -77,7 +77,7 @@ def run_lanes(population, tick_count=30):
 
 def test_weights_move_a_cell_out_of_a_local_minimum():
     population = create_lanes([0b001, 0b110, 0b110, 0b110])
-    assert run_lanes(population, 4) == {0}
+    assert run_lanes(population, 3) == {0}  # The first three ticks have the initial weights.
     assert run_lanes(population) > {0}
 
 
