@@ -44,6 +44,8 @@ _GROWTH_STEP_COUNT = 16
 """For this many steps, a new batch looks for blocking cells in each step, and then with the weights."""
 _TIE_WAIT_COUNT = 2
 """The other end of a tie follows a tick later, and one of the two datagrams may be a tick late."""
+_FREE_WAIT_COUNT = 3
+"""After a move to a free state, so that a conflict that arrives meanwhile does not undo the move."""
 _MAX_SAMPLE_SIZE = 128
 """The bytes of each plane in which the violations are counted for the weights."""
 _MAX_UNPACKED_SIZE = 2**20
@@ -86,7 +88,7 @@ class Batch:
             self._joint = JointEdges(groups, weights.first_rows, self._shape[1])
         if any(entry.is_tie for entry in self._entries):
             self._ties = Ties(groups, weights.first_rows, self._shape[1], table, options)
-        wait_count = 1 if self._ties is None else _TIE_WAIT_COUNT
+        wait_count = _FREE_WAIT_COUNT if self._ties is None else _TIE_WAIT_COUNT
         self._waits: Planes = np.zeros((wait_count, len(groups), table.plane_size), np.uint8)
         """By coming tick and group: the lanes in which it leaves a conflict to the neighbour."""
         self._step_count, self._depth = 0, MIN_DEPTH
@@ -243,6 +245,9 @@ class Batch:
         step = Step([], [], {})
         self.has_work = bool(np.count_nonzero(is_unsettled))
         if self.has_work:
+            # At a greater depth, a level is a whole violation. A cell with a tie waits for its partner.
+            if self._depth == MIN_DEPTH and ties is None:
+                self._penalize_states(levels, view.states)
             chosen, least_levels = self._choose_states(levels, is_unsettled & is_drawn)
             if is_restorable is not None:
                 chosen = states.choose_initial(chosen, is_restorable, is_drawn)
@@ -250,7 +255,7 @@ class Batch:
             least_levels &= self._unite_states(violations)
             lane_costs += self._terms.sum_costs(least_levels, is_active)
             moves = states.remove_hidden(chosen & ~view.states, step.changed_members)
-            self._apply_moves(view, moves, step.changed_members)
+            self._apply_moves(view, moves, is_free, step.changed_members)
             self._step_count += 1
             is_counting = self._step_count % self._options.weight_interval == 0
             if (is_counting or self._step_count <= _GROWTH_STEP_COUNT) and states.has_frozen_edges():
@@ -263,6 +268,15 @@ class Batch:
                 ties.build_answers(unite_planes(view.planes.take(self._own_side_index, axis=0)))
             )
         return step
+
+    def _penalize_states(self, levels: Planes, present: Planes) -> None:
+        """Add a level to the violations of the `present` states, so that a conflict moves on.
+
+        The states that are not earned get it too, or the penalty would disclose channels.
+        """
+        is_shown = self._states.is_shown
+        penalized = present if is_shown is None else present | ~is_shown
+        levels[1:-1] |= levels[:-2] & penalized.take(self._ordered_states, axis=0)
 
     def _choose_states(self, levels: Planes, is_due: Planes) -> tuple[Planes, Planes]:
         """Return, by state, the lanes of `is_due` that choose it, and by level and group the least cost."""
@@ -282,13 +296,17 @@ class Batch:
         firsts = (unions[1:] ^ unions[:-1]).reshape(-1, is_due.shape[1])
         return unite_planes(firsts.take(self._positions, axis=0)), least_levels
 
-    def _apply_moves(self, view: _View, moves: Planes, changed_members: list[CellLanes]) -> None:
+    def _apply_moves(
+        self, view: _View, moves: Planes, is_free: Planes, changed_members: list[CellLanes]
+    ) -> None:
         """`moves` has, by state, the lanes that change to it."""
         is_moved = self._unite_states(moves)
         self._states.store_moves(moves, is_moved, changed_members)
         self._waits[0] |= is_moved
         if self._ties is not None and view.tie_violations is not None:
             self._waits |= self._ties.find_broken_lanes(view.tie_violations, moves)
+        else:  # A cell with a tie must be ready to follow its partner.
+            self._waits |= self._unite_states(moves & is_free)
 
     def _count_violations(self, view: _View, states: Planes) -> tuple[Costs, Costs | None]:
         """Return the share of a sample of the lanes in `states` that violate each term of no tie.
