@@ -16,7 +16,8 @@ CORE = FOUNDATION | {"wire", "core.io", "core.options", "core.timeline", "core.t
 ALLOWED_IMPORTS = {
     **{name: set() for name in sorted(UTILITIES)},
     "logs": set(),
-    "collector": set(),
+    "collector": {"huge_pages"},
+    "huge_pages": set(),
     "model": {"errors", "limits", "ranges"},
     "checkers": {"errors"},
     "testing.air": {"checkers"},

@@ -8,10 +8,14 @@ objects hold almost no garbage, as when a cold solve builds its links, most are 
 """
 
 import asyncio
+import contextlib
 import gc
 import sys
+import threading
 import time
 from collections.abc import Callable
+
+from chanmesh.huge_pages import collapse_heap
 
 YOUNG_OBJECT_COUNT = 20_000
 """More than the messages of a time slice allocate, so that those are freed without a scan."""
@@ -20,6 +24,8 @@ SKIPPED_SCAN_COUNT = 7
 """After a scan that frees under `MIN_GARBAGE_FRACTION` of the young objects."""
 CHECK_INTERVAL_S = 10.0
 IDLE_CPU_FRACTION = 0.01
+BUSY_CPU_FRACTION = 0.4
+"""From this load on, a heap that is not small gets huge pages."""
 SMALL_HEAP_BLOCK_COUNT = 400_000
 """A full collection of this many allocated blocks takes under 100 ms."""
 LARGE_HEAP_BLOCK_COUNT = 1_500_000
@@ -49,6 +55,7 @@ class GarbageCollector:
         `announce_pause` is called before a full collection that may take over a second.
         """
         self._estimate_block_count, self._announce_pause = estimate_block_count, announce_pause
+        self._collapse_thread = threading.Thread()
 
     def __enter__(self) -> None:
         self._previous_thresholds = gc.get_threshold()
@@ -81,6 +88,14 @@ class GarbageCollector:
         else:
             self._baseline_block_count = min(self._baseline_block_count, block_count)
         self._schedule_check()
+        if cpu_fraction >= BUSY_CPU_FRACTION and block_count >= SMALL_HEAP_BLOCK_COUNT:
+            self._start_collapse()
+
+    def _start_collapse(self) -> None:
+        if not self._collapse_thread.is_alive():
+            self._collapse_thread = threading.Thread(target=collapse_heap, name="huge-pages", daemon=True)
+            with contextlib.suppress(RuntimeError):  # A limit on threads or memory.
+                self._collapse_thread.start()
 
     def _freeze_objects(self, phase: str, info: dict[str, int]) -> None:
         is_skipped = self._skip_count > 0 and info["generation"] == 0
