@@ -47,6 +47,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A refuted save holds only itself](decisions/held-saves.md) | built |
 | [The runtime around the core](decisions/host-cost.md) | adopted |
 | [A hub under load, and memory beside a silent peer](decisions/hub-overload.md) | built |
+| [The spaces run while the lanes wait](decisions/idle-spaces.md) | built |
 | [Checkers that follow from the clients and the faults](decisions/independent-checkers.md) | built |
 | [Three-transmitter products and a guard distance](decisions/intermodulation.md) | adopted |
 | [Joint attempts that do not replace a change's own](decisions/joint-attempts.md) | partly replaced |
@@ -123,6 +124,8 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [One rule for each kind of misread table](decisions/table-kinds.md) | adopted |
 | [Deciding an epoch](decisions/termination.md) | adopted |
 | [A test suite that passes on a slower machine](decisions/test-suite-speed.md) | adopted |
+| [The cost of a tick outside its arrays](decisions/tick-cost.md) | built |
+| [The length of a tick](decisions/tick-length.md) | built |
 | [Moving cells that are tied to each other](decisions/ties.md) | adopted |
 | [The cost of a town](decisions/town-cost.md) | adopted |
 | [The hardest towns](decisions/town-tail.md) | adopted |
