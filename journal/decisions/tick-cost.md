@@ -79,8 +79,10 @@ The pairs below ran at once, with 1,000 operators and 600 changes.
 Of 3.9 CPU seconds that the agents had gained in 58, the commit threads had 1.4, the remainder's scheduler 0.75, clearance 0.4, saves 0.4 and imports 0.3. In a loop, a commit of puts fell from 435 to 385 µs,
 and in the profile the scheduler fell to 0.45 s. The rest is spread over the round's fixes, none with 1%.
 
-Two pairs of 2,000 operators were starved, with half a core or one core each. In both, the batch ended with deferred links. The nights took 99 and 46 s on 0.7.0, and 268 and 67 s here. Both runs of this version
-also compiled their modules in each process, and a third such pair took 20 and 21 s. The cause of the difference was not traced.
+**Open: a starved night is slower than on 0.7.0.** Five pairs of 2,000 operators had at most one core each. One opened no checkpoint, and took 20 s on 0.7.0 and 21 s here. The other four took 99, 46, 44 and
+44 s on 0.7.0, and 268, 67, 68 and 71 s here. The first of those preceded all changes of this entry. In the last, both versions deferred links. 0.7.0 nevertheless needed one epoch for all, and
+retuned one cell. This version committed at the same time, but with 389 deferred links, and 325 completions took 33 s more and retuned 628 cells. The checkpoint seems to win its race with an
+almost finished search more often now. That was not bisected.
 
 ## Not built
 
