@@ -82,7 +82,7 @@ class StallDetector:
     def is_diverging(self, now: float) -> bool:
         """Return whether this agent has more conflicts than a converging solve or hard towns leave.
 
-        Min-conflicts retunes freely, and is slower than backtracking under any rule but a separation.
+        Breakout retunes freely, and is slower than backtracking under any rule but a separation.
         """
         scope, options = self._scope, self._scope.options.scheduler
         min_count = options.divergence_conflict_count + scope.weight // HUB_WEIGHT

@@ -3,6 +3,7 @@
 `start` names the cells at which backtracking has stalled. In a global attempt they first get min-conflicts on
 the candidate, in place of backtracking. A cell whose conflict outlasts that starts a region (see `regions`),
 unless `conflicts` leaves it to the other end. A crowded cell (see `stall`) starts a tentative region at once.
+After a `Divergence`, `breakout` replaces min-conflicts, and its ticks do not count towards a region.
 
 Backtracking goes on beside a small region, and is suspended in a dense one, so that the candidate is at rest
 there. It resumes when the region ends, and when min-conflicts has no conflict left. Nothing is stored, so all
@@ -11,6 +12,7 @@ of this stops with the attempt. NumPy is imported only when an own cell joins a 
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
+from itertools import filterfalse
 from math import inf
 from random import Random
 from typing import TYPE_CHECKING, NamedTuple
@@ -18,6 +20,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from msgspec.structs import replace
 
 from chanmesh.search.hard_regions.conflicts import Conflicts
+from chanmesh.search.hard_regions.local_search.breakout import Breakout
 from chanmesh.search.hard_regions.local_search.min_conflicts import MinConflicts
 from chanmesh.search.hard_regions.regions.joining import MIN_SUPPORT, list_joining_cells
 from chanmesh.search.hard_regions.regions.locations import CellLocations, get_peer_cell
@@ -61,6 +64,9 @@ class HardRegions:
         self._locations = CellLocations(scope)
         self._conflicts = Conflicts(scope, self._locations)
         self._min_conflicts = MinConflicts(scope, self._random, self._conflicts.is_peer_solved)
+        self._breakout = Breakout(
+            scope, self._random, self._conflicts.is_peer_solved, self._locations.own_regions.__contains__
+        )
         self._ticker = Ticker(scope.context.clock_offset_s)
         self._conflict_tick_counts: Counter[Cell] = Counter()
         """The ticks of min-conflicts that each cell has had."""
@@ -244,6 +250,7 @@ class HardRegions:
             outbox.request_tick(region.request_tick(now))
         outbox.output.is_batching |= any(region.plan.is_dense for region in regions)
         if not self._is_suspending(now):
+            self._breakout.clear_waits()
             if self._suspended_at < inf:
                 outbox.request_step(now)
             if self._conflicts.list_displaced_cells():
@@ -251,7 +258,8 @@ class HardRegions:
             return ()
         cells = dict.fromkeys(self._conflicts.iterate_cells(self._scope.assignment.violated_arcs))
         if not all(map(self._find_region, cells)):
-            interval_s = options.tick_s + options.lateness_factor * self._ticker.lateness_s
+            tick_s = self._scope.options.breakout.tick_s if self._stall.has_diverged else options.tick_s
+            interval_s = tick_s + options.lateness_factor * self._ticker.lateness_s
             outbox.request_step(self._ticker.request_tick(interval_s, now))
             outbox.output.is_batching = True
         if self._stall.has_many_conflicts(now):
@@ -299,13 +307,17 @@ class HardRegions:
         cells = dict.fromkeys(conflict_cells)
         if not cells or now < scope.ignore_conflicts_until:
             return {}
-        has_diverged = self._stall.has_many_conflicts(now)
+        if self._stall.has_many_conflicts(now):
+            for cell in filterfalse(self._may_run_min_conflicts, cells):
+                self._start_region(cell, now)
+            scope.counters["min_conflicts_tick_count"] += 1
+            return self._breakout.run_tick(filter(self._may_run_min_conflicts, cells))
         for cell in list(cells):
             if waits.get(cell):
                 waits[cell] -= 1
                 del cells[cell]
                 continue
-            counts[cell] += not has_diverged
+            counts[cell] += 1
             if not self._may_run_min_conflicts(cell):
                 del cells[cell]
                 self._start_region(cell, now)
@@ -314,7 +326,7 @@ class HardRegions:
         scope.counters["min_conflicts_tick_count"] += 1
         values = self._min_conflicts.run_tick(cells)
         # A hub's cell displaces a dozen neighbours, and would move again before all of them have answered.
-        for cell, value in () if has_diverged else values.items():
+        for cell, value in values.items():
             waits[cell] = max(0, sum(bool(arc.mask & value) for arc in cell.arcs) - _PROMPT_CONFLICT_COUNT)
         return values
 

@@ -1,6 +1,6 @@
 """Weighted min-conflicts on the candidate itself. It costs one frame for each move and neighbour.
 
-It removes the bulk of the conflicts where backtracking diverges, and leaves the hard ones to the regions.
+It removes the easy conflicts where backtracking has stalled, and leaves the hard ones to the regions.
 """
 
 from collections.abc import Callable, Hashable, Iterable, Mapping
@@ -17,12 +17,12 @@ _VIOLATION_COST = 8 * CONFLICT_COST
 """The cost of violating a constraint of weight 1. It exceeds that of moving a cell with 200 constraints."""
 _SIZE_OFFSET = 256
 """A constraint with an operator of this weight starts at twice the cost of one with the smallest."""
-_NODE_COUNT = 3
+NODE_COUNT = 3
 """The node budget of an ejection chain, which is enough for a duplex pair."""
-_SOLVED_WEIGHT = 1_000
+SOLVED_WEIGHT = 1_000
 
 
-class _WeightedRestrictions(Restrictions):
+class CandidateRestrictions(Restrictions):
     """Offline neighbours bind. Any other constraint, and each own separation, costs its weight.
 
     A hub whose separations bind cannot move its cells, and the network then never converges.
@@ -30,20 +30,9 @@ class _WeightedRestrictions(Restrictions):
 
     soft_rule_types = (Separation,)
 
-    def __init__(
-        self,
-        scope: AttemptScope,
-        weights: Mapping[Hashable, float],
-        random: Random,
-        is_solved: Callable[[Arc], bool],
-    ) -> None:
+    def __init__(self, scope: AttemptScope) -> None:
         super().__init__(scope.assignment, (), scope.rank, set())
         self.moved: dict[Cell, int] = {}
-        self._offline_peers = scope.offline_peers
-        self._size = scope.weight
-        self._weights = weights
-        self._is_solved, self._solved_cells = is_solved, scope.solved_cells
-        self._random = random
 
     def record_moves(self, values: Mapping[Cell, int]) -> None:
         self.moved = {cell: value for cell, value in values.items() if value != self.assignment.values[cell]}
@@ -59,6 +48,22 @@ class _WeightedRestrictions(Restrictions):
             if (channel := other.get_channel(self.moved.get(other, self.assignment.values[other])))
             is not None
         ]
+
+
+class _WeightedRestrictions(CandidateRestrictions):
+    def __init__(
+        self,
+        scope: AttemptScope,
+        weights: Mapping[Hashable, float],
+        random: Random,
+        is_solved: Callable[[Arc], bool],
+    ) -> None:
+        super().__init__(scope)
+        self._offline_peers = scope.offline_peers
+        self._size = scope.weight
+        self._weights = weights
+        self._is_solved, self._solved_cells = is_solved, scope.solved_cells
+        self._random = random
 
     def list_masks(self, cell: Cell) -> list[tuple[Hashable, int]]:
         """Return the key of each weight of `cell`, with the channels that cost it."""
@@ -87,7 +92,7 @@ class _WeightedRestrictions(Restrictions):
             elif self._is_solved(arc):
                 solved_masks.append(arc.mask)
         for mask in solved_masks:
-            mask_costs[mask] += _SOLVED_WEIGHT
+            mask_costs[mask] += SOLVED_WEIGHT
         result.add_costs([(mask, int(weight * _VIOLATION_COST)) for mask, weight in mask_costs.items()])
         return result
 
@@ -113,7 +118,7 @@ class MinConflicts:
             if repair.is_exhausted:
                 break
             if cell not in self._moved and self._random.random() < options.candidate_move_probability:
-                repair.repair_cells((cell,), _NODE_COUNT)
+                repair.repair_cells((cell,), NODE_COUNT)
                 restrictions.record_moves(repair.values)
                 masks = restrictions.list_masks(cell)
                 increment = options.candidate_weight_increment * len(masks) ** 0.5
