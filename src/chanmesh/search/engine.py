@@ -78,6 +78,10 @@ class SearchEngine:
     def has_stalled(self) -> bool:
         return self._attempt is not None and self._attempt.hard_regions is not None
 
+    @property
+    def has_diverged(self) -> bool:
+        return self._attempt is not None and self._attempt.has_diverged
+
     def list_unsettled_cells(self) -> set[str]:
         if self._attempt is None:
             return set()

@@ -124,6 +124,10 @@ class Search(Protocol):
     def has_stalled(self) -> bool:
         """Whether backtracking has stalled at this agent in the open attempt, or a region has reached it."""
 
+    @property
+    def has_diverged(self) -> bool:
+        """Whether breakout has replaced backtracking in the whole network, in the open attempt."""
+
     def list_unsettled_cells(self) -> Set[str]:
         """Return the cells that have a conflict, or whose values a region is about to replace."""
 

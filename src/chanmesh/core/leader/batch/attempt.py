@@ -22,6 +22,8 @@ class BatchAttempt(OpenAttempt):
     """The search cannot be solved as a whole."""
     is_lasting: bool = False
     """An agent has reported a region."""
+    has_diverged: bool = False
+    """An agent has reported a divergence."""
     unassigned: set[str] = field(default_factory=set)
     """The members that are still searching, and that have cells without a `current` channel."""
     behind: set[str] = field(default_factory=set)
@@ -51,6 +53,7 @@ class BatchAttempt(OpenAttempt):
     def on_progress(self, operator: str, progress: Progress) -> None:
         (self.behind.add if progress.is_behind else self.behind.discard)(operator)
         self.is_lasting |= progress.is_in_region
+        self.has_diverged |= progress.has_diverged
         is_searching = progress.has_conflict or progress.is_in_region
         if is_searching and not progress.has_current and operator in self.members:
             self.unassigned.add(operator)

@@ -17,6 +17,9 @@ CROWDED_FRACTION = 0.15
 MIN_CROWDED_COUNT = 8
 CROWDED_DELAY_S = 120.0
 """Replaces `checkpoint_delay_s` while more members than both of those search for first channels."""
+DIVERGED_DELAY_S = 180.0
+"""Replaces it after a divergence. The conflicts then wander over one area that spans all hubs, so no
+completion succeeds before the search does (journal/decisions/diverged-networks.md)."""
 MAX_DEFERRING_FRACTION = 0.15
 """Where more members defer a link, searching first is cheaper than their completions."""
 MAX_SEARCHED_DEFERRING_FRACTION = 0.3
@@ -75,6 +78,8 @@ class CheckpointTimer:
         if search.has_proof:
             return has_stalled or search.is_lasting
         delay_s = CROWDED_DELAY_S if is_crowded(search) else self._options.checkpoint_delay_s
+        if search.has_diverged:
+            delay_s = DIVERGED_DELAY_S
         return (has_stalled or search.is_lasting) and now >= search.opened_at + delay_s
 
     def defers_too_many(
