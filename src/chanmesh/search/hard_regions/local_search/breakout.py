@@ -47,7 +47,7 @@ def _get_relative_degree(cell: Cell) -> float:
 
 
 def _get_stage(cell: Cell, state: _CellState, options: BreakoutOptions) -> BreakoutStage:
-    limit = options.early_choice_count * _get_relative_degree(cell) ** options.early_choice_exponent
+    limit = options.early_choice_count * _get_relative_degree(cell)
     return options.early if state.choice_count < limit else options.late
 
 
@@ -164,7 +164,7 @@ class Breakout:
         increment = stage.weight_increment * degree**stage.weight_exponent
         increment *= stage.move_increment_factor if has_moved else 1
         increments: dict[Arc | Cell, float] = {arc: increment for arc in cell.arcs if arc.mask & value}
-        increments.update(dict.fromkeys(ejected, increment * options.rule_increment_factor))
+        increments.update(dict.fromkeys(ejected, increment))
         state.weights = {key: each * (1 - options.weight_decay) for key, each in state.weights.items()}
         for key, each in increments.items():
             state.weights[key] = state.weights.get(key, 0) + each
