@@ -38,6 +38,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Datagrams and ticks for the lanes](decisions/datagrams.md) | built |
 | [A first constraint on an offline member](decisions/deferred-members.md) | adopted |
 | [Who forced a retuning](decisions/disputes.md) | built |
+| [Breakout after a divergence](decisions/diverged-networks.md) | adopted |
 | [Cold solves in which backtracking diverges](decisions/divergence.md) | adopted |
 | [Events instead of timers in a change's path](decisions/event-driven-retries.md) | built |
 | [A failover within three seconds](decisions/fast-failover.md) | built |
