@@ -61,11 +61,13 @@ class AttemptContext:
     """It is the search of many changes."""
     asker: str | None = None
     """The other operator whose what-if this is. The audit tells it only of constraints that were charged."""
+    is_turn: bool = False
+    """It runs beside a shared search of the same cells, whose spaces can refute its change too."""
 
     @property
     def has_many_towns(self) -> bool:
-        """Whether the regions of many towns may compete for the CPU."""
-        return self.is_cold or self.is_shared
+        """Whether the regions of many towns, or of many attempts, may compete for the CPU."""
+        return self.is_cold or self.is_shared or self.is_turn
 
 
 class Refutation(NamedTuple):

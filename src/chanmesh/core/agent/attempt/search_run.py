@@ -13,6 +13,7 @@ from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.pins import may_get_pins
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.band_plan_moves import find_private_moves, is_plan_check_due
+from chanmesh.core.agent.batch.turns import FIRST_YIELD_COUNT
 from chanmesh.core.agent.link.state import map_values
 from chanmesh.core.agent.storage.attempt_rows import Resumption
 from chanmesh.core.consent.binding import list_enforced
@@ -107,6 +108,7 @@ class SearchRun:
             committed.collect_regained_cells(),
             attempt.is_batch,
             self._asker,
+            is_turn=attempt.kind is AttemptKind.CHANGE and attempt.yield_count >= FIRST_YIELD_COUNT,
         )
         self.search.begin_attempt(search_context, now)
 

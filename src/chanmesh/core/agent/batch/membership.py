@@ -244,6 +244,7 @@ class BatchMembership:
             self._completions.step(goal, notice.number, search, now)
         if goal.completed == in_force.completed or self._context.observation.is_cutting_over:
             turns.tried = goal.completed
+        turns.record_load(self._context.load.is_cpu_busy, now)
         yield_count = turns.find_yield_count(goal, self._completions.stuck_since, notice.member_count, now)
         # A later save does not wait for the links that the search has yet to solve.
         deferred = (

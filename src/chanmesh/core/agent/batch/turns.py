@@ -17,6 +17,8 @@ CONCURRENT_TURN_COUNT = 2
 """The members spread their turns at random, so that about this many of them have one at a time."""
 SOLE_MEMBER_FACTOR = 4
 """Multiplies a sole member's wait for a turn, because its turn only repeats the shared search."""
+BUSY_WAIT_FACTOR = 4
+"""The wait for a turn passes this many times slower on a busy CPU, where a turn slows the shared search."""
 FIRST_PROBE_DELAY_S = 8.0
 MAX_PROBE_COUNT = 4
 
@@ -34,7 +36,12 @@ class TurnSchedule:
 
     def _begin_waiting(self, now: float) -> None:
         self._waiting_since, self._fraction = now, int.from_bytes(self._random_bytes(2)) / 2**16
-        self._is_turn_due = False
+        self._is_turn_due, self._load_recorded_at = False, now
+
+    def record_load(self, is_cpu_busy: bool, now: float) -> None:
+        """`is_cpu_busy` counts for the time since the last call."""
+        self._waiting_since += is_cpu_busy * (now - self._load_recorded_at) * (1 - 1 / BUSY_WAIT_FACTOR)
+        self._load_recorded_at = now
 
     def on_attempt_ended(self, yield_count: int, now: float) -> None:
         """An own attempt with `yield_count` has yielded or committed."""
