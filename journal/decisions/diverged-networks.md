@@ -53,6 +53,7 @@ The tick is 0.075 s instead of 0.1 s. Its gain by itself was not measured.
 | Exact knowledge of a smaller neighbour's free channels, which P5 forbids anyway | No clear gain in the tail. |
 | Weights for each pair of channels, or slower decays | No gain, and `small-operators` often rose to thousands of conflicts. |
 | Random channels at the divergence | Up to 55% more frames than from backtracking's values. |
+| Returning to the early stage periodically | Means of 105 to 142 s against 86 s, and mid-sized `small-operators` stayed unsolved. |
 | Changing the stage by time | No better than by a cell's choices, and it depends on the machines' speed. |
 
 ## Results
@@ -67,6 +68,9 @@ Model, seconds to a solution. Both columns have the shorter tick, and the networ
 | `medium` of 100,000, seed 2 | v = 4,784 after 300 | 206 |
 | `small-operators` of 3,000 | v = 267 after 300 | **v = 272 to 442 after 300** (4 runs). The early stage alone solved it in 255 s, in one run. |
 
+On seeds 101 to 106 of `very-tight`, which were not tuned on, the model solved every run. Min-conflicts took 102 to 238 s with a median of 151 (18 runs).
+Breakout took 56 to 281 s with a median of 80 (48 runs), and four runs were over 150 s. Its worst run is thus no better.
+
 Engine, 600 operators, forced to diverge at the start:
 
 | | Min-conflicts | Breakout |
@@ -80,7 +84,7 @@ A solve that does not diverge runs the same code as before.
 
 ### Real processes
 
-These runs had an earlier set of values, whose model median was 117 s. Seeds 101 to 103 ran alternately without and with the delay of the checkpoint.
+These runs had an earlier set of values, whose median on those seeds was 123 s in the model. Seeds 101 to 103 ran alternately without and with the delay of the checkpoint.
 Each run had 205 s, of which start-up, shutdown and verification take about 75 s. **Five of the six reached that limit, and their traces were lost.** So they
 had no verdict after roughly 130 s of search, and nothing more is known. The final values have no real run.
 
