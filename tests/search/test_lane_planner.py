@@ -4,6 +4,7 @@ from itertools import combinations
 from math import inf
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from benchmarks.lanes import Settings, run_scenario
@@ -29,14 +30,25 @@ def plan_wave(planner, cost=1, retuning_count=0, is_dense=True, cell_count=100):
 def test_only_an_unsolved_dense_region_widens_its_lanes():
     planner = LanePlanner(OPTIONS)
     assert {len(plan_wave(planner, is_dense=False).sources) // 4 for _ in range(30)} == {8}
-    assert [len(plan_wave(planner).sources) // 4 for _ in range(30)] == [8] * 4 + [16] * 5 + [32] * 21
+    counts = [len(plan_wave(planner, cell_count=500).sources) // 4 for _ in range(30)]
+    assert counts == [8] * 4 + [16] * 5 + [32] * 21
 
 
-def test_the_lanes_do_not_widen_while_the_frames_are_late():
-    planner, total = LanePlanner(OPTIONS), Echo(1, 1, b"\1" * 32, bytes(32), OPTIONS.max_count, delay_s=0.3)
+def test_a_town_widens_its_lanes_sooner_unless_it_grows_into_a_city():
+    planner = LanePlanner(OPTIONS)
+    counts = [len(plan_wave(planner, cell_count=each).sources) // 4 for each in [100] * 4 + [500]]
+    assert counts == [8, 16, 16, 32, 16]
+
+
+@pytest.mark.parametrize(("cell_count", "expected_count"), [(100, 32), (500, 8)])
+def test_with_late_frames_only_a_town_widens_its_lanes_and_only_fourfold(cell_count, expected_count):
+    planner, total = (
+        LanePlanner(OPTIONS),
+        Echo(1, 1, b"\1" * 32, bytes(32), 64, cell_count=cell_count, delay_s=0.3),
+    )
     for _ in range(15):
         planner.record_wave(total, is_solved=False, may_improve=True, is_dense=True)
-    assert len(planner.plan_lanes(total).sources) // 4 == 8
+    assert len(planner.plan_lanes(total).sources) // 4 == expected_count
 
 
 def test_the_lanes_are_narrow_only_while_the_spaces_have_priority():

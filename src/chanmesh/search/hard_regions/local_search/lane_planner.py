@@ -16,6 +16,13 @@ _RESTORING_PERIOD = 4
 """After those waves, a region restores in one of this many, which solves a hard town 25% sooner."""
 _MAX_DOUBLING_DELAY_S = 0.2
 """With a longer delay, the CPU or the links limit the ticks, and more lanes would lengthen them."""
+_MAX_TOWN_CELL_COUNT = 200
+"""The agents of a smaller region have few members each, so frames and calls cost more than the arrays."""
+_TOWN_DOUBLING_FACTOR = 3
+"""Such a region doubles its lanes this many times as fast."""
+_MAX_LATE_DOUBLING_COUNT = 2
+"""It also doubles them this often with a longer delay, which halves its ticks and makes each a fifth dearer
+(journal/decisions/mobile-conflicts.md)."""
 _MAX_RESTART_CELL_COUNT = 320
 """The lanes of a larger region need longer than `restart_wave_count` to converge."""
 _MIN_IMPROVED_RETUNING_COUNT = 4
@@ -44,8 +51,8 @@ class LanePlanner:
     def __init__(self, options: LaneOptions) -> None:
         self._options = options
         self._restart_count = 0
-        self._timely_wave_count = 0
-        """The unsolved waves of the dense region whose delay was at most `_MAX_DOUBLING_DELAY_S`."""
+        self._dense_wave_count = self._timely_wave_count = 0
+        """The unsolved waves of the dense region, and those with a delay up to `_MAX_DOUBLING_DELAY_S`."""
         self._unsolved_wave_count = 0
         """The unsolved waves of the dense region, since its last solution or restart."""
         self._is_restarted = False
@@ -89,6 +96,7 @@ class LanePlanner:
 
     def _record_unsolved_wave(self, total: Echo) -> None:
         options, count = self._options, self._unsolved_wave_count + 1
+        self._dense_wave_count += 1
         if total.delay_s <= _MAX_DOUBLING_DELAY_S:
             self._timely_wave_count += 1
         if count >= options.restart_wave_count and total.cell_count < _MAX_RESTART_CELL_COUNT:
@@ -98,10 +106,17 @@ class LanePlanner:
         is_due = count < _RESTORING_WAVE_COUNT or count % _RESTORING_PERIOD == 0
         self._is_restoring = is_due and not self._is_restarted
 
+    def _count_doublings(self, cell_count: int) -> int:
+        period = self._options.doubling_wave_count
+        if cell_count >= _MAX_TOWN_CELL_COUNT:
+            return self._timely_wave_count // period
+        late_count = min(self._dense_wave_count // period, _MAX_LATE_DOUBLING_COUNT)
+        return max(_TOWN_DOUBLING_FACTOR * self._timely_wave_count // period, late_count)
+
     def plan_lanes(self, total: Echo, is_narrow: bool = False) -> LanePlan:
         """Return the plan after `record_wave`. If `is_narrow`, the lanes leave the CPU to the spaces."""
         options = self._options
-        doubling_count = 0 if is_narrow else min(self._timely_wave_count // options.doubling_wave_count, 16)
+        doubling_count = 0 if is_narrow else min(self._count_doublings(total.cell_count), 16)
         lane_count = min(options.count << doubling_count, total.max_lane_count)
         if self._improvement_wave == 1:
             sources = find_best_lane(total.costs, total.retunings).sources * lane_count
