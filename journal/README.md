@@ -63,6 +63,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Merging attempts that search the same area](decisions/merged-attempts.md) | adopted |
 | [Metros and ports as workloads](decisions/metros-and-ports.md) | adopted |
 | [A second copy of the store](decisions/mirror.md) | built |
+| [Conflicts that keep moving](decisions/mobile-conflicts.md) | built |
 | [The control plane at 100,000 operators](decisions/national-scale.md) | one leader is kept |
 | [Reusing nogoods across attempts and epochs](decisions/nogood-reuse.md) | adopted |
 | [The observation mode](decisions/observation-mode.md) | built |

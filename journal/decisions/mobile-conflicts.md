@@ -1,0 +1,73 @@
+# Conflicts that keep moving
+
+Status: built. In the model, nearly twice as many runs of hard towns end within 560 ticks. The aim, a third of the ticks at the 90th percentile, is missed.
+
+This continues [restarted-lanes](restarted-lanes.md). "Model" figures are from a throwaway synchronous C++ model of the move rule, with waves of 8 ticks, totals 7 ticks old and 15% of the
+frames a tick late. It has no disclosure budget and no region growth. Its towns are 53 full `disk` and 12 `sectors` towns of seed 301, from nothing unless stated. "Ticks" are a geometric mean,
+with a timeout counted twice. A count of solved runs out of 120 has a standard error of about 5.
+
+## Problem
+
+A crowded night ends with its hardest town. With the previous rule, 130 model runs had a median of 520 ticks, and 18 were unsolved after 2,000. Ten towns therefore nearly always include such a run.
+
+**Wrong guess: the selection has made the lanes too alike.** In four of the hardest towns, two random lanes mostly differed in 70 to 100 of 103 to 129 cells, for as long as the run lasted. About 1,000 of 8,192 lanes
+had descendants six waves later. A lane kept 6 to 10 conflicts, and **70% of the choices stayed on their channel**. So independent populations, which [restarted-lanes](restarted-lanes.md) had found worse, were not tried again.
+
+Most solved runs end between ticks 250 and 560, when the lanes first converge. 32,768 lanes solved 13 of 24 runs of the twelve hardest towns within 880 ticks, against 12 of 36 with the previous schedule.
+
+## The move rule
+
+A first evolution strategy over 21 parameters, with 2,016 runs of medium towns at 1,024 lanes, gained nothing, as the earlier ones had. But it had three new parameters, and drifted towards a longer wait after a
+move to a free channel. That gained much more on hard towns with wide lanes, and two further strategies of 1,680 and 1,536 runs there followed it.
+
+| Model, 24 hard towns, 4,096 lanes | Solved within 560 ticks, of 120 |
+| --- | ---: |
+| The previous rule | 30 |
+| Tuple weights that grow three times as fast | 35 |
+| Those, and a second violation's factor of 5.5 | 29 |
+| Those weights, and a wait of 2 ticks after a move to a free channel | 39 |
+| All three, and the previous channel costs 1.6 times as much | 47 |
+| The second strategy's result; without its cost of the previous channel | 55; 53 |
+| The built rule with the faster weights; and a wait of 1.4 ticks after other moves | 52; 58 |
+| **The built rule** | 55 |
+
+The built rule has four parts, which were not measured singly on top of each other:
+
+- After a move to a free channel, a cell waits three ticks instead of one. A conflict that arrives meanwhile has to leave by another cell.
+- A violation on the present channel costs one level more, so a conflict moves between similar weights.
+- The factor of a second violation rises from 4.3 to 6.7, so those further moves make no further conflicts.
+- The selection replaces 26% of the lanes instead of 33%.
+
+The weights keep their constants, on which the thresholds of the soft boundaries depend. Twenty easy towns took 269 ticks against 305, and on the air 72 against 81. Four cities took 179 against 173.
+
+**Two exceptions came from the product.** Where more than two violations count, a level is a whole violation, and the penalty made a cell prefer six violations to five. And six ports took 709 ticks against 492 in `benchmarks.lanes`,
+with a timeout at 500. Without the penalty they took 706, and also without the wait 546. So cells with ties keep their waits and get no penalty.
+
+## The lane count
+
+In `benchmarks.lanes`, a town's cell takes 304, 480 and 757 µs for a tick of 1,024, 4,096 and 8,192 lanes. On real processes the frames come on top: see [tick-length](tick-length.md).
+A region of under 200 cells now reaches 8,192 lanes after 8 waves instead of 24. With late frames it had stayed at 1,024, and now reaches 4,096 after 16 waves. Larger regions are unchanged.
+
+By itself, doubling every 3 waves took 245 ticks against 269 on the easy towns of the model, and 353 against 372 on the hard ones on the air. The gain on a busy CPU follows from the costs above and from
+[bit-sliced-lanes](bit-sliced-lanes.md), where four times the lanes took half the ticks. It was not measured in a whole night.
+
+## No gain
+
+Model, 4,096 lanes, 36 to 120 runs each, against the variant of its batch.
+
+| Result | Variants |
+| --- | --- |
+| Worse: 1,083 to 1,445 ticks against 838 | Adding the cells 1.5 to 3 a wave, the hardest core first, with or without a cost for the dead ends of the cells that wait. Even at 45 cells, most lanes kept a conflict. |
+| Within the noise: selection | Waves of 4 ticks; 10 to 20% replaced; costs from the waiting lanes too; a bonus for free channels or for moves; a penalty for large families of lanes, or for frequent violations |
+| Within the noise: moves | Moves without a conflict; an exchange of two channels in a copied lane; counting the violations of all lanes; ten times the decay |
+| Within the noise: restarts | Every 55 to 70 waves, or never; keeping the edges' weights; random factors on the edges or the channels; a penalty for the channels of the failed search |
+
+**Wrong guess: a penalty for frequent channels replaces the restarts.** It took 756 ticks against 1,034 in one batch of 60 runs, and 982 to 1,251 in four batches with nearby constants.
+
+The beams were not built. Their study gives a factor of 2 over a tree of neighbours against at most 4,096 lanes, before the loss from yes-or-no answers.
+
+## What stands in the way
+
+About one `disk` town in fifteen has a solution that the lanes rarely approach from any start: their agreement with the planted solution stays near that of random channels. The three hardest towns were solved in about one restart of eight under the new rule with 4,096 lanes.
+No perturbation of the restarts changed that. Only more lanes did, and 8,192 already take 64 kB/s for each cell and neighbour, plus 96 kB a wave on a link of the tree.
+More would need items that carry only the lanes that have changed, and narrower totals.
