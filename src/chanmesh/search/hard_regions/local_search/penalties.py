@@ -32,6 +32,9 @@ _MAX_CHANNEL_COUNT = 4_096
 """The tables of `_build_proximity` are quadratic in the channels, so a cell with more gets no lanes."""
 _MAX_COMPARED_SIZE = 2_048
 """The channels of an `allowed` table up to which each lane is compared with all its rows."""
+_MAX_SMALL_PRODUCT_COUNT, _MAX_SMALL_CHANNEL_COUNT = 256, 64
+"""An intermodulation rule within both limits is charged its typical cost in a tick, and a larger one its
+worst case, which must also fit a step with the fewest lanes (journal/decisions/port-ties.md)."""
 
 
 def estimate_penalty_work(rule: BaseRule, channel_count: int) -> int:
@@ -43,7 +46,8 @@ def estimate_penalty_work(rule: BaseRule, channel_count: int) -> int:
         return count * (8 + channel_count) + len(rule.ranges) * (count + channel_count // 8)
     if isinstance(rule, Intermodulation):
         product_count = 3 * (comb(count - 1, 2) + comb(count - 1, 3) * (rule.transmitters == 3))
-        return product_count * (16 + channel_count // 8) + channel_count
+        is_small = product_count <= _MAX_SMALL_PRODUCT_COUNT and channel_count <= _MAX_SMALL_CHANNEL_COUNT
+        return product_count * (2 if is_small else 16 + channel_count // 8) + channel_count
     return count * (8 + channel_count) + (count * len(rule.tuples) if _is_compared(rule) else 0)  # type: ignore[attr-defined]
 
 
