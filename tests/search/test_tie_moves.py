@@ -62,3 +62,19 @@ def test_only_the_refused_channels_of_a_tie_gain_weight():
     held_weight, *refused_weights = group.state_weights[number]
     assert held_weight == 1
     assert min(refused_weights) > 2
+
+
+def test_two_ends_that_follow_each_other_at_once_agree_in_all_lanes():
+    documents = build_documents(["first", "second"], [[1, 2, 3]] * 2, [(0, 1, EQUAL)])
+    populations = [create_population(each, LANE_COUNT) for each in (documents, documents[::-1])]
+    members = [member for population in populations for member in population.cells.values()]
+    for index, (population, member) in enumerate(zip(populations, members, strict=True)):
+        show_all_channels(population)
+        member.set_values(np.full(LANE_COUNT, index))
+        population._random.seed(index)
+    for _ in range(60):
+        store_item(populations[0], "second", "c1", (1, 2, 3), members[1].get_values())
+        store_item(populations[1], "first", "c0", (1, 2, 3), members[0].get_values())
+        for population in populations:
+            run_ticks(population, 1)
+    assert members[0].get_values().tolist() == members[1].get_values().tolist()

@@ -88,7 +88,7 @@ class Batch:
             self._joint = JointEdges(groups, weights.first_rows, self._shape[1])
         if any(entry.is_tie for entry in self._entries):
             self._ties = Ties(groups, weights.first_rows, self._shape[1], table, options)
-        wait_count = _FREE_WAIT_COUNT if self._ties is None else _TIE_WAIT_COUNT
+        wait_count = _FREE_WAIT_COUNT if self._ties is None else _TIE_WAIT_COUNT + 1
         self._waits: Planes = np.zeros((wait_count, len(groups), table.plane_size), np.uint8)
         """By coming tick and group: the lanes in which it leaves a conflict to the neighbour."""
         self._step_count, self._depth = 0, MIN_DEPTH
@@ -114,7 +114,6 @@ class Batch:
         """The terms that precede those of the ties."""
         if self._ties is not None:
             lists.append(self._ties.list_terms(reader, plane_count))
-            self._states.support_counts = self._ties.count_supports()
         terms = lists[0] if len(lists) == 1 else TermList(*map(np.concatenate, zip(*lists, strict=True)))
         self._fixed_states = self._weights.blocker_counts.ravel().nonzero()[0]
         """Each has one further term, for the sum of its fixed edges."""
@@ -127,6 +126,8 @@ class Batch:
             is_tie = (numbers >= self._tuple_count) & (numbers < len(terms.states))
             self._own_side_index = self._terms.index_subset(~is_tie)
         self._states.update_codes(reader)
+        if self._ties is not None:
+            self._states.set_support_counts(self._ties.count_supports())
         self.has_work = self.has_new_weights = True
         for group in self.groups:
             group.has_new_violations = False
@@ -230,8 +231,10 @@ class Batch:
         is_free = ~is_blocked
         is_active = ~self._unite_states(view.states & is_free)
         is_drawn = draw_planes(is_active.shape, _MOVE_PROBABILITY, self._random)
+        is_following = None
         if ties is not None and view.tie_violations is not None:
-            is_drawn = is_drawn | ties.find_broken_lanes(view.tie_violations, view.states)
+            is_following = ties.find_broken_lanes(view.tie_violations, view.states)
+            is_drawn = is_drawn | is_following
         is_idle = ~self._waits[0]
         is_drawn = is_drawn & is_idle
         is_restorable = states.find_restorable_lanes(view.states, is_free) if is_restoring else None
@@ -245,8 +248,8 @@ class Batch:
         step = Step([], [], {})
         self.has_work = bool(np.count_nonzero(is_unsettled))
         if self.has_work:
-            # At a greater depth, a level is a whole violation. A cell with a tie waits for its partner.
-            if self._depth == MIN_DEPTH and ties is None:
+            # At a greater depth, a level is a whole violation.
+            if self._depth == MIN_DEPTH:
                 self._penalize_states(levels, view.states)
             chosen, least_levels = self._choose_states(levels, is_unsettled & is_drawn)
             if is_restorable is not None:
@@ -256,6 +259,8 @@ class Batch:
             lane_costs += self._terms.sum_costs(least_levels, is_active)
             moves = states.remove_hidden(chosen & ~view.states, step.changed_members)
             self._apply_moves(view, moves, is_free, step.changed_members)
+            if is_following is not None:
+                self._extend_waits(is_following & self._unite_states(moves))
             self._step_count += 1
             is_counting = self._step_count % self._options.weight_interval == 0
             if (is_counting or self._step_count <= _GROWTH_STEP_COUNT) and states.has_frozen_edges():
@@ -304,9 +309,17 @@ class Batch:
         self._states.store_moves(moves, is_moved, changed_members)
         self._waits[0] |= is_moved
         if self._ties is not None and view.tie_violations is not None:
-            self._waits |= self._ties.find_broken_lanes(view.tie_violations, moves)
+            self._waits[:_TIE_WAIT_COUNT] |= self._ties.find_broken_lanes(view.tie_violations, moves)
         else:  # A cell with a tie must be ready to follow its partner.
             self._waits |= self._unite_states(moves & is_free)
+
+    def _extend_waits(self, is_followed: Planes) -> None:
+        """Add a tick to the waits of a random half of `is_followed`, the lanes that left a broken tie.
+
+        Two ends that follow each other at once exchange their channels, and would repeat that forever.
+        """
+        is_extended = is_followed & draw_planes(is_followed.shape, 0.5, self._random)
+        self._waits[1:] |= self._waits[:-1] & is_extended
 
     def _count_violations(self, view: _View, states: Planes) -> tuple[Costs, Costs | None]:
         """Return the share of a sample of the lanes in `states` that violate each term of no tie.

@@ -33,6 +33,8 @@ class ShownChannels:
         """For each channel index, whether that channel is shown."""
         self.is_earning = True
         """Whether conflicts earn further channels."""
+        self._supported_indices: dict[int, None] = {}
+        """The channels without a code that a lane has chosen, and that match one of a tie's partner."""
         self._budget = scope.disclosure
         self._assignment = scope.assignment
         self._cell = cell
@@ -48,6 +50,7 @@ class ShownChannels:
             if not self.is_shown[index] and len(self.indices) < MAX_LANE_CHANNEL_COUNT:
                 self.is_shown[index], self.codes[index] = True, len(self.indices)
                 self.indices.append(index)
+                self._supported_indices.pop(index, None)
                 self.channels += (self._cell.channels[index],)
 
     def earn_channel(self, indices: Indices, lane_fractions: Costs, support_counts: Indices) -> bool:
@@ -66,7 +69,10 @@ class ShownChannels:
         dead_end_count = min(1.0, float(priorities.sum()) / _DEAD_END_FRACTION)
         limit = self._budget.earn_lane_channels(self._cell, dead_end_count)
         known_count = held_mask.bit_count() + sum([~held_mask >> index & 1 for index in self.indices])
+        self._supported_indices.update(dict.fromkeys(indices[support_counts > 0].tolist()))
         order = indices.take(priorities.argsort()[::-1]).tolist()
+        if not support_counts.any():  # The weights may have turned the lanes away from those meanwhile.
+            order[:0] = self._supported_indices
         earned = [index for index in order if held_mask >> index & 1] or order * (known_count < limit)
         self.show_channels(earned[:1])
         return bool(earned)

@@ -49,7 +49,7 @@ class States:
             self._retuning_counts[index, : group.state_count] = group.retuning_counts
         self._initial_states: Indices = np.array([group.initial_state or 0 for group in groups])
         self._initial_states += self.first_states[:, 0]
-        self.support_counts: Indices = np.zeros(self.shape, np.intp)
+        self._support_counts: Indices = np.zeros(self.shape, np.intp)
         """By group and state: the result of `Ties.count_supports`."""
         self.order_costs = self.state_costs
         """By group and state: what `state_costs` adds to in the order among the states of equal cost."""
@@ -116,6 +116,11 @@ class States:
         """By state of the group and plane of a member: all lanes if its code has that bit."""
         self._bit_states = self._bit_groups * state_count + np.arange(state_count)[:, None]
 
+    def set_support_counts(self, counts: Indices) -> None:
+        """Among the states that are not earned, order those first that have the highest `counts`."""
+        self._support_counts = counts
+        self.order_costs = ((self.order_costs > 0) * _HIDDEN_ORDER_COST / (1 + counts)).astype(np.float32)
+
     def has_frozen_edges(self) -> bool:
         return any(member.frozen_edges for member in self._members)
 
@@ -152,7 +157,7 @@ class States:
             for member, values in zip(group.members, group.states.take(states, axis=1), strict=True):
                 is_hidden = ~member.shown.is_shown.take(values)
                 rates = fractions[index].take(states)[is_hidden]
-                counts = self.support_counts[index].take(states)[is_hidden]
+                counts = self._support_counts[index].take(states)[is_hidden]
                 if len(rates) and member.earn_channel(values[is_hidden], rates, counts):
                     changed_members.append(member)
         return moves ^ hidden
