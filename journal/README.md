@@ -75,6 +75,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Operator input: strict documents, tolerant spreadsheets](decisions/operator-input.md) | adopted |
 | [Which copy replaces which](decisions/ordered-copies.md) | built |
 | [A saved withdrawal pins its cell](decisions/pinned-withdrawals.md) | built |
+| [What ties cost a port](decisions/port-ties.md) | built |
 | [A what-if chooses its document as a save does](decisions/previews.md) | adopted |
 | [Nothing that another party receives depends on a private cell](decisions/private-cells-look-like-none.md) | adopted |
 | [Locks, band plans and consent that hold while a revision waits](decisions/protections.md) | adopted |
