@@ -1,7 +1,7 @@
 """One member's mutated items of regions and counting raise nothing at its peers but `PeerProtocolError`."""
 
 from contextlib import suppress
-from itertools import combinations
+from itertools import combinations, product
 from random import Random
 
 import pytest
@@ -38,8 +38,8 @@ def ignore_protocol_errors(monkeypatch):
     wrap_method(SearchEngine, "receive", receive_items)(monkeypatch)
 
 
-def run_with_mutations(instance, options, seed, duration_s):
-    """Mutate the items of `op0`, and return the names of the item types that changed."""
+def run_with_mutations(instance, options, seed, duration_s, senders=("op0",)):
+    """Mutate the items of `senders`, and return the names of the item types that changed."""
     network, mutator = SearchNetwork(build_documents(*instance), options, seed), Mutator(Random(seed))
     type_names = set()
 
@@ -51,7 +51,7 @@ def run_with_mutations(instance, options, seed, duration_s):
         type_names.update([type(item).__name__] if mutated != item else [])
         return mutated
 
-    network.on_frame = lambda sender, _, items: list(map(mutate_item, items)) if sender == "op0" else items
+    network.on_frame = lambda sender, _, items: list(map(mutate_item, items)) if sender in senders else items
     network.start().run(duration_s)
     return type_names
 
@@ -62,7 +62,9 @@ def test_mutated_items_of_linked_towns_with_a_tie_crash_no_peer():
     edges = [(*pair, DIFFERENT) for town in towns for pair in combinations(town, 2)]
     edges += [(0, TOWN_SIZE, DIFFERENT), (0, copy, EQUAL), (copy, 1, DIFFERENT)]
     instance = [f"op{index}" for index in range(copy + 1)], [range(TOWN_SIZE - 1)] * (copy + 1), edges
-    type_names = set().union(*(run_with_mutations(instance, SMALL_CLUSTERS, seed, 6) for seed in range(2)))
+    type_names = set()
+    for seed, senders in product(range(2), [("op0",), ("op0", "op1")]):  # A region's root sends no echo.
+        type_names |= run_with_mutations(instance, SMALL_CLUSTERS, seed, 6, senders)
     assert type_names >= {"LaneValues", "Probe", "Echo", "SpaceValues"}
 
 
