@@ -37,7 +37,7 @@ one stage. The model's thousands of frames and v after 60 s, on three seeds of `
 | A discount on an own separation whose other cell can move | 1,207 to 1,476 | 68, 82, 103 | Yes |
 | A bias to the least constraining channel | 1,127 to 1,153 | 44, 58, 28 | No: too little for its code |
 
-The largest change is that a weight's increment is about proportional to the cell's degree, and tiny for a small cell. That early stage alone left 1 to 8
+A weight's increment also became about proportional to the cell's degree, and tiny for a small cell, which was not measured by itself. That early stage alone left 1 to 8
 conflicts after 300 s on five of six seeds. The last conflicts are among cells with 5 to 30 relations: with all 1,514 cells of 18 or more fixed on their
 planted channels, a run still took 83 to over 100 s. So a cell that has made many choices changes to a late stage, with larger increments for small cells.
 The tick is 0.075 s instead of 0.1 s. Its gain by itself was not measured.
@@ -70,6 +70,9 @@ Model, seconds to a solution. Both columns have the shorter tick, and the networ
 
 On seeds 101 to 106 of `very-tight`, which were not tuned on, the model solved every run. Min-conflicts took 102 to 238 s with a median of 151 (18 runs).
 Breakout took 56 to 281 s with a median of 80 (48 runs), and four runs were over 150 s. Its worst run is thus no better.
+
+In the engine, seed 1 of `very-tight` took 302 s and 3.2 million frames with min-conflicts, and 104 s and 1.7 million with breakout, in one run each.
+An engine run of `small-operators` reached its CPU limit after 6 simulated seconds, so that kind has only the model's figures.
 
 Engine, 600 operators, forced to diverge at the start:
 
