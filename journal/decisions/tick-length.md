@@ -1,6 +1,6 @@
 # The length of a tick
 
-Status: built. With a core for each agent, a town has 14.5 ticks a second. Real processes with 4 to 25 agents each have 11 to 13, and had 8 to 11. The aim of 15 is missed.
+Status: built. With a core for each agent, a town has 14.5 ticks a second. Real processes with 4 to 13 members each have 11 to 13, and had 8 to 11. The aim of 15 is missed.
 
 "Real" runs have the reference WAN, on five cores of a shared machine, one run each. A throwaway probe stamped each datagram with its send time. A value is *late* if it
 was over 1.5 ticks old when it was read. Losses alone make 4 to 5% late, because a retransmission holds back the next four datagrams.
@@ -51,7 +51,7 @@ A tick is now a multiple of 6.25 ms, because a step of 12.5 ms changes the late 
 | --- | --- | --- | --- | --- |
 | A random graph of 120 cells and 29 agents, on 8 processes | 0.092 to 0.098 | 6 to 14% | 0.078 to 0.081 | 21 to 28% |
 | An overfull `sectors` town among 400 operators, 8,192 lanes | 0.097 to 0.103 | 6 to 17% | 0.088 | 21 to 35% |
-| The last town of `hubs-disk` with 3,000 operators | 0.117 to 0.122 | 4 to 6% | 0.089 to 0.094 | 12 to 19% |
+| The last town of `hubs-disk` with 3,000 operators, which differed between the runs | 0.117 to 0.122 | 4 to 6% | 0.089 to 0.094 | 12 to 19% |
 | Four or five towns of that night at once, at 80% of the CPU | 0.128 | 9% | 0.105 | 15% |
 
 **On a saturated CPU** the agents of a process run in turn, so each region gets one tick in each round, whatever its size or age. In `linked-disk` with 3,000 operators, six to eight regions kept the
