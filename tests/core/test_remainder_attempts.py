@@ -403,3 +403,20 @@ def test_cooperative_is_partial_while_an_epoch_leaves_out_a_blocked_save():
     cooperative.run_for(10)
     assert cooperative.get_leader_status().verdict == "solved"
     cooperative.check_promises()
+
+
+def test_second_swap_commits_when_both_members_have_a_blocked_save():
+    first, second = (create_document(name, [1], differs_from="b") for name in "ac")
+    first["cells"]["w"], second["cells"]["w"] = {"channels": [8]}, {"channels": [9], "shared_with": ["a"]}
+    first["constraints"]["c"] = create_separation("w", "c/w")
+    neighbour = create_document("b", [2, 3], "a")
+    neighbour["cells"]["x"] |= {"shared_with": ["a", "c"], "current": 2}
+    cooperative = Cooperative(first, neighbour, second)
+    cooperative.stop_agent("b")
+    for operator, channels in (("a", (9, 8)), ("c", (8, 9))):
+        save_patches(cooperative, operator, {"cells": {"x": {"channels": [2]}}})
+        for name, channel in zip("ac", channels, strict=True):
+            save_patches(cooperative, name, {"cells": {"w": {"channels": [channel]}}})
+        cooperative.run_for(60)
+        assert tuple(cooperative.read_latest(name).channels["w"] for name in "ac") == channels
+    cooperative.check_promises()

@@ -25,6 +25,7 @@ from chanmesh.core.agent.retry import (
     select_evicted,
 )
 from chanmesh.core.consent.grants import has_withdrawn_grant
+from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.model.entries import iterate_changed_entries
 from chanmesh.wire.control import (
     MAX_WAITING_FOR_COUNT,
@@ -194,7 +195,12 @@ class ChangeScheduler:
         if attempt.id.is_joint:
             if attempt.id.kind is AttemptKind.CHANGE and closure.waiting_for:
                 # A blocked save may need this group too, so attempts with and without it alternate.
-                self._attempts.blocked_initiators ^= {attempt.id.initiators}
+                # The phase comes from the id, on which all initiators agree. Its `number` is random.
+                is_saturated = attempt.id.retry_count >= MAX_RETRY_COUNT
+                if (attempt.id.number if is_saturated else attempt.id.retry_count) % 2:
+                    self._attempts.blocked_initiators.discard(attempt.id.initiators)
+                else:
+                    self._attempts.blocked_initiators.add(attempt.id.initiators)
             return
         is_relaxed = attempt.id.kind is AttemptKind.RELAXED
         if outcome is Outcome.REFUTED or (closure.waiting_for and not is_relaxed):
