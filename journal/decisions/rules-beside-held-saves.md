@@ -26,8 +26,14 @@ Only the first and the last were built.
   A harmless removal of a rule comes into force, and the rule still protects against a later list edit. Beyond 128 rows, two are merged.
 - **Revisions count** back to the last one that equals the document in force on the rule's cells. An older one may allow what the operator has since forbidden.
 - **A rule that is already broken** would forbid every edit of its cells. A separation therefore protects only the distance in force, and another type nothing.
-- **Chains.** A revision also forbids channels that leave a third cell no channel, through rules that tie cells together. The first version discarded a conflict that
-  one channel causes alone, and found such a conflict through the other cell's one-channel list. The other cells of the rule now stay unassigned in that test.
+- **Chains.** A revision also forbids channels that leave a third cell no channel, through rules that tie cells together. Only a contradiction that exists without those channels is
+  discarded. Discarding one that a single channel causes was wrong: a list edit of a duplex partner forbids exactly one channel.
+- **Displacement.** Any rule ties the cells of held entries. That wider scope is projected only for channels that a revision allows in the narrow one, since
+  a held import of a whole site would otherwise exhaust the budget.
+- **A held new cell** with `current` is on the air, and takes part with that channel as its list.
+- **Constraints.** The neighbour's list is unknown, so any channel that a held save takes from the cell's list may be one that the constraint protected.
+  Its removal then waits. A removal that was saved before the list edit does not, and neither does one that the neighbour mirrors: that is a withdrawal of
+  consent, after which the neighbour is `incomplete`.
 
 ## Measured
 
@@ -36,7 +42,9 @@ On simulated agents, with six random saves beside a blocked or a refuted one: th
 ## Costs and limits
 
 - A list edit beside a refuted rule came into force in 0.7.0. It is now held if it lets the rule's cells come closer than they are, also if its list has a harmless channel too.
-- A rule whose check exceeds about 0.3 s holds the pending saves on its cells.
+- All variants of one plan share about 0.3 s. After that, a held save holds the pending rule edits, and the list edits on the cells of changed rules. Above
+  about 25,000 rules on pairs nothing is checked, and it holds the list edits of all existing cells. With a budget for each variant and the setup outside it, a call took
+  up to 5.3 s of CPU time on synthetic documents at the limits (2,000 cells, 200,000 rules, or 1,000 rules on all cells). It now takes up to 0.32 s, and each further variant up to 0.12 s.
 - Cells that no rule has named together since the held save may get one channel. Disjoint lists alone declare no conflict.
-- Constraints with neighbours are not checked in this way, because the neighbour's list is unknown. A blocked constraint on a cell in force is never left out, and a
-  refuted one is reported to both ends. The removal of a constraint comes into force beside a held list edit of its cell, since a withdrawal must not wait for other entries.
+- The removal of a constraint waits beside a held list edit of its cell, also if the two are unrelated. So does any edit of it except a wider separation.
+- Propagation assigns only cells with one remaining channel. A displacement that needs a search, or passes through a cell of no held entry by rules that do not tie, is missed.

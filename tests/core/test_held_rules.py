@@ -4,31 +4,11 @@ import pytest
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.agent.held import rule_guard, rule_history
-from tests.support.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+from tests.support.cooperative import CONTRADICTION, create_separation
+from tests.support.held_rules import MOVE_BESIDE_X, create_blocked_patch, create_cooperative
 from tests.support.held_saves import NEW_CELL, save_patches
 
-MOVE_BESIDE_X = {"cells": {"w": {"channels": [1, 7], "current": 1}}}
 WITH_CONTROL = pytest.mark.parametrize("is_held", [False, True])
-
-
-def create_cooperative(rules, is_neighbour_offline):
-    """a/x is on channel 1, a/w on channel 8, and b/x on channel 2."""
-    document = create_document("a", [1], differs_from="b")
-    document["cells"]["w"] = {"channels": [8]}
-    document["rules"] = rules
-    cooperative = Cooperative(document, create_document("b", [2, 3], "a"))
-    if is_neighbour_offline:
-        cooperative.stop_agent("b")
-    return cooperative
-
-
-def create_blocked_patch(rules):
-    """The new cell `s` needs b to leave channel 2."""
-    return {
-        "cells": {"s": {"channels": [2]}},
-        "constraints": {"s": create_separation("s", "b/x")},
-        "rules": rules,
-    }
 
 
 @WITH_CONTROL

@@ -136,6 +136,15 @@ class HoldChooser:
                     yield f"cells.{bound.own_cell}"
                     yield from self._constraint_keys.get(peer, ())
 
+    def _iterate_overtaking_keys(self, index: DeclarationIndex, held: Collection[Unit]) -> Iterator[EntryKey]:
+        """Yield the own constraints that the variant relaxes while a held list edit may replace them."""
+        for protection in self._protections:
+            for bound in protection.list_relaxed(index):
+                unit = self._units.get(key := f"constraints.{bound.name}")
+                is_cell_held = self._units.get(f"cells.{bound.own_cell}") in held
+                if unit and is_cell_held and self._rule_guard.is_list_overtaken(bound.own_cell, unit.number):
+                    yield key
+
     def _protect_rules(self, units: Collection[Unit]) -> dict[Unit, None]:
         """Return `units` with their dependents, and with the saves that would lose a rule without them."""
         closure = self._add_dependents(units)
@@ -153,9 +162,11 @@ class HoldChooser:
         while True:
             index = self._build_index(*self._split_units(closure))
             keys = (key for key in self._iterate_removing_keys(index) if find_entry(self._in_force, key))
-            if not (added := {self._units[key] for key in keys if key in self._units}.difference(closure)):
+            added = {self._units[key] for key in keys if key in self._units}.difference(closure)
+            overtaking = {self._units[key] for key in self._iterate_overtaking_keys(index, closure)}
+            if not (added := {max(added)} if added else overtaking.difference(closure)):
                 return closure, index
-            closure = self._protect_rules([*closure, max(added)])
+            closure = self._protect_rules([*closure, *added])
 
     def _list_contained(self, cores: Sequence[UnsatCore], units: Collection[Unit]) -> list[int]:
         _, index = self._protect_terms(units)

@@ -2,6 +2,7 @@
 
 One save can add a constraint or consent, and a later one remove what it replaces. The guards compare that
 removal with the saved document, so they report no loss. It therefore has to be held with the first save.
+The same applies to an own constraint that a held list edit replaces.
 """
 
 from collections.abc import Container, Hashable, Iterator, Mapping
@@ -10,17 +11,23 @@ from typing import NamedTuple
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.consent.declarations import DeclarationIndex
+from chanmesh.model.rules import Constraint, Separation
 from chanmesh.model.terms import get_terms, mirror_constraint
 from chanmesh.search.interface import BoundConstraint
 from chanmesh.wire.declaration import Declaration
 
 
+def _orient_constraint(bound: BoundConstraint, peer: str) -> Constraint:
+    return bound.constraint if bound.is_own else mirror_constraint(bound.constraint, peer)
+
+
+def _get_key(bound: BoundConstraint, peer: str) -> Hashable:
+    return get_terms(_orient_constraint(bound, peer))
+
+
 def _map_terms(own: Declaration, peer: str, other: Declaration) -> dict[Hashable, BoundConstraint]:
     """The keys have the own cell first, so they do not depend on who declares the terms."""
-    return {
-        get_terms(each.constraint if each.is_own else mirror_constraint(each.constraint, peer)): each
-        for each in bind_constraints(own, other)
-    }
+    return {_get_key(each, peer): each for each in bind_constraints(own, other)}
 
 
 class Protection(NamedTuple):
@@ -39,6 +46,31 @@ class Protection(NamedTuple):
             _map_terms(each, self.peer, self.peer_declaration) for each in (self.in_force, self.saved, own)
         )
         return [each for key, each in old.items() if key in new and key not in bound]
+
+    def list_relaxed(self, index: DeclarationIndex) -> list[BoundConstraint]:
+        """Return the own constraints in force that `index` removes or weakens.
+
+        If the neighbour declares the same terms, their removal withdraws consent, which must not wait.
+        """
+        if (own := index.get_declaration(self.peer)) == self.in_force:
+            return []
+        bound = _map_terms(own, self.peer, self.peer_declaration)
+        old = bind_constraints(self.in_force, self.peer_declaration)
+        mirrored = {_get_key(each, self.peer) for each in old if not each.is_own}
+        distances: dict[tuple[str, ...], int] = {}
+        for each in bound.values():
+            if isinstance(rule := _orient_constraint(each, self.peer), Separation):
+                distances[rule.cells] = max(rule.distance, distances.get(rule.cells, 0))
+        return [
+            each
+            for each in old
+            if (key := _get_key(each, self.peer)) not in bound
+            and key not in mirrored
+            and not (
+                isinstance(rule := each.constraint, Separation)
+                and rule.distance <= distances.get(rule.cells, 0)
+            )
+        ]
 
 
 def iterate_protections(

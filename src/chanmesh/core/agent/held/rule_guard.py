@@ -3,13 +3,13 @@
 A variant mixes the lists and rules of several revisions. One revision may keep two cells apart by their lists
 and the next by a rule, while the mix has neither. So each rule that the variant lacks is checked, in every
 version since the revision in force. A rule that the channels in force violate protects nothing, except that
-a separation protects their present distance.
+a separation protects their present distance. A held new cell is on the air on its `current`.
 """
 
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
-from functools import cached_property
-from itertools import chain, product
+from functools import cache, cached_property
+from itertools import accumulate, chain, product
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,7 +22,10 @@ from chanmesh.model.observation import restrict_rule
 from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxSeparation, Offset, Rule, Separation
 
 MAX_WORK = 300_000
-"""For one variant, in about microseconds. A rule that is not checked within it counts as lost."""
+"""For all variants of one guard, in about microseconds. A rule that remains unchecked counts as lost."""
+MAX_RULE_SIZE = 150_000
+"""No rule is checked if all versions together exceed it. Each counts its cells, and `_RULE_OVERHEAD`."""
+_RULE_OVERHEAD = 4
 _TYING_TYPES = (Offset, MaxSeparation, Allowed, Forbidden)
 """By these, one cell's channel can determine another's, so that a rule on that cell applies to both."""
 
@@ -45,8 +48,17 @@ class _Projection(NamedTuple):
         )
 
 
-def _restrict_rules(rules: Mapping[str, Rule | None], cells: Set[str]) -> dict[str, Rule]:
-    return {name: part for name, rule in rules.items() if rule and (part := restrict_rule(rule, cells))}
+class _Hold(NamedTuple):
+    keys: Set[EntryKey]
+    cells: Set[str]
+    """The cells of those entries. In a saved revision, they may displace others from a channel."""
+
+
+def _estimate_evaluation_cost(rule: BaseRule) -> int:
+    """Return the work of one call of `holds`, which scans all rows of a table."""
+    if isinstance(rule, Allowed | Forbidden):
+        return 2 + len(rule.tuples) // 32 + (len(rule.ranges) if isinstance(rule, Forbidden) else 0)
+    return rule.conflict_cost * len(rule.cells)
 
 
 def _weaken_rule(rule: BaseRule, values: Mapping[str, int]) -> BaseRule | None:
@@ -62,31 +74,65 @@ class RuleGuard:
         self,
         in_force: Document,
         saved: Document,
-        rows: Sequence[UndoRow],
+        rows: Mapping[int, UndoRow],
         pending_keys: Set[EntryKey],
         values: Mapping[str, int],
     ) -> None:
         """`rows` lead back from `saved`, `pending_keys` differ in `in_force`, and `values` are in force."""
-        self._in_force, self._saved, self._rows, self._values = in_force, saved, rows, values
+        self._in_force, self._saved, self._rows = in_force, saved, rows
+        self._new_channels = {
+            name: cell.current
+            for name, cell in saved.cells.items()
+            if name not in in_force.cells and cell.current is not None
+        }
+        self._values = self._new_channels | dict(values)
         self._pending_keys = {
             key
             for key in pending_keys
-            for section, name in [split_entry_key(key)]
-            if section == "rules"
-            or (section == "cells" and find_domain(in_force, name) != find_domain(saved, name))
-        }
-        names = {name for section, name in map(split_entry_key, pending_keys) if section == "rules"}
-        self._versions: dict[str, list[Rule]] = {}
-        """Every version of each rule that has changed."""
-        for name in sorted(names.union(*(row.rules for row in rows))):
-            versions = (
-                in_force.rules.get(name),
-                saved.rules.get(name),
-                *(row.rules.get(name) for row in rows),
+            if key.startswith("rules.")
+            or (
+                key.startswith("cells.")
+                and find_domain(in_force, name := split_entry_key(key)[1]) != find_domain(saved, name)
             )
-            self._versions[name] = list(dict.fromkeys(filter(None, versions)))
+        }
+        self._has_changed_rule = any(row.rules for row in rows.values()) or any(
+            key.startswith("rules.") for key in self._pending_keys
+        )
         self._work = 0
         self._results: dict[frozenset[EntryKey], list[list[EntryKey]]] = {}
+
+    @cached_property
+    def _is_too_large(self) -> bool:
+        replaced = (
+            rule for name, rule in self._in_force.rules.items() if f"rules.{name}" in self._pending_keys
+        )
+        rules = chain(
+            self._saved.rules.values(), replaced, *(row.rules.values() for row in self._rows.values())
+        )
+        sizes = (_RULE_OVERHEAD + len(rule.cells) if rule else 1 for rule in rules)
+        return any(size > MAX_RULE_SIZE for size in accumulate(sizes))
+
+    @cached_property
+    def _versions(self) -> dict[str, list[Rule]]:
+        """Every version of each rule that has changed."""
+        names = (name for section, name in map(split_entry_key, self._pending_keys) if section == "rules")
+        replaced = [item for row in self._rows.values() for item in row.rules.items()]
+        versions = {
+            name: [each.rules[name] for each in (self._in_force, self._saved) if name in each.rules]
+            for name in sorted({name for name, _ in replaced}.union(names))
+        }
+        for name, rule in replaced:
+            if rule and rule not in versions[name]:
+                versions[name].append(rule)
+        return versions
+
+    @cached_property
+    def _guarded_cells(self) -> set[str]:
+        """The cells whose lists may matter to a changed rule."""
+        if self._is_too_large:
+            return {*self._in_force.cells}
+        named = (cell for rules in self._versions.values() for rule in rules for cell in rule.cells)
+        return self._collect_scope(named)[0]
 
     @cached_property
     def _rules_by_cell(self) -> dict[str, list[tuple[str, Rule]]]:
@@ -100,33 +146,40 @@ class RuleGuard:
     def list_losses(self, held: Iterable[EntryKey]) -> list[list[EntryKey]]:
         """Return, for each rule that the variant with `held` loses, the other entries that may cause that."""
         keys = frozenset(self._pending_keys.intersection(held))
-        if not (keys and self._versions) or keys == self._pending_keys:
+        if not (keys and self._has_changed_rule) or keys == self._pending_keys:
             return []
         if keys not in self._results:
-            self._work = 0
-            self._results[keys] = list(self._iterate_losses(keys))
+            try:
+                self._charge_work(MAX_WORK + 1 if self._is_too_large else 0)
+                self._results[keys] = list(self._iterate_losses(keys))
+            except _WorkExhaustedError:
+                self._results[keys] = [
+                    [key]
+                    for key in self._pending_keys - keys
+                    if key.startswith("rules.") or split_entry_key(key)[1] in self._guarded_cells
+                ]
         return self._results[keys]
 
+    def is_list_overtaken(self, cell: str, number: int) -> bool:
+        """Return whether `cell` has a channel in its list in force that no revision from `number` on has."""
+        domains = [row.domains.get(cell) for each, row in self._rows.items() if each > number]
+        domains.append(find_domain(self._saved, cell))
+        return bool(set(find_domain(self._in_force, cell) or ()).difference(*filter(None, domains)))
+
     def _iterate_losses(self, held: Set[EntryKey]) -> Iterator[list[EntryKey]]:
-        released = {key: self._list_entry_cells(key) for key in sorted(self._pending_keys - held)}
-        affected, _ = self._collect_scope(chain(*released.values()))
-        rules = [
-            (name, rule)
-            for name, versions in self._versions.items()
-            for rule in versions
-            if not affected.isdisjoint(rule.cells)
-            and rule != self._select_source(f"rules.{name}", held).rules.get(name)
-        ]
-        for index, (name, rule) in enumerate(rules):
-            try:
-                yield from filter(None, [self._find_loss(name, rule, held)])
-            except _WorkExhaustedError:
-                unchecked, _ = self._collect_scope(cell for _, each in rules[index:] for cell in each.cells)
-                yield from ([key] for key, cells in released.items() if not unchecked.isdisjoint(cells))
-                return
+        released = (cell for key in self._pending_keys - held for cell in self._list_entry_cells(key))
+        affected, _ = self._collect_scope(released)
+        hold = _Hold(held, {cell for key in held for cell in self._list_entry_cells(key)})
+        for name, versions in self._versions.items():
+            self._charge_work(3 + sum(len(rule.cells) for rule in versions) // 8)
+            for rule in versions:
+                is_absent = rule != self._select_source(f"rules.{name}", held).rules.get(name)
+                if is_absent and not affected.isdisjoint(rule.cells):
+                    yield from filter(None, [self._find_loss(name, rule, hold)])
 
     def _list_entry_cells(self, key: EntryKey) -> list[str]:
         section, name = split_entry_key(key)
+        self._work += 2
         return (
             [name] if section == "cells" else [cell for rule in self._versions[name] for cell in rule.cells]
         )
@@ -139,122 +192,193 @@ class RuleGuard:
         if self._work > MAX_WORK:
             raise _WorkExhaustedError
 
-    def _collect_scope(self, cells: Iterable[str]) -> tuple[set[str], set[str]]:
-        """Return `cells` with those that are tied to them, and the names of the rules on any of these."""
+    def _collect_scope(
+        self, cells: Iterable[str], held_cells: Set[str] = frozenset()
+    ) -> tuple[set[str], set[str]]:
+        """Return `cells` with those that are tied to them, and the names of the rules on any of these.
+
+        Any rule ties those of `held_cells` that it names.
+        """
         queue = list(set(cells))
         scope, names, visited = set(queue), set[str](), set[int]()
         for cell in queue:
+            self._work += 1 + len(self._rules_by_cell.get(cell, ())) // 2
             for name, rule in self._rules_by_cell.get(cell, ()):
                 names.add(name)
-                if isinstance(rule, _TYING_TYPES) and id(rule) not in visited:
+                if (held_cells or isinstance(rule, _TYING_TYPES)) and id(rule) not in visited:
                     visited.add(id(rule))
-                    queue += (added := set(rule.cells) - scope)
+                    self._work += len(rule.cells) // 8
+                    added = set(rule.cells) - scope
+                    added = added if isinstance(rule, _TYING_TYPES) else added & held_cells
+                    queue += added
                     scope |= added
         return scope, names
 
+    def _complete_domain(self, cell: str, domain: Domain | None) -> Domain | None:
+        return (self._new_channels[cell],) if domain is None and cell in self._new_channels else domain
+
+    def _find_variant_domain(self, cell: str, held: Set[EntryKey]) -> Domain | None:
+        return self._complete_domain(cell, find_domain(self._select_source(f"cells.{cell}", held), cell))
+
+    def _restrict_rules(self, rules: Mapping[str, Rule | None], cells: Set[str]) -> dict[str, Rule]:
+        self._charge_work(sum(3 + len(rule.cells) // 8 for rule in rules.values() if rule))
+        return {name: part for name, rule in rules.items() if rule and (part := restrict_rule(rule, cells))}
+
     def _project_variant(self, cells: Set[str], names: Set[str], held: Set[EntryKey]) -> _Projection:
-        domains = {cell: find_domain(self._select_source(f"cells.{cell}", held), cell) for cell in cells}
+        self._charge_work(2 * (len(cells) + len(names)))
+        domains = {cell: self._find_variant_domain(cell, held) for cell in cells}
         rules = {name: self._select_source(f"rules.{name}", held).rules.get(name) for name in names}
-        return _Projection(domains, _restrict_rules(rules, cells))
+        return _Projection(domains, self._restrict_rules(rules, cells))
 
     def _project_revisions(self, cells: Set[str], names: Set[str]) -> list[_Projection]:
         """Return those from the saved revision back to the last one that equals the document in force."""
         in_force = self._project_variant(cells, names, self._pending_keys)
         projections = [self._project_variant(cells, names, frozenset())]
-        for row in self._rows:
+        size = len(names) + sum(1 + len(each or ()) // 8 for each in in_force.domains.values())
+        for row in self._rows.values():
+            self._charge_work(2 + size // 2)
             if (last := projections[-1]) == in_force:
                 break
-            domains = {cell: row.domains[cell] for cell in row.domains.keys() & cells}
+            domains = {
+                cell: self._complete_domain(cell, row.domains[cell]) for cell in row.domains.keys() & cells
+            }
             replaced = {name: row.rules[name] for name in row.rules.keys() & names}
             if domains or replaced:
                 rules = {name: rule for name, rule in last.rules.items() if name not in replaced}
                 projections.append(
-                    _Projection(last.domains | domains, rules | _restrict_rules(replaced, cells))
+                    _Projection(last.domains | domains, rules | self._restrict_rules(replaced, cells))
                 )
         return [*projections, in_force]
 
-    def _find_loss(self, name: str, rule: Rule, held: Set[EntryKey]) -> list[EntryKey]:
-        existing = {cell for cell in rule.cells if cell in self._select_source(f"cells.{cell}", held).cells}
+    def _find_loss(self, name: str, rule: Rule, hold: _Hold) -> list[EntryKey]:
+        self._charge_work(len(rule.cells))
+        existing = {cell for cell in rule.cells if self._find_variant_domain(cell, hold.keys) is not None}
         if (restricted := restrict_rule(rule, existing)) is None:
             return []
-        if self._project_scope(existing, held) is None:
+        if self._project_scope(existing, hold) is None:
             return []
-        parts = (self._find_part_loss(name, rule, part, held) for part in restricted.split())
+        parts = (self._find_part_loss(name, rule, part, hold) for part in restricted.split())
         return next(filter(None, parts), [])
 
     def _project_scope(
-        self, named_cells: Iterable[str], held: Set[EntryKey]
-    ) -> tuple[_Projection, list[_Projection]] | None:
-        """Return the variant and the revisions, or None if the variant only restricts one of those."""
-        cells, names = self._collect_scope(named_cells)
-        self._charge_work(10 * (len(cells) + len(names)) + len(self._rows))
-        variant, revisions = self._project_variant(cells, names, held), self._project_revisions(cells, names)
-        return None if any(map(variant.restricts, revisions)) else (variant, revisions)
+        self, named_cells: Iterable[str], hold: _Hold
+    ) -> tuple[_Projection, list[_Projection], bool] | None:
+        """Return the variant, the revisions, and whether a rule ties a further one of `hold.cells` to them.
 
-    def _find_part_loss(self, name: str, rule: Rule, part: BaseRule, held: Set[EntryKey]) -> list[EntryKey]:
+        Return None if the variant only restricts a revision.
+        """
+        cells, names = self._collect_scope(named_cells)
+        variant = self._project_variant(cells, names, hold.keys)
+        revisions = self._project_revisions(cells, names)
+        others = (each for cell in cells for _, rule in self._rules_by_cell[cell] for each in rule.cells)
+        self._charge_work(
+            sum(len(rule.cells) for cell in cells for _, rule in self._rules_by_cell[cell]) // 8
+        )
+        is_displaced = any(each in hold.cells and each not in cells for each in others)
+        if any(map(variant.restricts, revisions[-1:] if is_displaced else revisions)):
+            return None
+        return variant, revisions, is_displaced
+
+    def _find_part_loss(self, name: str, rule: Rule, part: BaseRule, hold: _Hold) -> list[EntryKey]:
         self._charge_work(len(rule.cells))
-        if (projections := self._project_scope(part.cells, held)) is None:
+        if (projections := self._project_scope(part.cells, hold)) is None:
             return []
-        variant, revisions = projections
-        version = restrict_rule(rule, variant.domains)
-        is_recent = any(each.rules.get(name) == version for each in revisions)
-        if not is_recent or (guard := _weaken_rule(part, self._values)) is None:
+        variant, revisions, is_displaced = projections
+        self._charge_work(_estimate_evaluation_cost(part))
+        if (guard := _weaken_rule(part, self._values)) is None:
+            return []
+
+        def is_recent(projections: list[_Projection]) -> bool:
+            version = restrict_rule(rule, projections[0].domains)
+            return any(each.rules.get(name) == version for each in projections)
+
+        def is_new(projection: _Projection, others: list[_Projection], channels: dict[str, int]) -> bool:
+            is_allowed = self._allows(projection, channels)
+            return is_allowed and not any(self._allows(each, channels) for each in others)
+
+        @cache
+        def project_with_held_cells() -> tuple[_Projection, list[_Projection]]:
+            cells, names = self._collect_scope(part.cells, hold.cells)
+            return self._project_variant(cells, names, hold.keys), self._project_revisions(cells, names)
+
+        if not ((is_guarded := is_recent(revisions)) or is_displaced):
             return []
         for channels in self._iterate_violations(guard, variant):
-            if self._allows(variant, channels) and not any(
-                self._allows(each, channels) for each in revisions
-            ):
+            if not is_new(variant, revisions[-1:], channels):
+                continue
+            if is_guarded and is_new(variant, revisions[:-1], channels):
+                return self._list_causes(variant, revisions[-1], channels)
+            if not (is_displaced and is_recent(project_with_held_cells()[1])):
+                continue
+            if is_new(*project_with_held_cells(), channels):
                 return self._list_causes(variant, revisions[-1], channels)
         return []
 
     def _list_causes(
         self, variant: _Projection, in_force: _Projection, channels: Mapping[str, int]
     ) -> list[EntryKey]:
-        """Return the entries in which `variant` may allow more of `channels` than `in_force`."""
-        keys = [f"rules.{name}" for name, rule in in_force.rules.items() if variant.rules.get(name) != rule]
-        for cell, domain in in_force.domains.items():
-            is_relaxed = channels[cell] not in (domain or ()) if cell in channels else True
-            if is_relaxed and domain != variant.domains[cell]:
-                keys.append(f"cells.{cell}")
-        return keys
+        """Return the entries by which `in_force` forbids `channels`, or else all that `variant` relaxes."""
+        replaced = {name: rule for name, rule in in_force.rules.items() if variant.rules.get(name) != rule}
+        keys = [
+            f"cells.{cell}" for cell, each in channels.items() if each not in (in_force.domains[cell] or ())
+        ]
+        keys += (f"rules.{name}" for name in self._list_violated(replaced, channels))
+        return keys or [
+            *(f"rules.{name}" for name in replaced),
+            *(
+                f"cells.{cell}"
+                for cell, domain in in_force.domains.items()
+                if domain is not None and not set(domain).issuperset(variant.domains[cell] or [-1])
+            ),
+        ]
+
+    def _list_violated(self, rules: Mapping[str, Rule], channels: Mapping[str, int]) -> list[str]:
+        parts = self._restrict_rules(rules, channels.keys())
+        self._charge_work(sum(map(_estimate_evaluation_cost, parts.values())))
+        return [
+            name for name, part in parts.items() if not part.holds([channels[cell] for cell in part.cells])
+        ]
 
     def _iterate_violations(self, rule: BaseRule, projection: _Projection) -> Iterator[dict[str, int]]:
+        self._charge_work(sum(len(projection.domains[cell] or ()) for cell in rule.cells) // 16)
         *domains, last = (sorted(projection.domains[cell] or ()) for cell in rule.cells)
         for first in product(*domains):
-            self._charge_work(1 + rule.conflict_cost)
+            self._charge_work(3 + rule.conflict_cost)
             # With more cells, `get_conflicts` omits the violations among the others.
             conflicts = rule.get_conflicts(1, (*first, None)) if len(first) == 1 else ALL_CHANNELS
             for start, stop in list_intervals(conflicts):
                 for channel in last[bisect_left(last, start) : bisect_left(last, stop)]:
-                    self._charge_work(rule.conflict_cost)
+                    self._charge_work(_estimate_evaluation_cost(rule))
                     if not rule.holds(row := (*first, channel)):
                         yield dict(zip(rule.cells, row, strict=True))
 
     def _allows(self, projection: _Projection, channels: Mapping[str, int]) -> bool:
-        self._charge_work(5 + 5 * len(projection.rules))
+        self._charge_work(5 + sum(len(projection.domains[cell] or ()) for cell in channels) // 64)
         if any(channel not in (projection.domains[cell] or ()) for cell, channel in channels.items()):
             return False
-        parts = _restrict_rules(projection.rules, channels.keys()).values()
-        if not all(part.holds([channels[cell] for cell in part.cells]) for part in parts):
+        if self._list_violated(projection.rules, channels):
             return False
-        # A contradiction that one channel causes alone says nothing about their combination.
         others = sorted(projection.domains.keys() - channels.keys())
-        return not self._propagates_to_conflict(projection, channels, others) or any(
-            self._propagates_to_conflict(projection, dict([each]), others) for each in channels.items()
-        )
+        emptied = self._find_emptied_cells(projection, channels, others)
+        # A contradiction that exists without `channels` says nothing about them.
+        return not emptied or emptied <= self._find_emptied_cells(projection, {}, others)
 
-    def _propagates_to_conflict(
+    def _find_emptied_cells(
         self, projection: _Projection, channels: Mapping[str, int], cells: Sequence[str]
-    ) -> bool:
-        """Return whether `channels`, and those that they determine, leave one of `cells` no channel."""
-        values, count = dict(channels), 0
+    ) -> set[str]:
+        """Return those of `cells` to which `channels`, and those that they determine, leave no channel."""
+        values, count, emptied = dict(channels), -1, set[str]()
         while count < (count := len(values)):
             for cell in cells:
-                if (domain := projection.domains[cell]) is None or cell in values:
+                if (domain := projection.domains[cell]) is None or cell in values or cell in emptied:
                     continue
-                rules = [rule for rule in projection.rules.values() if cell in rule.cells]
+                names = {name for name, _ in self._rules_by_cell[cell]} & projection.rules.keys()
+                rules = [rule for name in names if cell in (rule := projection.rules[name]).cells]
                 self._charge_work(
-                    len(domain) + len(projection.rules) + sum(each.conflict_cost for each in rules)
+                    5
+                    + len(domain)
+                    + len(self._rules_by_cell[cell]) // 4
+                    + sum(3 + each.conflict_cost for each in rules)
                 )
                 conflicts = unite_sets(
                     [
@@ -264,7 +388,7 @@ class RuleGuard:
                 )
                 remaining = [channel for channel in domain if not has_channel(conflicts, channel)]
                 if not remaining:
-                    return True
-                if len(remaining) == 1:
+                    emptied.add(cell)
+                elif len(remaining) == 1:
                     values[cell] = remaining[0]
-        return False
+        return emptied

@@ -52,6 +52,6 @@ class RuleHistory:
         """Forget the revisions before `last_number`."""
         self._rows.remove(*[number for number in self._rows if number <= last_number])
 
-    def list_rows(self) -> list[UndoRow]:
-        """Return the rows, newest first."""
-        return [self._rows[number] for number in sorted(self._rows, reverse=True)]
+    def collect_rows(self) -> dict[int, UndoRow]:
+        """Return the rows by the number of their save, newest first."""
+        return {number: self._rows[number] for number in sorted(self._rows, reverse=True)}

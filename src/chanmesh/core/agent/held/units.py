@@ -155,7 +155,8 @@ class PendingSaves:
 
     def build_rule_guard(self, in_force: Document, document: Document) -> RuleGuard:
         """`document` is the saved one, or an edit of it."""
-        rows = [build_undo_row(self._revisions.saved_document, document), *self._history.list_rows()]
+        edit = build_undo_row(self._revisions.saved_document, document)
+        rows = {self._revisions.saved.number + 1: edit} | self._history.collect_rows()
         keys = frozenset(iterate_changed_entries(in_force, document))
         return RuleGuard(in_force, document, rows, keys, self._committed.header.values)
 

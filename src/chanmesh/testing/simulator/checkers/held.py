@@ -6,7 +6,7 @@ from itertools import chain
 
 from chanmesh.checkers.held import are_acceptances, has_all_cells, list_changed_entries, rebuild_document
 from chanmesh.checkers.neighbours import remove_neighbours
-from chanmesh.checkers.problem import JsonObject, build_problem
+from chanmesh.checkers.problem import JsonObject, build_problem, get_domain
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.checkers.held_rules import may_break_rule
 from chanmesh.testing.simulator.history import Epoch, History, Snapshot
@@ -67,6 +67,21 @@ def _removes_protection(
     return not {cells for cells, _, _ in lost}.isdisjoint(cells for cells, _, _ in collect_bound(saved))
 
 
+def _overtakes_list(old: JsonObject, new: JsonObject, saved: JsonObject) -> bool:
+    """Return whether `new` replaces a constraint of `old` on a cell with a channel that `saved` lacks."""
+    cells = {
+        each["cells"][0]
+        for name, each in old.get("constraints", {}).items()
+        if new.get("constraints", {}).get(name) != each
+    }
+    return any(
+        set(get_domain(new["cells"][cell])).difference(
+            get_domain(saved["cells"][cell]) if cell in saved["cells"] else ()
+        )
+        for cell in cells & new["cells"].keys()
+    )
+
+
 def _may_remove_deferred_entry(key: str, saved: JsonObject) -> bool:
     """Return whether `key` is a constraint that `saved` lacks, or a cell, which can stop being shared."""
     section, _, name = key.partition(".")
@@ -119,6 +134,7 @@ def check_held_saves(snapshot: Snapshot, operator: str, in_force: Mapping[str, J
             is_pending
             and is_satisfiable(document, kept)
             and not may_break_rule(document, revision.document, revisions, channels)
+            and not _overtakes_list(revision.document, document, saved)
         ):
             yield f"{operator} holds {sorted(keys)}, which fit the revisions in force"
     for cell in result.outside_band_plan:

@@ -45,6 +45,15 @@ def _allows(document: JsonObject, channels: Channels) -> bool:
     )
 
 
+def _leaves_no_channel(document: JsonObject, channels: Channels) -> bool:
+    """Return whether the rules of `document` allow a further cell no channel beside `channels`."""
+    return any(
+        not any(_allows(document, {**channels, name: each}) for each in get_domain(cell))
+        for name, cell in document["cells"].items()
+        if name not in channels
+    )
+
+
 def _is_worse(rule: JsonObject, channels: Channels, earlier: Channels) -> bool:
     """Return whether `channels` break `rule` and `earlier` do not, or break a separation by more."""
     if _holds(rule, channels):
@@ -103,7 +112,16 @@ def may_break_rule(
     """Return whether `document` allows channels for which `check_overtaken_rules` could report it.
 
     `revisions` are the pending ones, newest first. `in_force` has the channels `values`.
+    A held new cell is on its `current`.
     """
+    stated = {
+        name: {"channels": [cell["current"]]}
+        for each in revisions[:1]
+        for name, cell in each["cells"].items()
+        if name not in in_force["cells"] and cell.get("current") is not None
+    }
+    document, in_force = (each | {"cells": stated | each["cells"]} for each in (document, in_force))
+    values = {**{name: cell["channels"][0] for name, cell in stated.items()}, **values}
     for rule in {repr(part): part for each in (in_force, *revisions) for part in _list_parts(each)}.values():
         if not document["cells"].keys() >= set(cells := rule["cells"]):
             continue
@@ -111,6 +129,9 @@ def may_break_rule(
         for row in product(*(get_domain(document["cells"][cell] | {"observed": None}) for cell in cells)):
             channels = dict(zip(cells, row, strict=True))
             is_new = _is_worse(rule, channels, values) and _allows(document, channels)
-            if is_new and not any(_allows(each, channels) for each in allowing):
+            if is_new and not any(
+                _allows(each, channels) and (each is in_force or not _leaves_no_channel(each, channels))
+                for each in allowing
+            ):
                 return True
     return False
