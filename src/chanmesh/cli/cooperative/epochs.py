@@ -255,7 +255,7 @@ async def solve_command(
         print_line(f"Unbound: {unbound}.")
     if summary.conflict_count and not is_json:
         print_line(f"Conflicts: {describe_conflicts(await client.get_status())}.")
-    if summary.conflict_count and not summary.refuted_count:
+    if summary.verdict == "partial" and not summary.refuted_count:
         raise click.exceptions.Exit(ExitCode.INCOMPLETE)
     if summary.verdict != "solved":
         if not is_json and (refuted := (await client.get_status()).refuted):

@@ -91,7 +91,7 @@ class RegistryState:
         """What the registry learned before this epoch may have been outdated by a lost one."""
         self.update_header(term=max(self.header.term + 1, minimum_epoch))
         self.refuted = {name: each.refuted for name, each in self.records.items() if each.refuted.number}
-        self._variant_owners = {name for name, each in self.records.items() if each.in_force.variant}
+        self._variant_owners = {name for name, each in self.records.items() if each.in_force.holds_entries}
         """The members whose revisions are in force without their held entries."""
         self._contradicted = {
             name for name, each in self.records.items() if each.certain_epoch == CONTRADICTED_EPOCH
@@ -277,7 +277,7 @@ class RegistryState:
     ) -> None:
         if (old := self.get_record(operator).in_force).deferred or in_force.deferred:
             self._update_deferrers(operator, old, in_force)
-        (self._variant_owners.add if in_force.variant else self._variant_owners.discard)(operator)
+        (self._variant_owners.add if in_force.holds_entries else self._variant_owners.discard)(operator)
         self.update_record(
             operator,
             state_epoch=epoch,

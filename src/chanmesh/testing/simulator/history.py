@@ -43,6 +43,8 @@ class SavedRevision(NamedTuple):
     """For each entry that `document` has from another save, the index of that save."""
     variant: int = 0
     """Distinguishes the states in force of one save."""
+    holds_moves: bool = False
+    """Some cells may stay on withdrawn channels."""
 
     @property
     def strictest(self) -> JsonObject:

@@ -79,6 +79,7 @@ class Recorder(Observer):
         """The time and the channels of each stored vote that no epoch has committed, by its stamp."""
         self._held_entries: dict[tuple[str, int], dict[str, int]] = {}
         """`SavedRevision.held`, by the operator and the number of the variant."""
+        self._kept_cells: dict[tuple[str, int], tuple[str, ...]] = {}
         self._marks: dict[tuple[str, int], dict[str, int | None]] = {}
         """`Variant.marks`, whose effects `checkers/observation.py` checks."""
         self._reported: dict[tuple[str, int], Read] = {}
@@ -291,6 +292,8 @@ class Recorder(Observer):
         index = self._save_indexes[operator, revision.number, revision.identifier]
         held = self._held_entries[operator, revision.variant] if revision.variant else {}
         saved = self._terms.get_variant(operator, index, held)._replace(variant=revision.variant)
+        if self._kept_cells.get((operator, revision.variant)):
+            saved = saved._replace(holds_moves=True)
         if marks := self._marks.get((operator, revision.variant)):
             patch = {"cells": {name: {"observed": channel} for name, channel in marks.items()}}
             saved = saved._replace(document=merge_patch(saved.document, patch))
@@ -303,6 +306,7 @@ class Recorder(Observer):
     def _record_variant(self, operator: str, number: int, variant: Variant) -> None:
         """Take only the names and numbers that the results will show, as `checkers/validity.py` confirms."""
         self._marks[operator, number] = variant.marks
+        self._kept_cells[operator, number] = variant.kept_cells
         ancestors = self.history.iterate_ancestors(operator, self._served_indexes[operator])
         indexes = {each.revision.number: each.revision.save_index for each in ancestors} | {0: -1}
         self._held_entries[operator, number] = {key: indexes[each] for key, each in variant.held.items()}

@@ -20,13 +20,12 @@ from chanmesh.core.consent.declarations import DeclarationIndex
 from chanmesh.core.consent.superseded import Entries, get_entry_name, get_peer
 from chanmesh.model.document import Document
 from chanmesh.model.entries import EntryKey, iterate_changed_entries, replace_entries, split_entry_key
-from chanmesh.wire.control import NO_REVISION, Revision
+from chanmesh.wire.control import NO_REVISION, VARIANT_CHECKSUM_BIT_COUNT, Revision
 
 MAX_UNUSED_COUNT = 8
 """The variants that stay stored although nothing uses them, so that a retry reuses their numbers."""
 MAX_TRIED_SUBSET_COUNT = 1 << 14
 """For each stored revision. A wrong one of them matches the checksum with a probability of 2 ** -26."""
-_CHECKSUM_BIT_COUNT = 40
 TRIAL_REVISION = Revision(variant=1)
 """The key under which `Restrictions` caches a variant that is not stored."""
 
@@ -112,8 +111,8 @@ def _hash_marks(variant: Variant | None, keys: Collection[EntryKey]) -> int:
 
 def _compute_number(context: AgentContext, counter: int, entry_hash: int) -> int:
     key, data = context.committed.header.secret, f"{counter}/{entry_hash}".encode()
-    checksum = blake2b(data, key=key, digest_size=_CHECKSUM_BIT_COUNT // 8, person=b"variant").digest()
-    return counter << _CHECKSUM_BIT_COUNT | int.from_bytes(checksum)
+    checksum = blake2b(data, key=key, digest_size=VARIANT_CHECKSUM_BIT_COUNT // 8, person=b"variant").digest()
+    return counter << VARIANT_CHECKSUM_BIT_COUNT | int.from_bytes(checksum)
 
 
 def restore_variant(context: AgentContext, revision: Revision, recorded_channels: Mapping[str, int]) -> None:
@@ -130,6 +129,10 @@ def restore_variant(context: AgentContext, revision: Revision, recorded_channels
         each.number: each for each in revisions.list_stored() if first <= each.number <= revision.number
     }
     if stored.get(revision.number) != revision.whole:
+        return
+    if not revision.holds_entries:
+        revisions.variants.put(revision.variant, build_variant(context, revision.whole, (), revision.whole))
+        context.counters["restored_variant_count"] += 1
         return
     rows = revisions.variants.items()
     variants = [replace(stored[row.number], variant=key) for key, row in rows if row.number in stored]
@@ -171,7 +174,7 @@ def _find_subset(
     subsets = chain.from_iterable(combinations(hashes, size) for size in range(len(hashes) + 1))
     for units in islice(subsets, MAX_TRIED_SUBSET_COUNT):
         entry_hash = sum(map(hashes.__getitem__, units), base_hash)
-        if _compute_number(context, number >> _CHECKSUM_BIT_COUNT, entry_hash) == number:
+        if _compute_number(context, number >> VARIANT_CHECKSUM_BIT_COUNT, entry_hash) == number:
             return [key for keys in units for key in keys]
     return None
 
@@ -202,9 +205,11 @@ def store_variant(
         return replace(revision, variant=0)
     number = next((each for each, row in rows.items() if each >= first + is_move and row == variant), 0)
     if not number:
-        counter = (max([first, *rows]) >> _CHECKSUM_BIT_COUNT) + 1
+        counter = (max([first, *rows]) >> VARIANT_CHECKSUM_BIT_COUNT) + 1
         entry_hash = _hash_entries(variant.held.items()) + _hash_marks(variant, variant.held)
-        number = _compute_number(context, counter, entry_hash)
+        number = counter << VARIANT_CHECKSUM_BIT_COUNT
+        if variant.is_partial:
+            number = _compute_number(context, counter, entry_hash)
         rows.put(number, variant)
     return replace(revision, variant=number)
 

@@ -226,7 +226,7 @@ def _check_count(history: History, epoch: Epoch) -> Iterator[str]:
         return
     relations = build_problem(each.document for each in epoch.in_force.values()).relations
     count = sum(CONFLICT in each.definition and each.entry.startswith("constraints.") for each in relations)
-    has_variant = any(each.variant for each in epoch.in_force.values())
+    has_variant = any(each.held or each.holds_moves for each in epoch.in_force.values())
     expected = ("partial" if count or epoch.refuted or has_variant else "solved", count)
     if history.verdicts[epoch.number] != expected:
         yield f"epoch {epoch.number} reads {history.verdicts[epoch.number]}; expected {expected}"
