@@ -2,8 +2,9 @@
 
 import pytest
 
-from tests.support.cooperative import create_separation
-from tests.support.observation import read_conflicts, set_mode
+from chanmesh.checkers.problem import merge_patch
+from tests.support.cooperative import CONTRADICTION, create_separation
+from tests.support.observation import read_conflicts, set_mode, start_observation
 from tests.support.radios import RadioCooperative, create_cell_document
 
 
@@ -138,4 +139,20 @@ def test_cell_stays_observed_if_only_another_observed_cell_keeps_it_from_moving(
     cooperative.patch_document("a", {"cells": {"later": {"channels": [9]}}})
     cooperative.run_for(30)
     assert cooperative.read_latest("a").channels == {"x": 1, "v": 6, "later": 9}
+    cooperative.check_promises()
+
+
+def test_neighbour_is_told_of_a_correction_that_is_saved_during_a_first_variant():
+    cooperative = start_observation(create_cell_document("b", [1, 2], "a"), b="absent", a="absent")
+    cooperative.cluster.add_agent("a")
+    cooperative.run_for(2)
+    document = merge_patch(create_cell_document("a", [2, 1], differs_from="b"), CONTRADICTION)
+    cooperative.documents["a"] = document
+    cooperative.clients.save_document(document)
+    agent = cooperative.agents["a"].agent
+    committed = agent._context.committed
+    cooperative.run_until(lambda: any(each.revision.variant for each in committed.candidates.values()), 30)
+    cooperative.patch_document("a", {"cells": {"x": {"current": 1}}})
+    cooperative.run_for(15)
+    assert read_conflicts(cooperative)["b"] == ("a/b",)
     cooperative.check_promises()

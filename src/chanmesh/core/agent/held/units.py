@@ -6,6 +6,7 @@ So is each entry of a member that has had no state in force, because that has no
 So is each cell's part in the cut-over, because one conflict without a solution must not keep the others.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
@@ -107,6 +108,14 @@ def _is_current_edit(key: EntryKey, old: Document, new: Document, in_force: Coll
     return replace(old.cells[name], current=new.cells[name].current) == new.cells[name]
 
 
+def _is_cut_over(key: EntryKey, old: Document, new: Document) -> bool:
+    """The end of a cell's observation depends on no other save, since a held cell follows the mode too."""
+    section, name = split_entry_key(key)
+    if section != "cells" or not differs_only_in_observation(old.cells.get(name), new.cells.get(name)):
+        return False
+    return new.cells[name].observed is None
+
+
 def _split_first_entries(keys: Iterable[EntryKey]) -> Iterator[Unit]:
     """A proof holds a cell only if it uses no other entry of the document."""
     for key in keys:
@@ -137,9 +146,20 @@ class PendingSaves:
         if not is_recorded and (base := revisions.find_document(in_force)) is not None and in_force.number:
             self._add_unrecorded(previous.number, iterate_changed_entries(base, document))
         saved, values = revisions.saved_document, committed.header.values
-        changed = iterate_changed_entries(document, saved)
+        changed = (
+            key for key in iterate_changed_entries(document, saved) if not _is_cut_over(key, document, saved)
+        )
         if keys := tuple(key for key in changed if not _is_current_edit(key, document, saved, values)):
+            if (base := revisions.find_document(in_force)) is not None:
+                self._remove_keys({key for key in keys if find_entry(base, key) == find_entry(document, key)})
             self._saves.put(revisions.saved.number, keys)
+
+    def _remove_keys(self, keys_in_force: set[EntryKey]) -> None:
+        """A merged row keeps the keys of a save that has come into force. They must not tie a later save."""
+        counts = Counter(key for keys in self._saves.values() for key in keys_in_force.intersection(keys))
+        for number, keys in list(self._saves.items()):
+            if (kept := tuple(key for key in keys if counts[key] != 1)) != keys:
+                self._saves.put(number, kept)
 
     def _list_unrecorded(self, keys: Iterable[EntryKey]) -> list[EntryKey]:
         return sorted(set(keys).difference(self._collect_first_keys(), *self._saves.values()))

@@ -150,8 +150,10 @@ class RemainderScheduler:
             old_observed, new_observed, saved_observed = (
                 collect_observed(each.document) for each in (old, new, saved)
             )
+            # A correction of `observed` is sealed only for a cell that is in force.
             if any(
                 old_observed.get(cell) == channel != new_observed.get(cell)
+                or (cell not in committed.header.values and new_observed.get(cell, channel) != channel)
                 for cell, channel in saved_observed.items()
             ) or any(
                 saved.declarations.get(peer) == old.get_declaration(peer)
