@@ -26,8 +26,11 @@ MAX_SEARCHED_DEFERRING_FRACTION = 0.3
 """The same after a search, which then goes on. Its candidates were far from a solution."""
 MAX_BACKLOG_DELAY_S = 40.0
 """Until this age of the search, the votes have not stalled while an agent works through a backlog."""
+STARTED_FRACTION = 0.05
+"""With fewer voters in a large batch, the agents are too busy even to report their backlog. The same delay
+applies."""
 MAX_MINORITY_BACKLOG_DELAY_S = 300.0
-"""Replaces that under `MAJORITY_FRACTION`. On such slow machines, a checkpoint would only double the load."""
+"""Replaces it under `MAJORITY_FRACTION`. On such slow machines, a checkpoint would only double the load."""
 
 
 def is_crowded(search: BatchAttempt) -> bool:
@@ -65,6 +68,10 @@ class CheckpointTimer:
     def _has_minority(self, attempt: BatchAttempt) -> bool:
         return len(attempt.missing) > (1 - MAJORITY_FRACTION) * len(self._members)
 
+    def _has_started(self, search: BatchAttempt) -> bool:
+        count = len(self._members)
+        return count < self._options.min_unsearched_count or len(search.voters) >= STARTED_FRACTION * count
+
     def is_checkpoint_due(self, search: BatchAttempt, now: float) -> bool:
         """A search that is solved as a whole needs no second exchange of frames and votes.
 
@@ -73,6 +80,7 @@ class CheckpointTimer:
         has_stalled = self.measure_idle_time(search, now) >= self.get_stall_timeout(search)
         backlog_s = MAX_MINORITY_BACKLOG_DELAY_S if self._has_minority(search) else MAX_BACKLOG_DELAY_S
         has_stalled &= not search.behind or now >= search.opened_at + backlog_s
+        has_stalled &= self._has_started(search) or now >= search.opened_at + MAX_BACKLOG_DELAY_S
         if now < self._checkpoint_at:
             return False
         if search.has_proof:
