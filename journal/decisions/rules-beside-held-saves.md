@@ -47,4 +47,5 @@ On simulated agents, with six random saves beside a blocked or a refuted one: th
   up to 5.3 s of CPU time on synthetic documents at the limits (2,000 cells, 200,000 rules, or 1,000 rules on all cells). It now takes up to 0.32 s, and each further variant up to 0.12 s.
 - Cells that no rule has named together since the held save may get one channel. Disjoint lists alone declare no conflict.
 - The removal of a constraint waits beside a held list edit of its cell, also if the two are unrelated. So does any edit of it except a wider separation.
-- Propagation assigns only cells with one remaining channel. A displacement that needs a search, or passes through a cell of no held entry by rules that do not tie, is missed.
+- A displacement is followed through unchanged cells with up to four channels, and the search branches only on cells with up to four left. One through longer
+  lists is missed (open: `displacement_by_long_lists`). By an estimate from the charged work, a full search would exhaust the budget at about 50 connected cells, and then hold every removal of a rule.

@@ -121,3 +121,22 @@ def test_rules_beyond_the_size_limit_count_as_lost_without_a_check(monkeypatch):
     blocked = create_blocked_patch({"new": create_separation("x", "w")})
     result = save_patches(cooperative, "a", blocked, {"cells": {"w": {"channels": [9]}}}, NEW_CELL)
     assert result.channels == {"x": 1, "w": 8, "y": 7}
+
+
+def test_rule_protects_beside_a_displacement_through_an_unchanged_cell():
+    cells = {"s": {"channels": [6]}, "m": {"channels": [1, 5], "current": 5}}
+    rules = {"first": create_separation("s", "m"), "second": create_separation("m", "x")}
+    check_rule_protects(create_blocked_cooperative(cells, rules), {"cells": {"s": {"channels": [5]}}})
+
+
+LONG_LISTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only short lists are searched")
+
+
+@pytest.mark.parametrize("count", [3, pytest.param(6, marks=LONG_LISTS, id="displacement_by_long_lists")])
+def test_rule_protects_beside_a_displacement_that_needs_a_search(count):
+    cells = {f"s{index}": {"channels": [1, *range(11, 10 + count)]} for index in range(count)}
+    blocked = {
+        "cells": cells,
+        "rules": {"site": {"type": "separation", "cells": ["x", *cells], "distance": 1}},
+    }
+    check_rule_protects(create_blocked_cooperative({}, {}), blocked)

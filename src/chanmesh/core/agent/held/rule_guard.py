@@ -26,6 +26,8 @@ MAX_WORK = 300_000
 MAX_RULE_SIZE = 150_000
 """No rule is checked if all versions together exceed it. Each counts its cells, and `_RULE_OVERHEAD`."""
 _RULE_OVERHEAD = 4
+_MAX_RELAY_CHANNEL_COUNT = 4
+"""A displacement is followed through unchanged cells, and by a search, with at most this many channels."""
 _TYING_TYPES = (Offset, MaxSeparation, Allowed, Forbidden)
 """By these, one cell's channel can determine another's, so that a rule on that cell applies to both."""
 
@@ -51,7 +53,7 @@ class _Projection(NamedTuple):
 class _Hold(NamedTuple):
     keys: Set[EntryKey]
     cells: Set[str]
-    """The cells of those entries. In a saved revision, they may displace others from a channel."""
+    """The cells of those entries, which may displace others from a channel, and those that may relay that."""
 
 
 def _estimate_evaluation_cost(rule: BaseRule) -> int:
@@ -169,7 +171,11 @@ class RuleGuard:
     def _iterate_losses(self, held: Set[EntryKey]) -> Iterator[list[EntryKey]]:
         released = (cell for key in self._pending_keys - held for cell in self._list_entry_cells(key))
         affected, _ = self._collect_scope(released)
-        hold = _Hold(held, {cell for key in held for cell in self._list_entry_cells(key)})
+        held_cells = {cell for key in held for cell in self._list_entry_cells(key)}
+        cells = self._saved.cells
+        self._charge_work(len(cells) // 4)
+        relays = {name for name, cell in cells.items() if len(cell.domain) <= _MAX_RELAY_CHANNEL_COUNT}
+        hold = _Hold(held, held_cells | (relays & self._collect_scope(held_cells, relays)[0]))
         for name, versions in self._versions.items():
             self._charge_work(3 + sum(len(rule.cells) for rule in versions) // 8)
             for rule in versions:
@@ -310,7 +316,10 @@ class RuleGuard:
                 return self._list_causes(variant, revisions[-1], channels)
             if not (is_displaced and is_recent(project_with_held_cells()[1])):
                 continue
-            if is_new(*project_with_held_cells(), channels):
+            wider, others = project_with_held_cells()
+            if self._allows(wider, channels) and not any(
+                self._allows(each, channels) and not self._search_excludes(each, channels) for each in others
+            ):
                 return self._list_causes(variant, revisions[-1], channels)
         return []
 
@@ -363,14 +372,37 @@ class RuleGuard:
         # A contradiction that exists without `channels` says nothing about them.
         return not emptied or emptied <= self._find_emptied_cells(projection, {}, others)
 
+    def _search_excludes(self, projection: _Projection, channels: Mapping[str, int]) -> bool:
+        """Return whether the other cells have channels, but not beside `channels`."""
+        others = sorted(projection.domains.keys() - channels.keys())
+
+        def is_refuted(values: Mapping[str, int]) -> bool:
+            domains = self._propagate_channels(projection, values, others)
+            if not all(domains.values()):
+                return True
+            cells = [cell for cell, each in domains.items() if 1 < len(each) <= _MAX_RELAY_CHANNEL_COUNT]
+            if not cells:
+                return False
+            cell = min(cells, key=lambda each: len(domains[each]))
+            return all(is_refuted({**values, cell: channel}) for channel in domains[cell])
+
+        return is_refuted(channels) and not is_refuted({})
+
     def _find_emptied_cells(
         self, projection: _Projection, channels: Mapping[str, int], cells: Sequence[str]
     ) -> set[str]:
-        """Return those of `cells` to which `channels`, and those that they determine, leave no channel."""
-        values, count, emptied = dict(channels), -1, set[str]()
+        return {
+            cell for cell, each in self._propagate_channels(projection, channels, cells).items() if not each
+        }
+
+    def _propagate_channels(
+        self, projection: _Projection, channels: Mapping[str, int], cells: Sequence[str]
+    ) -> dict[str, list[int]]:
+        """Return the channels that `channels`, and those that they determine, leave to each of `cells`."""
+        values, count, domains = dict(channels), -1, dict[str, list[int]]()
         while count < (count := len(values)):
             for cell in cells:
-                if (domain := projection.domains[cell]) is None or cell in values or cell in emptied:
+                if (domain := projection.domains[cell]) is None or cell in values or domains.get(cell) == []:
                     continue
                 names = {name for name, _ in self._rules_by_cell[cell]} & projection.rules.keys()
                 rules = [rule for name in names if cell in (rule := projection.rules[name]).cells]
@@ -386,9 +418,7 @@ class RuleGuard:
                         for each in rules
                     ]
                 )
-                remaining = [channel for channel in domain if not has_channel(conflicts, channel)]
-                if not remaining:
-                    emptied.add(cell)
-                elif len(remaining) == 1:
-                    values[cell] = remaining[0]
-        return emptied
+                domains[cell] = [channel for channel in domain if not has_channel(conflicts, channel)]
+                if len(domains[cell]) == 1:
+                    values[cell] = domains[cell][0]
+        return domains
