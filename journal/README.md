@@ -467,6 +467,9 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A band plan that adds no channel ends a refutation](bugs/core/band-plan-drops-refutation-beside-offline-participant.md) | fixed |
 | [A band plan that only agents hold reaches no new member](bugs/core/band-plan-that-only-agents-hold.md) | fixed |
 | [Blocked changes that need each other through a third operator stay blocked](bugs/core/blocked-changes-through-third-operator.md) | fixed |
+| [A blocked cut-over keeps later saves out of force (open)](bugs/core/blocked-cut-over-stops-all-saves.md) | fixed |
+| [A rule was dropped beside a blocked save that displaces its cell](bugs/core/blocked-displacement-drops-rule.md) | fixed |
+| [A rule was dropped beside a blocked list edit of a duplex partner](bugs/core/blocked-duplex-edit-drops-rule.md) | fixed |
 | [A neighbour read `solved` beside a blocked constraint that was held](bugs/core/blocked-held-constraint-reported-solved.md) | fixed |
 | [A rule that a blocked list edit made redundant protected nothing](bugs/core/blocked-list-edit-drops-rule.md) | fixed |
 | [Blocked joint attempts kept the searches of a whole network apart](bugs/core/blocked-pairs-prevent-merges.md) | fixed |
@@ -479,12 +482,15 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A checkpoint stalled for 65 s on votes that skipped a member](bugs/core/checkpoint-waits-for-a-skipped-member.md) | fixed |
 | [A self-contradictory revision stayed blocked on an offline member](bugs/core/contradiction-blocked-by-offline-relaxation.md) | fixed |
 | [The cooperative read `solved` for an epoch that left out a blocked save](bugs/core/cooperative-solved-beside-held-blocked-save.md) | fixed |
+| [`excluded` lacked a conflict for one epoch](bugs/core/correction-during-first-variant.md) | fixed |
 | [A cut-over moves the acceptor, although the declarer can move](bugs/core/cut-over-moves-acceptor.md) | fixed |
+| [The cut-over tied an unrelated save to a held one](bugs/core/cut-over-ties-later-save-to-held-one.md) | fixed |
 | [A deferred constraint never bound behind a later revision](bugs/core/deferred-constraint-never-completed.md) | fixed |
 | [A deferred constraint on a cell without a channel in the plan got no verdict](bugs/core/deferred-link-outside-plan-not-refuted.md) | fixed |
 | [One blocked link made a hub bind the others one at a time](bugs/core/deferred-links-bind-one-by-one.md) | fixed |
 | [Past epochs listed a neighbour before it had deferred the member](bugs/core/deferring-neighbour-listed-too-early.md) | fixed |
 | [A delayed read made a running member `incomplete`](bugs/core/delayed-read-incomplete-after-handover.md) | fixed |
+| [An entry that had come into force tied a later save to a held one](bugs/core/entry-in-force-ties-later-save.md) | fixed |
 | [The environment overrode `--data-dir`](bugs/core/environment-overrides-data-dir.md) | fixed |
 | [Epochs fall although a member with a later one connects within 4 s (open)](bugs/core/epoch-falls-beside-later-member.md) | recorded |
 | [Epoch numbers restarted at 1 on a cooperative's first day](bugs/core/epochs-restart-on-first-day.md) | fixed |
@@ -492,8 +498,10 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [On a first night, the acceptor is retuned although the declarer could move](bugs/core/first-night-moves-acceptor.md) | fixed |
 | [A save that fitted waited for one attempt for each refuted save before it](bugs/core/fitting-save-waits-behind-refuted-ones.md) | fixed |
 | [`apply --force` did not confirm a replacement beside an offline neighbour](bugs/core/forced-apply-stops-as-unconfirmed.md) | fixed |
+| [A save that only narrowed a list was held with an earlier, harmful one](bugs/core/harmless-save-held-with-guarded-one.md) | fixed |
 | [For one epoch, `excluded` lacked a held acceptance](bugs/core/held-acceptance-missing-from-excluded.md) | fixed |
 | [A held acceptance tied the later saves of two other cells together](bugs/core/held-acceptance-ties-unrelated-saves.md) | fixed |
+| [A cell was cleared onto the `current` of a held new cell](bugs/core/held-cell-on-air-loses-rule.md) | fixed |
 | [After a burst of saves, `unsatisfiable` results had no `held`](bugs/core/held-missing-after-burst-of-saves.md) | fixed |
 | [Beside a held save, each save abandoned the search of the earlier ones](bugs/core/held-save-starves-later-saves.md) | fixed |
 | [Neighbours that restarted together aborted their stored search](bugs/core/host-restart-aborts-search.md) | fixed |
@@ -520,6 +528,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [An outdated refutation keeps a swap refuted](bugs/core/outdated-refutation-keeps-swap-refuted.md) | fixed |
 | [A `max_distinct` rule aborted the process at every start](bugs/core/own-rule-aborts-process.md) | fixed |
 | [A zero-padded list was read as one channel](bugs/core/padded-list-read-as-one-channel.md) | fixed |
+| [The cooperative stayed `partial` although nothing was held](bugs/core/partial-without-held-save.md) | fixed |
 | [A patched distance of `±6` kept the saved direction](bugs/core/patch-plus-minus-keeps-direction.md) | fixed |
 | [`kilo Hz` in a header was read as Hz](bugs/core/prefix-before-hz-dropped.md) | fixed |
 | [Reads kept a returning agent from catching up](bugs/core/reads-prevent-catch-up.md) | fixed |
@@ -530,6 +539,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [One large `Sync` disconnected all co-hosted operators](bugs/core/refuted-revision-oversized-sync.md) | fixed |
 | [A relaxed solution outlasted a neighbour's lock](bugs/core/relaxed-solution-outlasts-lock.md) | fixed |
 | [A change beside a waiting proof stayed blocked after a neighbour made it contradictory](bugs/core/relaxed-solution-outlives-neighbour-change.md) | fixed |
+| [A removed constraint overtook a held list edit of its cell](bugs/core/removed-constraint-overtakes-list.md) | fixed |
 | [A repeated write did not name what it dropped](bugs/core/repeat-omits-dropped-lock.md) | fixed |
 | [A repeated `lock` exited with 0 for a cell that had been moved](bugs/core/repeated-lock-confirms-moved-cell.md) | fixed |
 | [A catch-up converts an epoch with a later band plan](bugs/core/replay-from-before-first-plan.md) | fixed |
@@ -541,11 +551,14 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A hub that was down for 8 s never got back into the shared search](bugs/core/returned-hub-stays-detached.md) | fixed |
 | [A returning agent saved its outdated document over its successor's](bugs/core/returning-agent-overwrites-newer-revision.md) | fixed |
 | [`?revision=R` waited although R was in force](bugs/core/revision-poll-waits-for-later-revision.md) | fixed |
+| [The check of a variant's rules blocked the event loop for seconds](bugs/core/rule-check-blocks-event-loop.md) | fixed |
 | [A save that needed a blocked one stopped all later saves](bugs/core/save-after-blocked-one-stops-all-saves.md) | fixed |
 | [Beside a held save, saves within one round trip never got a variant](bugs/core/saves-overtake-their-refutations.md) | fixed |
 | [In a shared search, saves kept a deferred link from binding](bugs/core/saves-starve-deferred-link.md) | fixed |
 | [Saves kept a blocked contradiction from being refuted](bugs/core/saves-starve-relaxed-attempt.md) | fixed |
+| [A swap between two members with blocked saves never committed](bugs/core/second-swap-alternates-out-of-phase.md) | fixed |
 | [An error message truncated the name of a section](bugs/core/section-name-truncated.md) | fixed |
+| [`cooperative solve --wait` exited with 3 beside a blocked save](bugs/core/solve-exits-unsatisfiable-beside-blocked-save.md) | fixed |
 | [A silent connection passed the guards](bugs/core/stale-links-while-cut-off.md) | partly fixed |
 | [A stopped file was asked for a section that it had](bugs/core/stop-asks-for-present-section.md) | fixed |
 | [A swap that fitted an offline member stayed blocked](bugs/core/swap-blocked-beside-offline-member.md) | fixed |
@@ -854,6 +867,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [An easy change waited behind 48 undecidable searches](bugs/search/search-waits-behind-undecidable-ones.md) | fixed |
 | [The SAT encoding ran whole, in the event loop](bugs/search/solver-encoding-hang.md) | fixed |
 | [Two contradictory cells froze an agent for 40 s at a time](bugs/search/solver-slice-freezes-agent.md) | fixed |
+| [Two tied cells exchanged their channels forever](bugs/search/tied-cells-exchange-channels-forever.md) | fixed |
 | [Unrelated saves restarted the SAT solver](bugs/search/unrelated-saves-restart-solver.md) | fixed |
 
 ## bugs/tables

@@ -1,6 +1,6 @@
 # Moving cells that are tied to each other
 
-Status: adopted. [Bit-sliced-lanes](bit-sliced-lanes.md) has replaced the followers by groups, and changed how the weight of a tie grows.
+Status: adopted. [Bit-sliced-lanes](bit-sliced-lanes.md) has replaced the followers by groups, and changed how the weight of a tie grows. [Port-ties](port-ties.md) has changed the weights again.
 
 ## Problem
 
