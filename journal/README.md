@@ -135,6 +135,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Transport and the agent's runtime](decisions/transport.md) | adopted |
 | [Wrong and missing verdicts in 100,000 seeds of 0.4.0](decisions/verdicts-and-progress.md) | adopted |
 | [Verifying concurrent attempts](decisions/verifying-concurrent-attempts.md) | adopted |
+| [Waiting completions, turns and repairs](decisions/waiting-completions.md) | built |
 | [The web pages](decisions/web-pages.md) | adopted |
 | [What a what-if may disclose](decisions/what-if-budget.md) | adopted |
 | [Where the time of a first night goes](decisions/where-the-time-goes.md) | measured before and after the work on batches, lanes and frames |
