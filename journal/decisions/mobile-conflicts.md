@@ -13,7 +13,7 @@ A crowded night ends with its hardest town. With the previous rule, 130 model ru
 **Wrong guess: the selection has made the lanes too alike.** In four of the hardest towns, two random lanes mostly differed in 70 to 100 of 103 to 129 cells, for as long as the run lasted. About 1,000 of 8,192 lanes
 had descendants six waves later. A lane kept 6 to 10 conflicts, and **70% of the choices stayed on their channel**. So independent populations, which [restarted-lanes](restarted-lanes.md) had found worse, were not tried again.
 
-Most solved runs end between ticks 250 and 560, when the lanes first converge. 32,768 lanes solved 13 of 24 runs of the twelve hardest towns within 880 ticks, against 12 of 36 with the previous schedule.
+Most solved runs end between ticks 250 and 560, when the lanes first converge. 32,768 lanes solved 13 of 24 runs of the twelve hardest towns within 880 ticks, against 13 of 36 with the previous schedule.
 
 ## The move rule
 
@@ -45,7 +45,7 @@ with a timeout at 500. Without the penalty they took 706, and also without the w
 
 ## The lane count
 
-In `benchmarks.lanes`, a town's cell takes 304, 480 and 757 µs for a tick of 1,024, 4,096 and 8,192 lanes. On real processes the frames come on top: see [tick-length](tick-length.md).
+In `benchmarks.lanes`, a town's cell takes 304, 480 and 757 µs for a tick of 1,024, 4,096 and 8,192 lanes. With an estimated 500 µs for its frames on top, 4,096 lanes cost a fifth more than 1,024.
 A region of under 200 cells now reaches 8,192 lanes after 8 waves instead of 24. With late frames it had stayed at 1,024, and now reaches 4,096 after 16 waves. Larger regions are unchanged.
 
 By itself, doubling every 3 waves took 245 ticks against 269 on the easy towns of the model, and 353 against 372 on the hard ones on the air. The gain on a busy CPU follows from the costs above and from
@@ -68,6 +68,6 @@ The beams were not built. Their study gives a factor of 2 over a tree of neighbo
 
 ## What stands in the way
 
-About one `disk` town in fifteen has a solution that the lanes rarely approach from any start: their agreement with the planted solution stays near that of random channels. The three hardest towns were solved in about one restart of eight under the new rule with 4,096 lanes.
+About one `disk` town in fifteen has a solution that the lanes rarely approach from any start: their agreement with the planted solution stays near that of random channels. The three hardest towns were solved in about one restart of ten under the new rule with 4,096 lanes.
 No perturbation of the restarts changed that. Only more lanes did, and 8,192 already take 64 kB/s for each cell and neighbour, plus 96 kB a wave on a link of the tree.
 More would need items that carry only the lanes that have changed, and narrower totals.
