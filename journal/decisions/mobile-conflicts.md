@@ -1,6 +1,6 @@
 # Conflicts that keep moving
 
-Status: built. In the model, nearly twice as many runs of hard towns end within 560 ticks. The aim, a third of the ticks at the 90th percentile, is missed.
+Status: built. Ten unseen full `disk` towns took 492 ticks instead of 897, but the hardest stayed unsolved. The aim, a third of the ticks at the 90th percentile, is missed.
 
 This continues [restarted-lanes](restarted-lanes.md). "Model" figures are from a throwaway synchronous C++ model of the move rule, with waves of 8 ticks, totals 7 ticks old and 15% of the
 frames a tick late. It has no disclosure budget and no region growth. Its towns are 53 full `disk` and 12 `sectors` towns of seed 301, from nothing unless stated. "Ticks" are a geometric mean,
@@ -41,7 +41,7 @@ The built rule has four parts, which were not measured singly on top of each oth
 The weights keep their constants, on which the thresholds of the soft boundaries depend. Twenty easy towns took 269 ticks against 305, and on the air 72 against 81. Four cities took 179 against 173.
 
 **Two exceptions came from the product.** Where more than two violations count, a level is a whole violation, and the penalty made a cell prefer six violations to five. And six ports took 709 ticks against 492 in `benchmarks.lanes`,
-with a timeout at 500. Without the penalty they took 706, and also without the wait 546. So cells with ties keep their waits and get no penalty.
+with a timeout at 500. Without the penalty they took 706, and also without the wait 546. So cells with ties keep their own waits. They got the penalty later, with the changes to the ties, because without it the new constants slowed the model of a port.
 
 ## The lane count
 
@@ -50,6 +50,33 @@ A region of under 200 cells now reaches 8,192 lanes after 8 waves instead of 24.
 
 By itself, doubling every 3 waves took 245 ticks against 269 on the easy towns of the model, and 353 against 372 on the hard ones on the air. The gain on a busy CPU follows from the costs above and from
 [bit-sliced-lanes](bit-sliced-lanes.md), where four times the lanes took half the ticks. It was not measured in a whole night.
+
+## Confirmation
+
+"Before" is the same revision with both changes reverted. Each input had one run of each version, side by side on a busy machine. The inputs are of seed 1301, or of kinds that were not tuned on.
+
+| `benchmarks.lanes`, ticks | Before | After |
+| --- | --- | --- |
+| Ten `disk` towns from nothing | 192, 448, 472, 552, 584, 640, 1,232, and three over 1,600 | 240, 288, 352, 352, 352, 408, 408, 504, 1,032, and one over 1,600 |
+| Their median CPU seconds | 39 | 26 |
+| The same on the air | 88, 96, 104, 152, 400, 512, 760, 872, and two over 900 | 88, 88, 88, 120, 232, 408, 712, 760, and two over 900 |
+| The retuned cells of those eight | 221 | 223 |
+| Three `shadowing` towns | 400; 144; over 900 | 208; 200; 352 |
+| Three `buildings` towns | 112; 272; 160 | 128; 312; 128 |
+| At most 2,048 lanes: a `metro-slots` metro; le450_15b; le450_5c; a `buildings` city | 472; 472; 88; over 600 | 360; 472; 104; over 600 |
+
+An easy town can cost more CPU time, because its lanes widen sooner: 19 s against 6 for the second `shadowing` town, and 22 against 7 for the easiest `disk` town, which also took more ticks.
+
+| Real processes, three on three cores, reference WAN, four of those towns from nothing | Before | After |
+| --- | --- | --- |
+| Seconds, each solution verified | 115; 75; 77; 111 | 70; 81; 41; over 130 |
+| CPU seconds | 259; 147; 162; 152 | 105; 132; 55; over 226 |
+
+Other jobs of low priority shared the cores in the last pair. With a quarter of the frames late and waves of 11 ticks, as on real processes, the model solved 32 of 72 runs within 700 ticks, against 22.
+
+`benchmarks.disclosure` with six seeds showed 93% of a list on `private-sites` and 94% on `private-tables`, before and after. On `geographic`, stopped after 8 CPU seconds, it showed 22% and 21%.
+
+**`additions-disk` still misses its target.** With 4,000 operators on six cores, seed 1 had decided 6 of 9 changes 300 s after the launch. That was one run, and was neither traced nor compared with the previous rule.
 
 ## No gain
 
