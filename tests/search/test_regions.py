@@ -14,6 +14,7 @@ from msgspec.structs import replace as replace_fields
 
 from chanmesh.model.rules import MaxDistinct
 from chanmesh.search.engine import SearchEngine
+from chanmesh.search.hard_regions.local_search import lane_planner
 from chanmesh.search.hard_regions.local_search.population import Population
 from chanmesh.search.options import LaneOptions, RegionOptions
 from chanmesh.wire.search.local_search import LaneValues
@@ -174,7 +175,7 @@ def test_every_member_restarts_its_lanes_periodically_on_channels_that_it_has_he
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_a_solution_after_a_restart_is_adopted_without_needless_retunings(seed):
+def test_a_solution_after_a_restart_is_adopted_without_needless_retunings(seed, monkeypatch):
     owners, domains, edges = build_queen_graph()
     leaves = range(SQUARE_COUNT, 2 * SQUARE_COUNT)
     edges += [(index - SQUARE_COUNT, index, DIFFERENT) for index in leaves]
@@ -186,7 +187,11 @@ def test_a_solution_after_a_restart_is_adopted_without_needless_retunings(seed):
     )
     network = SearchNetwork(documents, options, seed, committed)
     records = record_items(network)
-    assert network.start().run(3 * TIMEOUT_S) == "solved"
+    network.start()
+    while not any(plan.restart_count for plan in list_plans(records)):
+        assert network.run(network.now + 0.2) == "timeout" and network.now < TIMEOUT_S
+    monkeypatch.setattr(lane_planner, "_MAX_RESTART_CELL_COUNT", 0)  # Five waves rarely reach a solution.
+    assert network.run(3 * TIMEOUT_S) == "solved"
     assert_solution(documents, network.get_values())
     plans = list_plans(records)
     assert not all(plan.is_restoring for plan in plans)
