@@ -277,10 +277,11 @@ class Batch:
     def _penalize_states(self, levels: Planes, present: Planes) -> None:
         """Add a level to the violations of the `present` states, so that a conflict moves on.
 
-        The states that are not earned get it too, or the penalty would disclose channels.
+        With ties, the states that are not earned get it too, so that the partner's channels are earned first.
+        Elsewhere that would delay the values that counting needs.
         """
         is_shown = self._states.is_shown
-        penalized = present if is_shown is None else present | ~is_shown
+        penalized = present if is_shown is None or self._ties is None else present | ~is_shown
         levels[1:-1] |= levels[:-2] & penalized.take(self._ordered_states, axis=0)
 
     def _choose_states(self, levels: Planes, is_due: Planes) -> tuple[Planes, Planes]:
