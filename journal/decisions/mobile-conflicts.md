@@ -44,7 +44,7 @@ The weights keep their constants, on which the thresholds of the soft boundaries
 with a timeout at 500. Without the penalty they took 706, and also without the wait 546. So cells with ties keep their own waits. They got the penalty later, with the changes to the ties, because without it the new constants slowed the model of a port.
 
 **A failure on the way:** the penalty at first also applied to the channels that a cell had not earned, to limit disclosure. Counting needs those values, so a clique with partial tables was refuted
-after 40 to 50 simulated seconds instead of 28. Only cells with ties now have that, and four seeds take 27 to 30 s. Disclosure was 93%, 94% and 20% on the three inputs below. The other confirmations precede this fix.
+after 40 to 50 simulated seconds instead of 28. Only cells with ties now have that, and four seeds take 27 to 30 s. Disclosure was 93%, 94% and 20% on the three inputs below. The other confirmations precede this fix. After it, six of the ten `disk` towns were run again: five took 240 to 432 ticks, and one over 700.
 
 The wait slows the first ticks. A queen graph whose lanes restart every 5 waves took 9 to over 60 simulated seconds against 7 to 27, and with the default restarts 5 to 6 against 6 to 10.
 
