@@ -177,6 +177,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | Entry | Status |
 | --- | --- |
 | [The simulator's administrator forgot an announcement that the product kept](bugs/checkers/administrator-forgets-announcement.md) | fixed |
+| [The leak test found a channel's bytes in a bit plane](bugs/checkers/channel-bytes-in-a-bit-plane.md) | fixed |
 | [The history checker ignores a committed vote that its voter loses](bugs/checkers/checker-ignores-lost-committed-vote.md) | open |
 | [The checker called a constraint's earlier terms removed](bugs/checkers/checker-rejects-late-terms.md) | fixed |
 | [The history checker rejected the other end's listing of a deferred link](bugs/checkers/checker-rejects-the-listing-of-a-deferred-link.md) | fixed |

@@ -174,6 +174,33 @@ def find_canary_leaks(seeds):
     return leaks, counts
 
 
+def shift_channels(documents):
+    """Return the same problem with every channel higher by a constant, which changes each of its bytes."""
+    documents, offset = copy.deepcopy(documents), 0x01010101
+    for document in documents.values():
+        for cell in document["cells"].values():
+            cell["channels"] = [channel + offset for channel in cell["channels"]]
+        for section in ("rules", "constraints", "accepted"):
+            for relation in document[section].values():
+                if "tuples" in relation:
+                    relation["tuples"] = [[each + offset for each in row] for row in relation["tuples"]]
+    return documents
+
+
+def is_chance_match(payload, channel, shifted_payload):
+    """Return whether the bytes of `channel` stay at their offsets when every channel is shifted.
+
+    They then do not depend on any channel. The lanes' bit planes have millions of four-byte windows.
+    """
+    forms = (channel.to_bytes(4), channel.to_bytes(4, "little"), b"%d" % channel)
+    return all(
+        shifted_payload.startswith(form, index)
+        for form in forms
+        for index in range(len(payload))
+        if payload.startswith(form, index)
+    )
+
+
 def find_channel_leaks(seeds):
     leaks, counts = [], Counter()
     for seed, documents in iterate_instances(seeds):
@@ -195,12 +222,23 @@ def find_channel_leaks(seeds):
                 peer = reference.partition("/")[0]
                 audiences[operator, own_cell].add(peer)
                 neighbours |= {(operator, peer), (peer, operator)}
-        for sender, receiver, payload in exercise_protocol(documents, select_options(seed)).network.sent:
+        shifted_payloads = None
+        sent = exercise_protocol(documents, select_options(seed)).network.sent
+        for index, (sender, receiver, payload) in enumerate(sent):
             counts["non_neighbour"] += (
                 LEADER not in (sender, receiver) and (sender, receiver) not in neighbours
             )
-            visible = [cell for channel, cell in owners.items() if contains_channel(payload, channel)]
-            counts["channel"] += len(visible)
+            channels = [channel for channel in owners if contains_channel(payload, channel)]
+            counts["channel"] += len(channels)
+            foreign_channels = [each for each in channels if receiver not in audiences[owners[each]]]
+            if foreign_channels and shifted_payloads is None:
+                shifted = exercise_protocol(shift_channels(documents), select_options(seed)).network.sent
+                shifted_payloads = dict(enumerate(each for _, _, each in shifted))
+            visible = [
+                owners[channel]
+                for channel in foreign_channels
+                if not is_chance_match(payload, channel, shifted_payloads.get(index, b""))
+            ]
             items = [
                 type(item).__name__
                 for item in getattr(decode_message(sender, receiver, payload), "items", ())
