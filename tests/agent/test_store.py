@@ -104,6 +104,14 @@ def test_full_disk_refuses_all_rows_of_a_commit_without_deletions(tmp_path):
         store.verify_rows()
 
 
+def test_commit_without_deletions_does_not_use_the_trigger(tmp_path):
+    with open_store(tmp_path) as store:
+        store._connection.execute("DROP TRIGGER apply_change")
+        store.stage([], {"key": b"1"})
+        store.commit()
+        assert store.scan("") == [("key", b"1")]
+
+
 def test_files_are_for_the_owner_only(tmp_path):
     with open_store(tmp_path) as store:
         store.stage([], {"key": b"value"})

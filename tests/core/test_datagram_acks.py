@@ -1,6 +1,7 @@
 """A datagram acknowledges the frames of a wave, and ticks check the timers, so neither needs a step."""
 
 import dataclasses
+from math import inf
 
 from msgspec.msgpack import encode
 from msgspec.structs import replace
@@ -80,3 +81,41 @@ def test_step_checks_the_timers_if_the_ticks_stop():
     state.begin_audit()
     assert state.wake_at <= state._timer_at + TIMER_SLACK_S
     assert cooperative.run_until(lambda: session.retransmit_count, 30)
+
+
+def test_ticking_attempt_checks_its_timers_in_a_tick_and_wakes_only_after_the_slack():
+    cooperative = start_lanes(SLOW_WAVES)
+    state, _ = send_unacknowledged_frame(cooperative)
+    now = cooperative.agents["op1"].read_clock()
+    state._timer_at, state._advance_search = now + 0.01, lambda _: inf
+    state.step(now)
+    assert state.wake_at == now + 0.01 + TIMER_SLACK_S
+    state.run_tick(now + 0.01)
+    assert state._timer_at > now + 0.01
+
+
+def test_ack_of_a_datagram_wakes_the_attempt_only_for_queued_entries():
+    cooperative = start_lanes(SLOW_WAVES)
+    state, session = send_unacknowledged_frame(cooperative)
+    now, ack = (
+        cooperative.agents["op1"].read_clock(),
+        (session.peer_incarnation, session.unacknowledged[-1][0]),
+    )
+    state._exchange.outgoing.clear()
+    for queued, expected_wake_at in [({}, inf), ({"key": "entry"}, now)]:
+        session.queued, state.wake_at, state._exchange.datagram_acks = queued, inf, {"op0": ack}
+        state._apply_datagram_acks(now)
+        assert state.wake_at == expected_wake_at
+
+
+def test_paced_peer_gets_its_ack_in_a_frame():
+    exchange = get_state(start_lanes(SLOW_WAVES), "op1")._exchange
+    session = exchange.sessions["op0"]
+    exchange.outgoing.clear()
+    for session.is_paced in (False, True):
+        session.received += 1
+        exchange._ack_receivers.add("op0")
+        ((_, datagram),) = exchange.build_datagrams([(["op0"], ())])
+        assert (datagram.ack, session.owes_ack) == (
+            (0, True) if session.is_paced else (session.received, False)
+        )

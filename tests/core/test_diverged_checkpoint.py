@@ -2,7 +2,9 @@
 
 import pytest
 
+from chanmesh.search.engine import SearchEngine
 from chanmesh.wire.control import ChangeState, Progress, Revision
+from tests.support.clique_lanes import start_lanes
 from tests.support.scripted_leader import ScriptedLeader
 
 
@@ -23,3 +25,10 @@ def test_checkpoint_waits_for_a_diverged_search(monkeypatch, has_diverged, expec
             script.run_for(1)
         counts.append(script.leader.counters["checkpoint_count"])
     assert (counts[6], counts[-1]) == (expected_count, 1)
+
+
+@pytest.mark.parametrize("has_diverged", [False, True])
+def test_agent_reports_the_divergence_of_its_search(monkeypatch, has_diverged):
+    monkeypatch.setattr(SearchEngine, "has_diverged", has_diverged)
+    (state,) = start_lanes().agents["op0"].agent.attempts.open.values()
+    assert state._build_progress(is_auditing=False, waiting_for=()).has_diverged is has_diverged

@@ -195,7 +195,7 @@ def build_towns_with_one_common_solution(owner_count=24):
 @pytest.mark.parametrize("seed", range(2))
 def test_linked_towns_reach_their_only_common_solution(seed, owner_count):
     network = build_towns_with_one_common_solution(owner_count).start_network(seed, has_current=True)
-    assert assert_central_verdict(network, 60.0) == "solved"
+    assert assert_central_verdict(network, 45.0) == "solved"
     # At worst, each town is solved and then repaired once, before both are solved in one region.
     assert network.get_total("adoption_count") <= 3 * 24
 
