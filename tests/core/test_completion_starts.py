@@ -82,6 +82,13 @@ def test_a_commit_that_moves_a_neighbour_ends_a_long_wait():
     assert measure_wait_s(scheduler) <= 3
 
 
+def test_the_commit_of_a_foreign_completion_ends_a_long_wait():
+    scheduler, _ = create_failed_scheduler(10_000)
+    scheduler._failure_count, scheduler._foreign_count = 0, 10
+    scheduler.on_foreign_completion_solved()
+    assert measure_wait_s(scheduler) <= 3
+
+
 def count_probes(has_checkpoint, stuck_since):
     """Return how many of 1,000 members may start a probe after 20 s."""
     random = Random(1)

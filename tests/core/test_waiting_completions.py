@@ -107,11 +107,23 @@ def test_waiting_completion_follows_a_new_candidate_and_undoes_its_moves(night):
     night.cooperative.check_promises()
 
 
-def test_waiting_completion_yields_after_a_timeout_that_grows_with_the_search(night):
-    night.cooperative.run_for(40)
-    assert night.count_completions() == 2
-    night.cooperative.run_for(50)
-    assert night.count_completions() == 2
+def test_waiting_completion_yields_after_its_timeout(night):
+    def list_completions():
+        return [
+            each.id for each in night.cooperative.get_leader_status().attempts if each.kind == "completion"
+        ]
+
+    night.cooperative.run_for(5)
+    (first,) = list_completions()
+    assert not night.cooperative.run_until(lambda: first not in list_completions(), 56)
+    assert night.cooperative.run_until(lambda: first not in list_completions(), 10)
+
+
+def test_later_completion_has_the_higher_number(night):
+    driver = night.cooperative.agents["a"]
+    batches, now = driver.agent.attempts.batches, driver.read_clock()
+    earlier = batches.rank_completion(2**56 - 1, batches.notice.number, now)
+    assert earlier < batches.rank_completion(0, batches.notice.number, now + 4)
 
 
 def test_member_starts_no_probe_while_its_completion_waits(night):

@@ -16,6 +16,7 @@ from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
 
 MAX_POSTPONED_COUNT = 10_000
 """The senders of further frames retransmit them."""
+_RANK_INTERVAL_S, _MAX_RANK, _RANDOM_BIT_COUNT = 4.0, 255, 48
 
 
 class BatchAttempts:
@@ -40,6 +41,15 @@ class BatchAttempts:
         """Return when an own attempt, or a completion of `search`, has waited enough for the declarers."""
         member_count = self.notice.member_count if self.notice else 0
         return self._cut_over_order.get_start_time(member_count, search, now)
+
+    def rank_completion(self, number: int, batch_number: int, now: float) -> int:
+        """Return the random `number` with the age of the search in its high byte.
+
+        The lower number takes a cell first, so a later completion does not repeat the moves of a waiting one.
+        """
+        search = find_search(self._attempts, batch_number)
+        rank = 0 if search is None else min(int((now - search.started_at) / _RANK_INTERVAL_S), _MAX_RANK)
+        return rank << _RANDOM_BIT_COUNT | number % (1 << _RANDOM_BIT_COUNT)
 
     def is_member(self, attempt: AttemptId) -> bool:
         """Return whether this agent takes part in `attempt` with a pending revision, as a member."""

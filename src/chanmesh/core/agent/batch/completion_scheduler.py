@@ -31,7 +31,7 @@ _MOVE_BACKOFF = Backoff(1.0, 16.0)
 """The longest wait of a completion that moves cells, by the failed ones that have moved the same cells."""
 _BUSY_WAIT_S = 4.0
 """A busy CPU, on which a completion spreads slowly, stretches each shorter wait to this."""
-_TIMEOUT_S_PER_MEMBER, _MAX_UNSETTLED_TIMEOUT_S = 0.25, 128.0
+_TIMEOUT_S_PER_MEMBER, _MAX_UNSETTLED_TIMEOUT_S = 0.25, 256.0
 """A completion of a larger batch moves more cells, so it waits longer for an unsolved town."""
 _TOWN_PEER_COUNT = 8
 """A cell with fewer neighbours moves few others, so its first completion does not wait."""
@@ -84,6 +84,11 @@ class CompletionScheduler:
         else:
             self._failure_count += 1
             self._retry_at = now + _RETRY_BACKOFF.get_delay_s(self._failure_count)
+
+    def on_foreign_completion_solved(self) -> None:
+        """The area has a solution now, so the long wait after the earlier completions ends."""
+        if self._foreign_count:
+            self._foreign_count, self._wait_s = 0, None
 
     def list_added_peers(self, goal: Revision) -> list[str]:
         """Return the online members that the revision in force defers, and `goal` does not."""
@@ -141,9 +146,9 @@ class CompletionScheduler:
             self.stuck_since = inf
 
     def _select_yield_count(self, search: BatchSearch | None, now: float) -> int:
-        """Return how often the timeout of a new completion doubles. It stays below the age of `search`."""
+        """Return how often the timeout of a new completion doubles: up to twice the age of `search`."""
         age_s = 0.0 if search is None else now - search.started_at
-        timeout_s = min(age_s, _TIMEOUT_S_PER_MEMBER * self._get_member_count(), _MAX_UNSETTLED_TIMEOUT_S)
+        timeout_s = min(2 * age_s, _TIMEOUT_S_PER_MEMBER * self._get_member_count(), _MAX_UNSETTLED_TIMEOUT_S)
         return int(log2(max(1.0, timeout_s / MIN_UNSETTLED_TIMEOUT_S)))
 
     def _awaits_cut_over_delay(self, now: float) -> bool:

@@ -35,6 +35,8 @@ from chanmesh.wire.peer import AttemptKind
 
 RECHECK_INTERVAL_S = 0.25
 """A member checks this often whether it can start a completion."""
+_MEMBERS_PER_RECHECK_FACTOR, _MAX_RECHECK_FACTOR = 100, 4
+"""These stretch that interval. Each check is a whole step of the agent."""
 CANCELLATION_S = 64.0
 """For this long after the cooperative has cancelled its search or completion, a member joins no batch."""
 MAX_AUDIT_FAILURE_COUNT = 2
@@ -161,6 +163,8 @@ class BatchMembership:
             self._decline_batches(now, CANCELLATION_S)
         elif is_completion:
             self._completions.on_completion_closed(closure.outcome, now)
+        elif state.id.kind is AttemptKind.COMPLETION and closure.outcome is Outcome.SOLVED:
+            self._completions.on_foreign_completion_solved()
         elif isinstance(state, SearchAudit) and state.search is not None and state.search.is_member:
             state.search.awaits_checkpoint |= closure.outcome is Outcome.REFUTED
             if closure.outcome is not Outcome.REFUTED and self._turns is not None:
@@ -240,7 +244,8 @@ class BatchMembership:
         if (search := find_search(self._attempts.open, notice.number)) is not None:
             search.follow_goal(goal, now)
         if now >= self._check_at:
-            self._check_at = now + RECHECK_INTERVAL_S
+            factor = min(max(1, notice.member_count / _MEMBERS_PER_RECHECK_FACTOR), _MAX_RECHECK_FACTOR)
+            self._check_at = now + factor * RECHECK_INTERVAL_S
             self._completions.step(goal, notice.number, search, now)
         if goal.completed == in_force.completed or self._context.observation.is_cutting_over:
             turns.tried = goal.completed
