@@ -492,6 +492,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [One blocked link made a hub bind the others one at a time](bugs/core/deferred-links-bind-one-by-one.md) | fixed |
 | [Past epochs listed a neighbour before it had deferred the member](bugs/core/deferring-neighbour-listed-too-early.md) | fixed |
 | [A delayed read made a running member `incomplete`](bugs/core/delayed-read-incomplete-after-handover.md) | fixed |
+| [A rule was dropped beside a held save that displaces its cell through long lists](bugs/core/displacement-by-long-lists.md) | fixed |
 | [An entry that had come into force tied a later save to a held one](bugs/core/entry-in-force-ties-later-save.md) | fixed |
 | [The environment overrode `--data-dir`](bugs/core/environment-overrides-data-dir.md) | fixed |
 | [Epochs fall although a member with a later one connects within 4 s (open)](bugs/core/epoch-falls-beside-later-member.md) | recorded |

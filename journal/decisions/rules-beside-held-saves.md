@@ -28,8 +28,10 @@ Only the first and the last were built.
 - **A rule that is already broken** would forbid every edit of its cells. A separation therefore protects only the distance in force, and another type nothing.
 - **Chains.** A revision also forbids channels that leave a third cell no channel, through rules that tie cells together. Only a contradiction that exists without those channels is
   discarded. Discarding one that a single channel causes was wrong: a list edit of a duplex partner forbids exactly one channel.
-- **Displacement.** Any rule ties the cells of held entries. That wider scope is projected only for channels that a revision allows in the narrow one, since
-  a held import of a whole site would otherwise exhaust the budget.
+- **Displacement.** A revision is no evidence for channels if it has a held restriction (a rule, a new cell, a list that loses a channel) on another cell
+  that any rules connect to them. This takes connected components and no search. Two earlier versions tried to prove the displacement: by propagation through the
+  cells of held entries, and then by a search through lists of up to four channels. Each released the removal where it gave up, and six cells on six channels broke the second.
+  By an estimate from the charged work, a full search would exhaust the budget at about 50 connected cells.
 - **A held new cell** with `current` is on the air, and takes part with that channel as its list.
 - **Constraints.** The neighbour's list is unknown, so any channel that a held save takes from the cell's list may be one that the constraint protected.
   Its removal then waits. A removal that was saved before the list edit does not, and neither does one that the neighbour mirrors: that is a withdrawal of
@@ -47,5 +49,7 @@ On simulated agents, with six random saves beside a blocked or a refuted one: th
   up to 5.3 s of CPU time on synthetic documents at the limits (2,000 cells, 200,000 rules, or 1,000 rules on all cells). It now takes up to 0.32 s, and each further variant up to 0.12 s.
 - Cells that no rule has named together since the held save may get one channel. Disjoint lists alone declare no conflict.
 - The removal of a constraint waits beside a held list edit of its cell, also if the two are unrelated. So does any edit of it except a wider separation.
-- A displacement is followed through unchanged cells with up to four channels, and the search branches only on cells with up to four left. One through longer
-  lists is missed (open: `displacement_by_long_lists`). By an estimate from the charged work, a full search would exhaust the budget at about 50 connected cells, and then hold every removal of a rule.
+- The removal or relaxation of a rule waits beside an earlier held restriction in its component, also if that displaces nothing. Rules often connect all cells of an
+  operator, so one typo can hold every such save until it is corrected. If the lists in force satisfy the rule, its removal passes, and the list edit that
+  would break it waits. Other list edits, tightenings, other components and withdrawals of consent do not wait.
+- A held constraint counts as no displacement, since the own document allows the channels.

@@ -129,10 +129,7 @@ def test_rule_protects_beside_a_displacement_through_an_unchanged_cell():
     check_rule_protects(create_blocked_cooperative(cells, rules), {"cells": {"s": {"channels": [5]}}})
 
 
-LONG_LISTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only short lists are searched")
-
-
-@pytest.mark.parametrize("count", [3, pytest.param(6, marks=LONG_LISTS, id="displacement_by_long_lists")])
+@pytest.mark.parametrize("count", [3, 6])
 def test_rule_protects_beside_a_displacement_that_needs_a_search(count):
     cells = {f"s{index}": {"channels": [1, *range(11, 10 + count)]} for index in range(count)}
     blocked = {
@@ -140,3 +137,42 @@ def test_rule_protects_beside_a_displacement_that_needs_a_search(count):
         "rules": {"site": {"type": "separation", "cells": ["x", *cells], "distance": 1}},
     }
     check_rule_protects(create_blocked_cooperative({}, {}), blocked)
+
+
+def test_rule_protects_beside_a_displacement_through_unchanged_cells_with_long_lists():
+    cells = {f"m{index}": {"channels": [1, *range(11, 17)]} for index in range(6)}
+    site = {"type": "separation", "cells": ["x", *cells], "distance": 1}
+    rules = {f"s{name}": create_separation("s", name) for name in cells} | {"site": site}
+    cooperative = create_blocked_cooperative(cells | {"s": {"channels": [20]}}, rules)
+    check_rule_protects(cooperative, {"cells": {"s": {"channels": [11]}}})
+
+
+def create_connected_cooperative():
+    """`pair` separates a/v from a/w, and `old` connects both to a/x. No rule connects `far` to them."""
+    cells = {name: {"channels": [channel, 9], "current": channel} for name, channel in (("v", 4), ("w", 8))}
+    cells |= {name: {"channels": [20, 21]} for name in ("p", "q")}
+    rules = {"pair": create_separation("v", "w"), "far": create_separation("p", "q")}
+    return create_blocked_cooperative(cells, rules)
+
+
+BLOCKED_LIST_EDIT = {"cells": {"x": {"channels": [2], "current": None}}}
+
+
+@pytest.mark.parametrize(
+    ("rules", "expected_held"),
+    [
+        ({"pair": None}, ["cells.x", "rules.pair"]),
+        ({"pair": create_separation("v", "w", 2)}, ["cells.x"]),
+        ({"far": None}, ["cells.x"]),
+    ],
+    ids=["connected_removal", "connected_tightening", "unconnected_removal"],
+)
+def test_only_a_connected_relaxation_waits_for_a_held_restriction(rules, expected_held):
+    result = save_patches(create_connected_cooperative(), "a", BLOCKED_LIST_EDIT, {"rules": rules}, NEW_CELL)
+    assert (list(result.held), result.channels["y"]) == (expected_held, 7)
+
+
+def test_removal_of_a_rule_does_not_wait_for_a_later_restriction():
+    cooperative = create_connected_cooperative()
+    cooperative.patch_document("a", {"rules": {"pair": None}})
+    assert list(save_patches(cooperative, "a", BLOCKED_LIST_EDIT, NEW_CELL).held) == ["cells.x"]

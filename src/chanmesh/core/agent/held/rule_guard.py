@@ -4,12 +4,16 @@ A variant mixes the lists and rules of several revisions. One revision may keep 
 and the next by a rule, while the mix has neither. So each rule that the variant lacks is checked, in every
 version since the revision in force. A rule that the channels in force violate protects nothing, except that
 a separation protects their present distance. A held new cell is on the air on its `current`.
+
+A held restriction may displace any cell that rules connect to it. Only a search could exclude that, so a
+revision with such a restriction is no evidence that channels are allowed.
 """
 
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
-from functools import cache, cached_property
+from functools import cached_property
 from itertools import accumulate, chain, product
+from math import inf
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -26,8 +30,6 @@ MAX_WORK = 300_000
 MAX_RULE_SIZE = 150_000
 """No rule is checked if all versions together exceed it. Each counts its cells, and `_RULE_OVERHEAD`."""
 _RULE_OVERHEAD = 4
-_MAX_RELAY_CHANNEL_COUNT = 4
-"""A displacement is followed through unchanged cells, and by a search, with at most this many channels."""
 _TYING_TYPES = (Offset, MaxSeparation, Allowed, Forbidden)
 """By these, one cell's channel can determine another's, so that a rule on that cell applies to both."""
 
@@ -52,8 +54,16 @@ class _Projection(NamedTuple):
 
 class _Hold(NamedTuple):
     keys: Set[EntryKey]
-    cells: Set[str]
-    """The cells of those entries, which may displace others from a channel, and those that may relay that."""
+    restrictions: Mapping[str, Sequence[tuple[int, Set[str]]]]
+    """By component, the first revision and the cells of each of `keys` that may restrict, oldest first."""
+
+
+class _Comparison(NamedTuple):
+    variant: _Projection
+    in_force: _Projection
+    revisions: list[_Projection]
+    undisplaced: list[_Projection]
+    """Those of `revisions` that precede every held restriction on another cell of the component."""
 
 
 def _estimate_evaluation_cost(rule: BaseRule) -> int:
@@ -145,6 +155,22 @@ class RuleGuard:
                     rules.setdefault(cell, []).append((name, rule))
         return rules
 
+    @cached_property
+    def _components(self) -> dict[str, str]:
+        """For each cell of a rule, one representative of the cells that any rule versions connect to it."""
+        components, visited = dict[str, str](), set[int]()
+        for root in self._rules_by_cell:
+            queue = [root]
+            for cell in queue:
+                if cell in components:
+                    continue
+                components[cell] = root
+                for _, rule in self._rules_by_cell[cell]:
+                    if id(rule) not in visited:
+                        visited.add(id(rule))
+                        queue += rule.cells
+        return components
+
     def list_losses(self, held: Iterable[EntryKey]) -> list[list[EntryKey]]:
         """Return, for each rule that the variant with `held` loses, the other entries that may cause that."""
         keys = frozenset(self._pending_keys.intersection(held))
@@ -171,17 +197,57 @@ class RuleGuard:
     def _iterate_losses(self, held: Set[EntryKey]) -> Iterator[list[EntryKey]]:
         released = (cell for key in self._pending_keys - held for cell in self._list_entry_cells(key))
         affected, _ = self._collect_scope(released)
-        held_cells = {cell for key in held for cell in self._list_entry_cells(key)}
-        cells = self._saved.cells
-        self._charge_work(len(cells) // 4)
-        relays = {name for name, cell in cells.items() if len(cell.domain) <= _MAX_RELAY_CHANNEL_COUNT}
-        hold = _Hold(held, held_cells | (relays & self._collect_scope(held_cells, relays)[0]))
+        hold = _Hold(held, self._collect_restrictions(held))
         for name, versions in self._versions.items():
             self._charge_work(3 + sum(len(rule.cells) for rule in versions) // 8)
             for rule in versions:
                 is_absent = rule != self._select_source(f"rules.{name}", held).rules.get(name)
                 if is_absent and not affected.isdisjoint(rule.cells):
                     yield from filter(None, [self._find_loss(name, rule, hold)])
+
+    def _collect_restrictions(self, held: Set[EntryKey]) -> dict[str, list[tuple[int, Set[str]]]]:
+        restrictions: dict[str, list[tuple[int, Set[str]]]] = {}
+        for key in held:
+            cells = {cell for cell in self._list_entry_cells(key) if cell in self._components}
+            self._charge_work(len(cells) // 4)
+            if cells and (number := self._find_restricting_number(key)) is not None:
+                for component in {self._components[cell] for cell in cells}:
+                    restrictions.setdefault(component, []).append((number, cells))
+        return {name: sorted(items, key=lambda item: item[0]) for name, items in restrictions.items()}
+
+    def _find_restricting_number(self, key: EntryKey) -> int | None:
+        """Return the first revision that may differ in `key` from the one in force, or 0 if that is unknown.
+
+        Return None if its versions only remove the entry, or add channels to its list.
+        """
+        section, name = split_entry_key(key)
+        self._charge_work(3 + len(self._rows) // 16)
+        if section == "rules":
+            rule = self._in_force.rules.get(name)
+            if self._versions[name] == [rule]:
+                return None
+            edits = {each: row.rules[name] == rule for each, row in self._rows.items() if name in row.rules}
+        else:
+            domain = find_domain(self._in_force, name)
+            domains = {each: row.domains[name] for each, row in self._rows.items() if name in row.domains}
+            versions = [each for each in (find_domain(self._saved, name), *domains.values()) if each]
+            self._charge_work(sum(map(len, versions)) // 16)
+            if domain and all(set(each).issuperset(domain) for each in versions):
+                return None
+            edits = {each: version == domain for each, version in domains.items()}
+        first = min(edits, default=0)
+        return first if edits.get(first) else 0
+
+    def _find_displacing_number(self, cells: Set[str], hold: _Hold, assigned: Set[str]) -> float:
+        """Return the first revision with a held restriction that is connected to `cells`, or infinity.
+
+        A restriction on `assigned` cells alone displaces nothing, since it is evaluated on their channels.
+        """
+        for number, restricted in hold.restrictions.get(self._components[min(cells)], ()):
+            self._charge_work(1)
+            if not restricted <= assigned:
+                return number
+        return inf
 
     def _list_entry_cells(self, key: EntryKey) -> list[str]:
         section, name = split_entry_key(key)
@@ -198,24 +264,18 @@ class RuleGuard:
         if self._work > MAX_WORK:
             raise _WorkExhaustedError
 
-    def _collect_scope(
-        self, cells: Iterable[str], held_cells: Set[str] = frozenset()
-    ) -> tuple[set[str], set[str]]:
-        """Return `cells` with those that are tied to them, and the names of the rules on any of these.
-
-        Any rule ties those of `held_cells` that it names.
-        """
+    def _collect_scope(self, cells: Iterable[str]) -> tuple[set[str], set[str]]:
+        """Return `cells` with those that are tied to them, and the names of the rules on any of these."""
         queue = list(set(cells))
         scope, names, visited = set(queue), set[str](), set[int]()
         for cell in queue:
             self._work += 1 + len(self._rules_by_cell.get(cell, ())) // 2
             for name, rule in self._rules_by_cell.get(cell, ()):
                 names.add(name)
-                if (held_cells or isinstance(rule, _TYING_TYPES)) and id(rule) not in visited:
+                if isinstance(rule, _TYING_TYPES) and id(rule) not in visited:
                     visited.add(id(rule))
                     self._work += len(rule.cells) // 8
                     added = set(rule.cells) - scope
-                    added = added if isinstance(rule, _TYING_TYPES) else added & held_cells
                     queue += added
                     scope |= added
         return scope, names
@@ -236,14 +296,23 @@ class RuleGuard:
         rules = {name: self._select_source(f"rules.{name}", held).rules.get(name) for name in names}
         return _Projection(domains, self._restrict_rules(rules, cells))
 
-    def _project_revisions(self, cells: Set[str], names: Set[str]) -> list[_Projection]:
-        """Return those from the saved revision back to the last one that equals the document in force."""
+    def _project_scope(
+        self, named_cells: Set[str], hold: _Hold, assigned: Set[str] = frozenset()
+    ) -> _Comparison | None:
+        """Return None if the variant only restricts the document in force or an undisplaced revision.
+
+        The revisions lead back to the last undisplaced one that equals the document in force.
+        """
+        cells, names = self._collect_scope(named_cells)
+        displacing_number = self._find_displacing_number(named_cells, hold, assigned)
+        variant = self._project_variant(cells, names, hold.keys)
         in_force = self._project_variant(cells, names, self._pending_keys)
-        projections = [self._project_variant(cells, names, frozenset())]
+        revisions = [self._project_variant(cells, names, frozenset())]
+        displaced_count = 0 if displacing_number == inf else 1
         size = len(names) + sum(1 + len(each or ()) // 8 for each in in_force.domains.values())
-        for row in self._rows.values():
+        for number, row in self._rows.items():
             self._charge_work(2 + size // 2)
-            if (last := projections[-1]) == in_force:
+            if (last := revisions[-1]) == in_force and number < displacing_number:
                 break
             domains = {
                 cell: self._complete_domain(cell, row.domains[cell]) for cell in row.domains.keys() & cells
@@ -251,10 +320,15 @@ class RuleGuard:
             replaced = {name: row.rules[name] for name in row.rules.keys() & names}
             if domains or replaced:
                 rules = {name: rule for name, rule in last.rules.items() if name not in replaced}
-                projections.append(
+                revisions.append(
                     _Projection(last.domains | domains, rules | self._restrict_rules(replaced, cells))
                 )
-        return [*projections, in_force]
+            if number >= displacing_number:  # `revisions[-1]` is now the revision before `number`.
+                displaced_count = len(revisions) - (number == displacing_number)
+        undisplaced = revisions[displaced_count:]
+        if any(map(variant.restricts, [in_force, *undisplaced])):
+            return None
+        return _Comparison(variant, in_force, revisions, undisplaced)
 
     def _find_loss(self, name: str, rule: Rule, hold: _Hold) -> list[EntryKey]:
         self._charge_work(len(rule.cells))
@@ -266,61 +340,20 @@ class RuleGuard:
         parts = (self._find_part_loss(name, rule, part, hold) for part in restricted.split())
         return next(filter(None, parts), [])
 
-    def _project_scope(
-        self, named_cells: Iterable[str], hold: _Hold
-    ) -> tuple[_Projection, list[_Projection], bool] | None:
-        """Return the variant, the revisions, and whether a rule ties a further one of `hold.cells` to them.
-
-        Return None if the variant only restricts a revision.
-        """
-        cells, names = self._collect_scope(named_cells)
-        variant = self._project_variant(cells, names, hold.keys)
-        revisions = self._project_revisions(cells, names)
-        others = (each for cell in cells for _, rule in self._rules_by_cell[cell] for each in rule.cells)
-        self._charge_work(
-            sum(len(rule.cells) for cell in cells for _, rule in self._rules_by_cell[cell]) // 8
-        )
-        is_displaced = any(each in hold.cells and each not in cells for each in others)
-        if any(map(variant.restricts, revisions[-1:] if is_displaced else revisions)):
-            return None
-        return variant, revisions, is_displaced
-
     def _find_part_loss(self, name: str, rule: Rule, part: BaseRule, hold: _Hold) -> list[EntryKey]:
         self._charge_work(len(rule.cells))
-        if (projections := self._project_scope(part.cells, hold)) is None:
+        if (comparison := self._project_scope(cells := set(part.cells), hold, cells)) is None:
             return []
-        variant, revisions, is_displaced = projections
+        variant, in_force, revisions, undisplaced = comparison
         self._charge_work(_estimate_evaluation_cost(part))
-        if (guard := _weaken_rule(part, self._values)) is None:
-            return []
-
-        def is_recent(projections: list[_Projection]) -> bool:
-            version = restrict_rule(rule, projections[0].domains)
-            return any(each.rules.get(name) == version for each in projections)
-
-        def is_new(projection: _Projection, others: list[_Projection], channels: dict[str, int]) -> bool:
-            is_allowed = self._allows(projection, channels)
-            return is_allowed and not any(self._allows(each, channels) for each in others)
-
-        @cache
-        def project_with_held_cells() -> tuple[_Projection, list[_Projection]]:
-            cells, names = self._collect_scope(part.cells, hold.cells)
-            return self._project_variant(cells, names, hold.keys), self._project_revisions(cells, names)
-
-        if not ((is_guarded := is_recent(revisions)) or is_displaced):
+        guard, version = _weaken_rule(part, self._values), restrict_rule(rule, variant.domains)
+        if guard is None or all(each.rules.get(name) != version for each in (in_force, *revisions)):
             return []
         for channels in self._iterate_violations(guard, variant):
-            if not is_new(variant, revisions[-1:], channels):
-                continue
-            if is_guarded and is_new(variant, revisions[:-1], channels):
-                return self._list_causes(variant, revisions[-1], channels)
-            if not (is_displaced and is_recent(project_with_held_cells()[1])):
-                continue
-            wider, others = project_with_held_cells()
-            if self._allows(wider, channels) and not any(
-                self._allows(each, channels) and not self._search_excludes(each, channels) for each in others
+            if self._allows(variant, channels) and not any(
+                self._allows(each, channels) for each in (in_force, *undisplaced)
             ):
-                return self._list_causes(variant, revisions[-1], channels)
+                return self._list_causes(variant, in_force, channels)
         return []
 
     def _list_causes(
@@ -372,37 +405,14 @@ class RuleGuard:
         # A contradiction that exists without `channels` says nothing about them.
         return not emptied or emptied <= self._find_emptied_cells(projection, {}, others)
 
-    def _search_excludes(self, projection: _Projection, channels: Mapping[str, int]) -> bool:
-        """Return whether the other cells have channels, but not beside `channels`."""
-        others = sorted(projection.domains.keys() - channels.keys())
-
-        def is_refuted(values: Mapping[str, int]) -> bool:
-            domains = self._propagate_channels(projection, values, others)
-            if not all(domains.values()):
-                return True
-            cells = [cell for cell, each in domains.items() if 1 < len(each) <= _MAX_RELAY_CHANNEL_COUNT]
-            if not cells:
-                return False
-            cell = min(cells, key=lambda each: len(domains[each]))
-            return all(is_refuted({**values, cell: channel}) for channel in domains[cell])
-
-        return is_refuted(channels) and not is_refuted({})
-
     def _find_emptied_cells(
         self, projection: _Projection, channels: Mapping[str, int], cells: Sequence[str]
     ) -> set[str]:
-        return {
-            cell for cell, each in self._propagate_channels(projection, channels, cells).items() if not each
-        }
-
-    def _propagate_channels(
-        self, projection: _Projection, channels: Mapping[str, int], cells: Sequence[str]
-    ) -> dict[str, list[int]]:
-        """Return the channels that `channels`, and those that they determine, leave to each of `cells`."""
-        values, count, domains = dict(channels), -1, dict[str, list[int]]()
+        """Return those of `cells` to which `channels`, and those that they determine, leave no channel."""
+        values, count, emptied = dict(channels), -1, set[str]()
         while count < (count := len(values)):
             for cell in cells:
-                if (domain := projection.domains[cell]) is None or cell in values or domains.get(cell) == []:
+                if (domain := projection.domains[cell]) is None or cell in values or cell in emptied:
                     continue
                 names = {name for name, _ in self._rules_by_cell[cell]} & projection.rules.keys()
                 rules = [rule for name in names if cell in (rule := projection.rules[name]).cells]
@@ -418,7 +428,9 @@ class RuleGuard:
                         for each in rules
                     ]
                 )
-                domains[cell] = [channel for channel in domain if not has_channel(conflicts, channel)]
-                if len(domains[cell]) == 1:
-                    values[cell] = domains[cell][0]
-        return domains
+                remaining = [channel for channel in domain if not has_channel(conflicts, channel)]
+                if not remaining:
+                    emptied.add(cell)
+                elif len(remaining) == 1:
+                    values[cell] = remaining[0]
+        return emptied
