@@ -169,6 +169,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [The reproduction scripts against shared records and clearance](reviews/reproduction-scripts.md) | done, with one script that has no replacement as strict |
 | [Review of the tests that the recovery redesign deleted or rewrote](reviews/test-review-0.7.0.md) | done |
 | [Review of the changes to existing tests and checkers in 0.8.0](reviews/test-review-0.8.0.md) | recorded |
+| [Review of the changes to tests and checkers for the faster first nights](reviews/test-review-faster-nights.md) | recorded |
 | [What the testers found while 0.8.0 was written](reviews/tester-counts-0.8.0.md) | recorded |
 | [Old failures that had no test](reviews/untraced-failures.md) | recorded |
 

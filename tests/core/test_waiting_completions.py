@@ -107,7 +107,7 @@ def test_waiting_completion_follows_a_new_candidate_and_undoes_its_moves(night):
     night.cooperative.check_promises()
 
 
-def test_waiting_completion_yields_after_its_timeout(night):
+def test_waiting_completion_yields_after_a_timeout_that_grows_with_the_search(night):
     def list_completions():
         return [
             each.id for each in night.cooperative.get_leader_status().attempts if each.kind == "completion"
@@ -117,6 +117,9 @@ def test_waiting_completion_yields_after_its_timeout(night):
     (first,) = list_completions()
     assert not night.cooperative.run_until(lambda: first not in list_completions(), 56)
     assert night.cooperative.run_until(lambda: first not in list_completions(), 10)
+    assert night.cooperative.run_until(list_completions, 10)
+    (second,) = list_completions()
+    assert not night.cooperative.run_until(lambda: list_completions() != [second], 120)
 
 
 def test_later_completion_has_the_higher_number(night):
