@@ -517,6 +517,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A restarted initiator repeated a search of 400 operators](bugs/core/initiator-restart-repeats-search.md) | fixed |
 | [A malformed `--advertise` gave no session and no cause](bugs/core/invalid-advertise-no-cause.md) | fixed |
 | [One item of lane values could show several new channels](bugs/core/lane-values-of-a-late-neighbour.md) | fixed |
+| [A save stayed in one group with a blocked save](bugs/core/last-group-is-never-split.md) | fixed |
 | [A later refuted rule kept an earlier valid save out of force](bugs/core/later-typo-holds-earlier-save.md) | fixed |
 | [A list edit came into force without the blocked rule that was saved before it](bugs/core/list-edit-overtakes-blocked-rule.md) | fixed |
 | [`lock` exited with 0, and the cell was on another channel](bugs/core/lock-acknowledged-cell-moves.md) | fixed |

@@ -176,3 +176,11 @@ def test_removal_of_a_rule_does_not_wait_for_a_later_restriction():
     cooperative = create_connected_cooperative()
     cooperative.patch_document("a", {"rules": {"pair": None}})
     assert list(save_patches(cooperative, "a", BLOCKED_LIST_EDIT, NEW_CELL).held) == ["cells.x"]
+
+
+def test_save_that_shares_the_last_group_with_a_blocked_one_comes_into_force():
+    cooperative = create_connected_cooperative()
+    for patch in ({"cells": {"z": {"channels": [3]}}}, BLOCKED_LIST_EDIT):
+        cooperative.patch_document("a", patch)
+    assert list(save_patches(cooperative, "a", NEW_CELL).held) == ["cells.x"]
+    cooperative.check_promises()

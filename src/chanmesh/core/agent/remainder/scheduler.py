@@ -282,8 +282,11 @@ class RemainderScheduler:
         variant = None if summary.is_cancelled else self._variants.select_variant(summary.is_blocked)
         self.variant, table = variant if committed.header.refuted.number else None, self._variant_table
         table.update_parts(*self._variants.list_parts() if variant else (frozenset(), ()))
-        if self._blocked_change is not None and table.fresh.parts and not table.separated:
-            self._record_failure(_OpenGoal(table, table.fresh, table.fresh.parts, 0), *self._blocked_change)
+        if self._blocked_change is not None and table.union.parts and not table.is_divided:
+            # A group with all parts has no attempt of its own, so that of the saved revision counts for it.
+            group = next(table.iterate_groups())
+            if group is table.fresh or len(group.parts) > 1:
+                self._record_failure(_OpenGoal(table, group, group.parts, 0), *self._blocked_change)
         self._blocked_change = None
         if len(table.fresh.parts) > 1 and (blocked := self.list_all_blocked_units()):
             dependent = self._variants.find_dependent_units(table.fresh.parts, blocked)
