@@ -493,6 +493,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [One blocked link made a hub bind the others one at a time](bugs/core/deferred-links-bind-one-by-one.md) | fixed |
 | [Past epochs listed a neighbour before it had deferred the member](bugs/core/deferring-neighbour-listed-too-early.md) | fixed |
 | [A delayed read made a running member `incomplete`](bugs/core/delayed-read-incomplete-after-handover.md) | fixed |
+| [A constraint was dropped beside a held save that displaces its cell](bugs/core/displaced-cell-loses-constraint.md) | fixed |
 | [A rule was dropped beside a held save that displaces its cell through long lists](bugs/core/displacement-by-long-lists.md) | fixed |
 | [An entry that had come into force tied a later save to a held one](bugs/core/entry-in-force-ties-later-save.md) | fixed |
 | [The environment overrode `--data-dir`](bugs/core/environment-overrides-data-dir.md) | fixed |
@@ -506,6 +507,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [For one epoch, `excluded` lacked a held acceptance](bugs/core/held-acceptance-missing-from-excluded.md) | fixed |
 | [A held acceptance tied the later saves of two other cells together](bugs/core/held-acceptance-ties-unrelated-saves.md) | fixed |
 | [A cell was cleared onto the `current` of a held new cell](bugs/core/held-cell-on-air-loses-rule.md) | fixed |
+| [A later save moved a cell onto the channel of a held new cell](bugs/core/held-cell-unprotected-on-listed-channel.md) | fixed |
 | [After a burst of saves, `unsatisfiable` results had no `held`](bugs/core/held-missing-after-burst-of-saves.md) | fixed |
 | [Beside a held save, each save abandoned the search of the earlier ones](bugs/core/held-save-starves-later-saves.md) | fixed |
 | [Neighbours that restarted together aborted their stored search](bugs/core/host-restart-aborts-search.md) | fixed |
@@ -591,8 +593,10 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Waiting peer messages had no byte limit](bugs/core/waiting-messages-exhaust-memory.md) | fixed |
 | [A weak ETag ended every writing command in a traceback](bugs/core/weak-etag-crashes-commands.md) | fixed |
 | [A what-if left out a blocked save that the edit released](bugs/core/what-if-omits-released-blocked-save.md) | fixed |
+| [A what-if tied an edit to a held save through an undone entry](bugs/core/what-if-ties-undone-entry.md) | fixed |
 | [Beside a blocked save, a what-if called a satisfiable edit unsatisfiable](bugs/core/what-if-unsatisfiable-beside-blocked-save.md) | fixed |
 | [Beside a held save, a withdrawal and another save blocked each other](bugs/core/withdrawal-deadlocks-with-later-save.md) | fixed |
+| [A withdrawal of consent was held with the removal of a constraint](bugs/core/withdrawal-held-with-constraint-removal.md) | fixed |
 | [An agent acknowledged writes that its restart would not read](bugs/core/write-acknowledged-to-detached-store.md) | fixed |
 | [`yield_count` passed its bound on the wire](bugs/core/yield-count-overflow.md) | fixed |
 

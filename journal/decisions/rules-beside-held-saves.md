@@ -32,9 +32,10 @@ Only the first and the last were built.
   that any rules connect to them. This takes connected components and no search. Two earlier versions tried to prove the displacement: by propagation through the
   cells of held entries, and then by a search through lists of up to four channels. Each released the removal where it gave up, and six cells on six channels broke the second.
   By an estimate from the charged work, a full search would exhaust the budget at about 50 connected cells.
-- **A held new cell** with `current` is on the air, and takes part with that channel as its list.
-- **Constraints.** The neighbour's list is unknown, so any channel that a held save takes from the cell's list may be one that the constraint protected.
-  Its removal then waits. A removal that was saved before the list edit does not, and neither does one that the neighbour mirrors: that is a withdrawal of
+- **A held new cell** with `current` is on the air, and takes part with that channel as its list. The document in force lacks it, so if a list in its component has a
+  conflicting channel, each later entry there waits that the channels in force violate.
+- **Constraints.** The neighbour's list is unknown, so any channel from which a held save may displace the cell may be one that the constraint protected.
+  Its removal then waits. A removal that was saved before the held restriction does not, and neither does one that the neighbour mirrors: that is a withdrawal of
   consent, after which the neighbour is `incomplete`.
 
 ## Measured
@@ -48,8 +49,9 @@ On simulated agents, with six random saves beside a blocked or a refuted one: th
   about 25,000 rules on pairs nothing is checked, and it holds the list edits of all existing cells. With a budget for each variant and the setup outside it, a call took
   up to 5.3 s of CPU time on synthetic documents at the limits (2,000 cells, 200,000 rules, or 1,000 rules on all cells). It now takes up to 0.32 s, and each further variant up to 0.12 s.
 - Cells that no rule has named together since the held save may get one channel. Disjoint lists alone declare no conflict.
-- The removal of a constraint waits beside a held list edit of its cell, also if the two are unrelated. So does any edit of it except a wider separation.
+- The removal of a constraint waits beside a held restriction in its cell's component, also if the two are unrelated. So does any edit of it except a wider separation.
 - The removal or relaxation of a rule waits beside an earlier held restriction in its component, also if that displaces nothing. Rules often connect all cells of an
   operator, so one typo can hold every such save until it is corrected. If the lists in force satisfy the rule, its removal passes, and the list edit that
   would break it waits. Other list edits, tightenings, other components and withdrawals of consent do not wait.
 - A held constraint counts as no displacement, since the own document allows the channels.
+- The rules of a held new cell are not in force. A neighbour's change, or a later own constraint, can still move a cell onto its `current` (open: `neighbour_moves_no_cell_onto`).

@@ -137,12 +137,14 @@ class HoldChooser:
                     yield from self._constraint_keys.get(peer, ())
 
     def _iterate_overtaking_keys(self, index: DeclarationIndex, held: Collection[Unit]) -> Iterator[EntryKey]:
-        """Yield the own constraints that the variant relaxes while a held list edit may replace them."""
+        """Yield the own constraints that the variant relaxes while an entry of `held` may replace them."""
+        keys = frozenset(key for unit in held for key in unit.keys)
         for protection in self._protections:
             for bound in protection.list_relaxed(index):
                 unit = self._units.get(key := f"constraints.{bound.name}")
-                is_cell_held = self._units.get(f"cells.{bound.own_cell}") in held
-                if unit and is_cell_held and self._rule_guard.is_list_overtaken(bound.own_cell, unit.number):
+                if unit is None or bound.own_cell not in index.document.cells:
+                    continue
+                if self._rule_guard.may_displace_cell(keys, bound.own_cell, unit.number):
                     yield key
 
     def _protect_rules(self, units: Collection[Unit]) -> dict[Unit, None]:

@@ -2,7 +2,7 @@
 
 One save can add a constraint or consent, and a later one remove what it replaces. The guards compare that
 removal with the saved document, so they report no loss. It therefore has to be held with the first save.
-The same applies to an own constraint that a held list edit replaces.
+The same applies to an own constraint whose cell a held entry may move.
 """
 
 from collections.abc import Container, Hashable, Iterator, Mapping

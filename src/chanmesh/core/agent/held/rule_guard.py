@@ -111,6 +111,7 @@ class RuleGuard:
             key.startswith("rules.") for key in self._pending_keys
         )
         self._work = 0
+        self._holds: dict[frozenset[EntryKey], _Hold] = {}
         self._results: dict[frozenset[EntryKey], list[list[EntryKey]]] = {}
 
     @cached_property
@@ -171,6 +172,9 @@ class RuleGuard:
                         queue += rule.cells
         return components
 
+    def _get_component(self, cell: str) -> str:
+        return self._components.get(cell, cell)
+
     def list_losses(self, held: Iterable[EntryKey]) -> list[list[EntryKey]]:
         """Return, for each rule that the variant with `held` loses, the other entries that may cause that."""
         keys = frozenset(self._pending_keys.intersection(held))
@@ -178,8 +182,8 @@ class RuleGuard:
             return []
         if keys not in self._results:
             try:
-                self._charge_work(MAX_WORK + 1 if self._is_too_large else 0)
-                self._results[keys] = list(self._iterate_losses(keys))
+                hold = self._build_hold(keys)
+                self._results[keys] = [*self._iterate_losses(hold), *self._iterate_forced_moves(hold)]
             except _WorkExhaustedError:
                 self._results[keys] = [
                     [key]
@@ -188,16 +192,72 @@ class RuleGuard:
                 ]
         return self._results[keys]
 
-    def is_list_overtaken(self, cell: str, number: int) -> bool:
-        """Return whether `cell` has a channel in its list in force that no revision from `number` on has."""
-        domains = [row.domains.get(cell) for each, row in self._rows.items() if each > number]
-        domains.append(find_domain(self._saved, cell))
-        return bool(set(find_domain(self._in_force, cell) or ()).difference(*filter(None, domains)))
+    def may_displace_cell(self, held: Iterable[EntryKey], cell: str, number: int) -> bool:
+        """Return whether `held` has a restriction up to revision `number` that is connected to `cell`."""
+        if not (keys := frozenset(self._pending_keys.intersection(held))):
+            return False
+        try:
+            return self._find_displacing_number({cell}, self._build_hold(keys), frozenset()) <= number
+        except _WorkExhaustedError:
+            return True
 
-    def _iterate_losses(self, held: Set[EntryKey]) -> Iterator[list[EntryKey]]:
+    def _build_hold(self, held: frozenset[EntryKey]) -> _Hold:
+        if held not in self._holds:
+            self._charge_work(MAX_WORK + 1 if self._is_too_large else 0)
+            self._holds[held] = _Hold(held, self._collect_restrictions(held))
+        return self._holds[held]
+
+    def _iterate_forced_moves(self, hold: _Hold) -> Iterator[list[EntryKey]]:
+        """Yield the later entries that force a move beside a held new cell, whose rule the variant lacks.
+
+        The document in force lacks that cell, so it is no evidence that any cell may move onto its channel.
+        """
+        on_air = {cell for cell in self._new_channels if f"cells.{cell}" in hold.keys}
+        exposed: dict[str, int] = {}
+        for name in self._versions if on_air else ():
+            rule, key = self._saved.rules.get(name), f"rules.{name}"
+            if rule and key in hold.keys and self._exposes_cells(rule, on_air, hold.keys):
+                component, number = self._components[rule.cells[0]], self._find_restricting_number(key) or 0
+                exposed[component] = min(number, exposed.get(component, number))
+        for key in self._pending_keys - hold.keys if exposed else ():
+            section, name = split_entry_key(key)
+            self._charge_work(3 + len(self._rows) // 16)
+            rows = self._rows.items()
+            edits = (each for each, row in rows if name in (row.rules if section == "rules" else row.domains))
+            number, components = next(edits, 0), map(self._get_component, self._list_entry_cells(key))
+            if any(exposed.get(each, inf) <= number for each in components) and self._forces_move(key):
+                yield [key]
+
+    def _exposes_cells(self, rule: Rule, on_air: Set[str], held: Set[EntryKey]) -> bool:
+        """Return whether the variant's lists have channels that violate `rule` beside one of `on_air`."""
+        self._charge_work(2 * len(rule.cells))
+        if on_air.isdisjoint(rule.cells):
+            return False
+        domains = {cell: self._find_variant_domain(cell, held) for cell in rule.cells}
+        restricted = restrict_rule(rule, {cell for cell, domain in domains.items() if domain})
+        for part in restricted.split() if restricted else ():
+            self._charge_work(_estimate_evaluation_cost(part))
+            guard = None if on_air.isdisjoint(part.cells) else _weaken_rule(part, self._values)
+            if guard and any(self._iterate_violations(guard, _Projection(domains, {}))):
+                return True
+        return False
+
+    def _forces_move(self, key: EntryKey) -> bool:
+        """Return whether the channels in force may violate the saved version of `key`."""
+        section, name = split_entry_key(key)
+        if section == "cells":
+            domain = find_domain(self._saved, name)
+            return domain is not None and self._values.get(name) not in domain
+        if (rule := self._saved.rules.get(name)) is None:
+            return False
+        return not all(cell in self._values for cell in rule.cells) or bool(
+            self._list_violated({name: rule}, self._values)
+        )
+
+    def _iterate_losses(self, hold: _Hold) -> Iterator[list[EntryKey]]:
+        held = hold.keys
         released = (cell for key in self._pending_keys - held for cell in self._list_entry_cells(key))
         affected, _ = self._collect_scope(released)
-        hold = _Hold(held, self._collect_restrictions(held))
         for name, versions in self._versions.items():
             self._charge_work(3 + sum(len(rule.cells) for rule in versions) // 8)
             for rule in versions:
@@ -208,10 +268,10 @@ class RuleGuard:
     def _collect_restrictions(self, held: Set[EntryKey]) -> dict[str, list[tuple[int, Set[str]]]]:
         restrictions: dict[str, list[tuple[int, Set[str]]]] = {}
         for key in held:
-            cells = {cell for cell in self._list_entry_cells(key) if cell in self._components}
+            cells = set(self._list_entry_cells(key))
             self._charge_work(len(cells) // 4)
-            if cells and (number := self._find_restricting_number(key)) is not None:
-                for component in {self._components[cell] for cell in cells}:
+            if (number := self._find_restricting_number(key)) is not None:
+                for component in set(map(self._get_component, cells)):
                     restrictions.setdefault(component, []).append((number, cells))
         return {name: sorted(items, key=lambda item: item[0]) for name, items in restrictions.items()}
 
@@ -243,7 +303,7 @@ class RuleGuard:
 
         A restriction on `assigned` cells alone displaces nothing, since it is evaluated on their channels.
         """
-        for number, restricted in hold.restrictions.get(self._components[min(cells)], ()):
+        for number, restricted in hold.restrictions.get(self._get_component(min(cells)), ()):
             self._charge_work(1)
             if not restricted <= assigned:
                 return number

@@ -3,11 +3,12 @@
 A unit is a save, because a patch is atomic: "replace k1 by k2" must not only remove k1. Saves that change the
 same entry form one unit. A new acceptance is a unit of its own, because each answers another constraint.
 So is each entry of a member that has had no state in force, because that has no version to replace.
+So are the withdrawals of consent in a save that only removes entries, because its other removals may be held.
 So is each cell's part in the cut-over, because one conflict without a solution must not keep the others.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -61,6 +62,22 @@ def _merge_saves(saves: Iterable[tuple[int, Collection[EntryKey]]]) -> dict[int,
     return merged
 
 
+def _remove_keys_in_force(
+    saves: Mapping[int, tuple[EntryKey, ...]],
+    keys: Iterable[EntryKey],
+    in_force: Document,
+    previous: Document,
+) -> dict[int, tuple[EntryKey, ...]]:
+    """Return the rows of `saves` that change when a save edits `keys` of the revision `previous`.
+
+    A merged row keeps the keys of a save that has come into force. They must not tie a later save.
+    """
+    keys_in_force = {key for key in keys if find_entry(in_force, key) == find_entry(previous, key)}
+    counts = Counter(key for row in saves.values() for key in keys_in_force.intersection(row))
+    rows = {number: tuple(key for key in row if counts[key] != 1) for number, row in saves.items()}
+    return {number: row for number, row in rows.items() if row != saves[number]}
+
+
 def _iterate_reduced_peers(keys: Iterable[EntryKey], in_force: Document, saved: Document) -> Iterator[str]:
     """Yield each neighbour whose consent in force the entries `keys` may withdraw."""
     for section, name in map(split_entry_key, keys):
@@ -73,6 +90,17 @@ def _iterate_reduced_peers(keys: Iterable[EntryKey], in_force: Document, saved: 
             yield split_reference(name)[0]
 
 
+def _withdraws_consent(key: EntryKey, in_force: Document, saved: Document) -> bool:
+    """Return whether the saved version of `key` withdraws consent, and changes nothing else."""
+    section, name = split_entry_key(key)
+    if section != "cells":
+        return section in ("accepted", "declined") and name not in saved.accepted
+    old, new = in_force.cells.get(name), saved.cells.get(name)
+    if old is None or new is None or not set(old.shared_with) > set(new.shared_with):
+        return False
+    return replace(old, shared_with=new.shared_with) == new
+
+
 def _split_acceptances(
     number: int, keys: set[EntryKey], in_force: Document, saved: Document
 ) -> Iterator[Unit]:
@@ -80,6 +108,14 @@ def _split_acceptances(
 
     Otherwise that consent would end alone, or the cell would take a channel that the acceptance forbids.
     """
+    withdrawals = {key for key in keys if _withdraws_consent(key, in_force, saved)}
+    if (
+        withdrawals
+        and (others := keys - withdrawals)
+        and all(key.startswith(("rules.", "constraints.")) and not find_entry(saved, key) for key in others)
+    ):
+        yield from (Unit(number, False, tuple(sorted(each))) for each in (withdrawals, others))
+        return
     reduced, remaining = set(_iterate_reduced_peers(keys, in_force, saved)), set(keys)
     for section, name in map(split_entry_key, sorted(keys)):
         if section == "cells" and differs_only_in_observation(
@@ -151,15 +187,11 @@ class PendingSaves:
         )
         if keys := tuple(key for key in changed if not _is_current_edit(key, document, saved, values)):
             if (base := revisions.find_document(in_force)) is not None:
-                self._remove_keys({key for key in keys if find_entry(base, key) == find_entry(document, key)})
+                for number, row in _remove_keys_in_force(
+                    dict(self._saves.items()), keys, base, document
+                ).items():
+                    self._saves.put(number, row)
             self._saves.put(revisions.saved.number, keys)
-
-    def _remove_keys(self, keys_in_force: set[EntryKey]) -> None:
-        """A merged row keeps the keys of a save that has come into force. They must not tie a later save."""
-        counts = Counter(key for keys in self._saves.values() for key in keys_in_force.intersection(keys))
-        for number, keys in list(self._saves.items()):
-            if (kept := tuple(key for key in keys if counts[key] != 1)) != keys:
-                self._saves.put(number, kept)
 
     def _list_unrecorded(self, keys: Iterable[EntryKey]) -> list[EntryKey]:
         return sorted(set(keys).difference(self._collect_first_keys(), *self._saves.values()))
@@ -214,10 +246,11 @@ class PendingSaves:
     def preview_units(self, in_force: Document, document: Document) -> list[Unit]:
         """Return what `list_units` would return after a save of `document`. No row changes."""
         saved, number = self._revisions.saved_document, self._revisions.saved.number
-        saves: dict[int, Collection[EntryKey]] = dict(self._saves.items())
+        saves = dict(self._saves.items())
         unrecorded = self._list_unrecorded(iterate_changed_entries(in_force, saved))
         saves[number] = (*saves.get(number, ()), *unrecorded)
-        saves[number + 1] = tuple(iterate_changed_entries(saved, document))
+        keys = tuple(iterate_changed_entries(saved, document))
+        saves |= _remove_keys_in_force(saves, keys, in_force, saved) | {number + 1: keys}
         return self._split_saves(_merge_saves(sorted(saves.items())), in_force, document)
 
     def _split_saves(
