@@ -586,6 +586,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [An agent with an unreadable store stayed online for the cooperative](bugs/core/unreadable-store-counts-as-online.md) | fixed |
 | [During an outage, one lock made every later write get 503](bugs/core/unrelated-write-refused-after-lock.md) | fixed |
 | [An offset that was edited from -0.6 to +0.6 stayed below](bugs/core/unsigned-offset-keeps-below.md) | fixed |
+| [After the upgrade, a rule that was removed beside a blocked save protected nothing](bugs/core/upgrade-forgets-rule-beside-held-save.md) | fixed |
 | [`validate` found a contradiction in solvable tables](bugs/core/validate-false-contradiction.md) | fixed |
 | [`validate` accepted tables past the limits](bugs/core/validate-skips-document-limits.md) | fixed |
 | [A vote beside offline neighbours exceeded the frame limit](bugs/core/vote-exceeds-control-frame.md) | fixed |

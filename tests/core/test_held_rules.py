@@ -117,3 +117,12 @@ def test_checker_reports_a_list_edit_that_overtakes_a_blocked_rule(monkeypatch):
     cooperative = create_cooperative({}, True)
     save_patches(cooperative, "a", create_blocked_patch({"new": create_separation("x", "w")}), MOVE_BESIDE_X)
     assert any("no saved revision allows" in each for each in cooperative.list_violations())
+
+
+def test_rule_still_protects_if_an_earlier_release_saved_its_removal(monkeypatch):
+    cooperative = create_cooperative({"old": create_separation("x", "w")}, True)
+    with monkeypatch.context() as patcher:
+        patcher.setattr(rule_history.RuleHistory, "record_save", lambda *_: None)
+        result = save_patches(cooperative, "a", {"cells": {"x": {"channels": [2]}}}, {"rules": {"old": None}})
+    assert list(result.held) == ["cells.x"]
+    assert save_patches(cooperative, "a", MOVE_BESIDE_X, NEW_CELL).channels == {"x": 1, "w": 8, "y": 7}

@@ -48,6 +48,18 @@ class RuleHistory:
             rows.put(second, UndoRow(later.domains | earlier.domains, later.rules | earlier.rules))
             rows.remove(first)
 
+    def add_unrecorded_rules(self, number: int, in_force: Document, saved: Document) -> None:
+        """Add to row `number` each rule of `in_force` that `saved` replaces, and that no row names.
+
+        The first pending save has no row, and neither has a save that an earlier release took.
+        """
+        rules = {name: rule for name, rule in build_undo_row(in_force, saved).rules.items() if rule}
+        if names := set(rules).difference(*(row.rules for row in self._rows.values())):
+            row = self._rows.get(number) or UndoRow({}, {})
+            self._rows.put(
+                number, UndoRow(row.domains, row.rules | {name: rules[name] for name in sorted(names)})
+            )
+
     def remove_rows(self, last_number: int) -> None:
         """Forget the revisions before `last_number`."""
         self._rows.remove(*[number for number in self._rows if number <= last_number])

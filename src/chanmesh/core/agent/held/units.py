@@ -231,6 +231,8 @@ class PendingSaves:
         """Call it only for a saved revision that was refuted, since it merges the rows of earlier saves."""
         revisions, saves = self._revisions, self._saves
         saved = revisions.saved_document
+        first_number = self._committed.header.in_force.number + (not self._committed.is_partial)
+        self._history.add_unrecorded_rules(min(first_number, revisions.saved.number), in_force, saved)
         if revisions.saved.number == self._whole_number:
             return [Unit(self._whole_number, False, tuple(sorted(iterate_changed_entries(in_force, saved))))]
         if self._committed.is_newcomer:
