@@ -575,6 +575,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A symlinked store acknowledged saves into a deleted log](bugs/core/symlinked-store-acknowledges-into-deleted-log.md) | fixed |
 | [A patch past the cell limit was expanded before it was refused](bugs/core/text-patch-past-cell-limit-blocks-agent.md) | fixed |
 | [Text tuples were converted on the event loop](bugs/core/text-tuples-block-event-loop.md) | fixed |
+| [A tightened table was held behind a refuted list edit](bugs/core/tightened-constraint-is-held.md) | fixed |
 | [A save that only tightened a rule was held beside a refuted rule](bugs/core/tightened-rule-is-held.md) | fixed |
 | [`timeout` bounded neither a long poll nor a local what-if](bugs/core/timeout-not-honoured.md) | fixed |
 | [An uncalculated string formula was read as empty](bugs/core/uncalculated-string-formula-read-as-empty.md) | fixed |

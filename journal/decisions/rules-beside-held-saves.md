@@ -50,7 +50,7 @@ On simulated agents, with six random saves beside a blocked or a refuted one: th
   up to 5.3 s of CPU time on synthetic documents at the limits (2,000 cells, 200,000 rules, or 1,000 rules on all cells). It now takes up to 0.32 s, and each further variant up to 0.12 s.
 - Cells that no rule has named together since the held save may get one channel. Disjoint lists alone declare no conflict.
 - A removal of a rule that 0.7.0 has already put into force beside a refuted save is unknown after the upgrade.
-- The removal of a constraint waits beside a held restriction in its cell's component, also if the two are unrelated. So does any edit of it except a wider separation.
+- The removal of a constraint waits beside a held restriction in its cell's component, also if the two are unrelated. So does any edit of it except a tightening of the same type. A widened range counts as a relaxation.
 - The removal or relaxation of a rule waits beside an earlier held restriction in its component, also if that displaces nothing. Rules often connect all cells of an
   operator, so one typo can hold every such save until it is corrected. A tester's chain of 40 cells shows it: beside a blocked edit of all lists, a harmless removal waits. If the lists in force satisfy the rule, its removal passes, and the list edit that
   would break it waits. Other list edits, tightenings, other components and withdrawals of consent do not wait.

@@ -44,6 +44,29 @@ def test_removal_of_a_constraint_overtakes_an_unconnected_held_save():
     assert list(result.held) == ["cells.p", "cells.q", "rules.typo"]
 
 
+@pytest.mark.parametrize("is_tightened", [False, True])
+@pytest.mark.parametrize(
+    ("terms", "loose", "tight"),
+    [
+        ({"type": "forbidden"}, {"tuples": [[1, 3]]}, {"tuples": [[1, 3], [2, 2]]}),
+        ({"type": "allowed"}, {"tuples": [[1, 2], [1, 3]]}, {"tuples": [[1, 2]]}),
+        ({"type": "max_separation"}, {"distance": 5}, {"distance": 4}),
+        ({"type": "offset", "distance": 1}, {"direction": "either"}, {"direction": "above"}),
+    ],
+    ids=["forbidden", "allowed", "max_separation", "offset"],
+)
+def test_only_a_relaxed_constraint_waits_for_a_held_list_edit(terms, loose, tight, is_tightened):
+    old, new = (loose, tight) if is_tightened else (tight, loose)
+    constraints = {"terms": terms | old | {"cells": ["x", "b/x"]}}
+    rules = {"site": create_separation("x", "v")}
+    cooperative = create_linked_cooperative(
+        create_list_edit("v", 9) | {"rules": rules, "constraints": constraints}
+    )
+    result = save_patches(cooperative, "a", create_list_edit("x", 9), {"constraints": {"terms": new}})
+    assert list(result.held) == ["cells.x"] + ([] if is_tightened else ["constraints.terms"])
+    cooperative.check_promises()
+
+
 def test_withdrawal_of_consent_does_not_wait_with_the_removal_of_a_constraint():
     cells = {"w": {"channels": [5], "shared_with": ["b"]}, "v": {"channels": [9]}}
     cooperative = create_linked_cooperative({"cells": cells, "rules": {"site": create_separation("x", "v")}})

@@ -227,7 +227,8 @@ async def solve_command(
 ) -> None:
     """Start a nightly run now: recheck everything and keep what is valid.
 
-    Exit code with --wait: 0 solved, 3 partial or unsatisfiable, 4 timeout, 5 partial only by conflicts.
+    Exit code with --wait: 0 solved, 3 partial or unsatisfiable, 4 timeout, 5 partial only by conflicts or
+    blocked saves.
     """
     kind: Literal["cold", "nightly"] = "cold" if is_cold else "nightly"
     if is_cold and not is_confirmed and (status := await client.get_status()).epoch:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.consent.binding import bind_constraints
 from chanmesh.core.consent.declarations import DeclarationIndex
-from chanmesh.model.rules import Constraint, Separation
+from chanmesh.model.rules import Allowed, Constraint, Forbidden, MaxSeparation, Offset, Separation
 from chanmesh.model.terms import get_terms, mirror_constraint
 from chanmesh.search.interface import BoundConstraint
 from chanmesh.wire.declaration import Declaration
@@ -28,6 +28,22 @@ def _get_key(bound: BoundConstraint, peer: str) -> Hashable:
 def _map_terms(own: Declaration, peer: str, other: Declaration) -> dict[Hashable, BoundConstraint]:
     """The keys have the own cell first, so they do not depend on who declares the terms."""
     return {_get_key(each, peer): each for each in bind_constraints(own, other)}
+
+
+def _implies_constraint(new: Constraint, old: Constraint) -> bool:
+    """Return whether `new` has the type of `old`, and allows no further pair. Both have the same cells."""
+    match new, old:
+        case Separation(), Separation():
+            return new.distance >= old.distance
+        case MaxSeparation(), MaxSeparation():
+            return new.distance <= old.distance
+        case Offset(), Offset():
+            return new.distance == old.distance and old.direction in ("either", new.direction)
+        case Forbidden(), Forbidden():
+            return set(new.tuples).issuperset(old.tuples) and set(new.ranges).issuperset(old.ranges)
+        case Allowed(), Allowed():
+            return set(new.tuples).issubset(old.tuples)
+    return False
 
 
 class Protection(NamedTuple):
@@ -57,18 +73,16 @@ class Protection(NamedTuple):
         bound = _map_terms(own, self.peer, self.peer_declaration)
         old = bind_constraints(self.in_force, self.peer_declaration)
         mirrored = {_get_key(each, self.peer) for each in old if not each.is_own}
-        distances: dict[tuple[str, ...], int] = {}
-        for each in bound.values():
-            if isinstance(rule := _orient_constraint(each, self.peer), Separation):
-                distances[rule.cells] = max(rule.distance, distances.get(rule.cells, 0))
+        by_cells: dict[tuple[str, ...], list[Constraint]] = {}
+        for rule in (_orient_constraint(each, self.peer) for each in bound.values()):
+            by_cells.setdefault(rule.cells, []).append(rule)
         return [
             each
             for each in old
             if (key := _get_key(each, self.peer)) not in bound
             and key not in mirrored
-            and not (
-                isinstance(rule := each.constraint, Separation)
-                and rule.distance <= distances.get(rule.cells, 0)
+            and not any(
+                _implies_constraint(rule, each.constraint) for rule in by_cells.get(each.constraint.cells, ())
             )
         ]
 
