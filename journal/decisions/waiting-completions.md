@@ -28,8 +28,8 @@ With one open town of 14, completions took 31 CPU s in 20 s, probes 6, and the s
 | The same, with each waiting agent polling | The first version. About 60 completions waited among 14 towns, each at the hubs, which would grow with the square of the towns. |
 | **The search wakes them, and a member starts none beside a lasting one.** | 1 to 3 starts in 20 s while nothing settled, against 16 to 20, in runs of two seeds. |
 
-A waiting completion can hold cells of a member that does not need the open town. So it times out, after the least of the search's age, a quarter of a second for each member, and 128 s.
-That was the limit of the random wait before, which is now 16 s. A batch of under 16 members keeps its 2 s.
+A waiting completion can hold cells of a member that does not need the open town. So it times out, after the least of twice the search's age, a quarter of a second for each member, and 256 s.
+The random wait before a completion had a limit of 128 s, which is now 16 s. A batch of under 16 members keeps its 2 s.
 
 Four real runs of `linked-disk` with 4,000 operators and seed 1, in their order. The search and the transport became faster between them, so only the last two differ in the completions alone.
 
@@ -44,7 +44,25 @@ Four real runs of `linked-disk` with 4,000 operators and seed 1, in their order.
 Which of the two a night gets is a race between the members' reports. With an early checkpoint, the waste fell from a fifth of these CPU seconds to 6%.
 
 In the third run, all members but one had their verdict 5 s after the last region. That one started its completion 9 s later, probably because no commit had moved its neighbours and so ended its wait of up to 16 s.
-Any commit of a completion that covered a member should end that wait. This is not fixed.
+The commit of another member's completion now ends that wait.
+
+### Twice the size
+
+A profile of 8,000 operators on 13 processes asked what "protocol" time consists of, which at 20,000 operators nearly equalled that of the lanes.
+
+| | `hubs-disk`, at about 100 s | `linked-disk`, at 110 to 135 s |
+| --- | --- | --- |
+| Samples in the search; `core/`; `net/`; `agent/` | 37; 17; 22; 9% | 32; 24; 15; 12% |
+| Samples under the code of completions and membership | 1.8% | 3.9% |
+| The largest function in `core/` | Receiving a datagram, 2.7% | The same, 2.4% |
+| The coordinator | 0.3 cores | 0.4 cores |
+
+No single cost stands out. The coordinator answers 400 to 1,250 syncs a second in the tail. About 270 of them must be the polls of agents in the open search, one in 30 s each. The others were not attributed, and may be the launcher's reads.
+That was not changed. Rural members vote late because a hub's cell displaces theirs in a completion.
+
+Two changes followed. A completion's number begins with the search's age, so the older one takes a cell first and a later one no longer repeats its moves. The members of a large batch check for a start once a second, not four times.
+With the doubled timeout, they took the frames of completions in the first 180 s of `linked-disk` from 168,000 to 132,000, and their CPU time from 40 to 35 s, in one run each. Both runs were stopped in their repairs, at about 200 and 220 s.
+A timeout still repeats all moves once, which was 55,000 frames.
 
 ## Turns
 
@@ -100,6 +118,18 @@ The last row was also built, for an idle CPU. Quick repairs took 7 to 9 waves wi
 
 Only the last row may be a gain. It is the best of about 20 variants, and on the ten fresh seeds that both ran it had 105 against 110. It was not built.
 
+### A higher firm weight for repairs
+
+After the lanes had become faster, many repairs returned their old result after 15 to 22 waves, before the firm weight expired. A weight of 1,000 in repairs was run beside today's 100, on separate cores at the same time.
+
+| Input, 4,000 operators | Seconds; repairs; those that left a violation, at 100 | At 1,000 |
+| --- | --- | --- |
+| `linked-disk`, seed 1 | 121; 23; 4 | 107; 12; 0 |
+| `linked-disk`, seed 2 | 197; 24; 13 | 156; 13; 2 |
+| `linked-sectors`, seed 2 | 233; 24; 15 | Undecided 270 s after the launch; 27; 12 |
+
+It helps `disk`, but a repair that has to fail then takes 32 to 47 waves in place of 13 to 25. That delays merges, and so the refutation of a contradiction between two towns. It was not kept.
+
 ## Solved towns still wait for linked open ones
 
 The proposal was that the checkpoint also defers the satisfied links between two regions. It was not built.
@@ -126,4 +156,5 @@ never triggered because of a wrong condition, and would have wasted the checkpoi
 - The first searches are bound by the CPU. A wave of 14 towns took 1.9 to 3.6 s, against 0.9 s for one, and a town needs 17 to over 100 waves.
 - A few rigid towns can form one hard problem. In `sectors` seed 2, one town passes its conflict among three neighbours, and 7 of 24 runs of the model had a tail of over 250 waves under today's rules.
   A merged region then has to solve two to four towns in one lane. Among 70 towns such a group is likely, so `linked-sectors` may still exceed 600 s.
+- In `linked-disk` the last half of a night is a chain of failed repairs. Among 28 towns it merged regions of 211 to 326 cells.
 - `additions-disk` is as slow as its hardest town.
