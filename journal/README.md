@@ -495,6 +495,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A delayed read made a running member `incomplete`](bugs/core/delayed-read-incomplete-after-handover.md) | fixed |
 | [A constraint was dropped beside a held save that displaces its cell](bugs/core/displaced-cell-loses-constraint.md) | fixed |
 | [A rule was dropped beside a held save that displaces its cell through long lists](bugs/core/displacement-by-long-lists.md) | fixed |
+| [A conflict that one move resolves waits for an undecidable town beside it](bugs/core/easy-link-waits-for-undecidable-town.md) | fixed |
 | [An entry that had come into force tied a later save to a held one](bugs/core/entry-in-force-ties-later-save.md) | fixed |
 | [The environment overrode `--data-dir`](bugs/core/environment-overrides-data-dir.md) | fixed |
 | [Epochs fall although a member with a later one connects within 4 s (open)](bugs/core/epoch-falls-beside-later-member.md) | recorded |
@@ -521,6 +522,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [One item of lane values could show several new channels](bugs/core/lane-values-of-a-late-neighbour.md) | fixed |
 | [A save stayed in one group with a blocked save](bugs/core/last-group-is-never-split.md) | fixed |
 | [A later refuted rule kept an earlier valid save out of force](bugs/core/later-typo-holds-earlier-save.md) | fixed |
+| [A list edit is held for the removal of a rule that is held itself](bugs/core/list-edit-held-with-held-rule-removal.md) | fixed |
 | [A list edit came into force without the blocked rule that was saved before it](bugs/core/list-edit-overtakes-blocked-rule.md) | fixed |
 | [`lock` exited with 0, and the cell was on another channel](bugs/core/lock-acknowledged-cell-moves.md) | fixed |
 | [The log's allowance stalled a refutation that 0.5.0 finished in a minute](bugs/core/log-allowance-stalls-refutation.md) | fixed |
@@ -532,6 +534,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A neighbour's retunings starved a save during an announcement](bugs/core/neighbour-retunings-starve-saves.md) | fixed |
 | [A neighbour's blocked save made a held save stop all later ones](bugs/core/neighbours-blocked-save-ends-held-state.md) | fixed |
 | [One offline member delays every change in a failover to 4 s](bugs/core/offline-member-delays-failover.md) | open |
+| [A document of 40 cells has a harmless removal of a rule held](bugs/core/ordinary-document-exhausts-rule-check.md) | fixed |
 | [An outdated refutation keeps a swap refuted](bugs/core/outdated-refutation-keeps-swap-refuted.md) | fixed |
 | [A `max_distinct` rule aborted the process at every start](bugs/core/own-rule-aborts-process.md) | fixed |
 | [A zero-padded list was read as one channel](bugs/core/padded-list-read-as-one-channel.md) | fixed |
@@ -562,6 +565,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A save that needed a blocked one stopped all later saves](bugs/core/save-after-blocked-one-stops-all-saves.md) | fixed |
 | [Beside a held save, saves within one round trip never got a variant](bugs/core/saves-overtake-their-refutations.md) | fixed |
 | [In a shared search, saves kept a deferred link from binding](bugs/core/saves-starve-deferred-link.md) | fixed |
+| [Frequent unrelated saves keep a solvable town from completing its first night](bugs/core/saves-starve-first-night-town.md) | fixed |
 | [Saves kept a blocked contradiction from being refuted](bugs/core/saves-starve-relaxed-attempt.md) | fixed |
 | [A swap between two members with blocked saves never committed](bugs/core/second-swap-alternates-out-of-phase.md) | fixed |
 | [An error message truncated the name of a section](bugs/core/section-name-truncated.md) | fixed |
