@@ -52,7 +52,7 @@ On simulated agents, with six random saves beside a blocked or a refuted one: th
 - A removal of a rule that 0.7.0 has already put into force beside a refuted save is unknown after the upgrade.
 - The removal of a constraint waits beside a held restriction in its cell's component, also if the two are unrelated. So does any edit of it except a tightening of the same type. A widened range counts as a relaxation.
 - The removal or relaxation of a rule waits beside an earlier held restriction in its component, also if that displaces nothing. Rules often connect all cells of an
-  operator, so one typo can hold every such save until it is corrected. A tester's chain of 40 cells shows it: beside a blocked edit of all lists, a harmless removal waits. If the lists in force satisfy the rule, its removal passes, and the list edit that
+  operator, so one typo can hold every such save until it is corrected. If the lists in force satisfy the rule, its removal passes, and the list edit that
   would break it waits. Other list edits, tightenings, other components and withdrawals of consent do not wait.
 - A held constraint counts as no displacement, since the own document allows the channels.
 - The rules of a held new cell are not in force. A neighbour's change, or a later own constraint, can still move a cell onto its `current` (open: `neighbour_moves_no_cell_onto`).
