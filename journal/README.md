@@ -115,6 +115,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Protecting channels after a silent rollback](decisions/silent-rollbacks.md) | adopted |
 | [Deterministic simulation](decisions/simulation.md) | adopted |
 | [A maximum distance, forbidden ranges, receivers and wide band plans](decisions/site-rules.md) | adopted |
+| [Where a slow addition spends its time](decisions/slow-additions.md) | traced, and nothing was changed |
 | [A first night on machines that are too slow](decisions/slow-machines.md) | built |
 | [Soft boundaries](decisions/soft-boundaries.md) | built |
 | [Hard changes to small, sparse networks](decisions/sparse-changes.md) | adopted |
