@@ -2,7 +2,7 @@
 
 The reviewer is a model that wrote none of the changes. Nobody else has read its repairs.
 
-The table covers the commits after 980bde21, up to 99c0c482, that change or delete an existing test, support file or checker.
+The table covers the commits after 980bde21, up to 7b9b50ff, that change or delete an existing test, support file or checker.
 Commits that only add tests have no row, except those whose tests had never been seen to fail. For these, the reviewer mutated the product by hand, one change at a time.
 Times are simulated. A verdict without a figure or a mutation comes from reading the diff.
 
