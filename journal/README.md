@@ -550,6 +550,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [One large `Sync` disconnected all co-hosted operators](bugs/core/refuted-revision-oversized-sync.md) | fixed |
 | [A relaxed solution outlasted a neighbour's lock](bugs/core/relaxed-solution-outlasts-lock.md) | fixed |
 | [A change beside a waiting proof stayed blocked after a neighbour made it contradictory](bugs/core/relaxed-solution-outlives-neighbour-change.md) | fixed |
+| [The removal of a constraint passes its held stricter replacement](bugs/core/removal-passes-held-wider-constraint.md) | open |
 | [A removed constraint overtook a held list edit of its cell](bugs/core/removed-constraint-overtakes-list.md) | fixed |
 | [A repeated write did not name what it dropped](bugs/core/repeat-omits-dropped-lock.md) | fixed |
 | [A repeated `lock` exited with 0 for a cell that had been moved](bugs/core/repeated-lock-confirms-moved-cell.md) | fixed |
@@ -602,8 +603,10 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [A what-if left out a blocked save that the edit released](bugs/core/what-if-omits-released-blocked-save.md) | fixed |
 | [A what-if tied an edit to a held save through an undone entry](bugs/core/what-if-ties-undone-entry.md) | fixed |
 | [Beside a blocked save, a what-if called a satisfiable edit unsatisfiable](bugs/core/what-if-unsatisfiable-beside-blocked-save.md) | fixed |
+| [A widened forbidden range is held as a relaxation](bugs/core/widened-forbidden-range-is-held.md) | open |
 | [Beside a held save, a withdrawal and another save blocked each other](bugs/core/withdrawal-deadlocks-with-later-save.md) | fixed |
 | [A withdrawal of consent was held with the removal of a constraint](bugs/core/withdrawal-held-with-constraint-removal.md) | fixed |
+| [A withdrawal of consent is held with other removals](bugs/core/withdrawal-held-with-other-removals.md) | open |
 | [An agent acknowledged writes that its restart would not read](bugs/core/write-acknowledged-to-detached-store.md) | fixed |
 | [`yield_count` passed its bound on the wire](bugs/core/yield-count-overflow.md) | fixed |
 
