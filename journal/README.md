@@ -34,6 +34,7 @@ that were tried. `reviews/` has reviews and measurements of the whole system, an
 | [Counting on held values](decisions/counting-held-values.md) | adopted |
 | [Counting with translated blocks](decisions/counting-translated-blocks.md) | adopted |
 | [Coupled regions](decisions/coupled-regions.md) | replaced by soft-boundaries |
+| [Crowded first nights at full size](decisions/crowded-nights.md) | partly met |
 | [A start needs current facts](decisions/current-facts.md) | built |
 | [Datagrams and ticks for the lanes](decisions/datagrams.md) | built |
 | [A first constraint on an offline member](decisions/deferred-members.md) | adopted |

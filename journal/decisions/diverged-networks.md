@@ -1,7 +1,7 @@
 # Breakout after a divergence
 
 This continues [divergence](divergence.md). **`very-tight` needs about half the time and a third of the frames in the model, and misses its target of 40 s by far.**
-The limit of 600 s was not shown on real processes. v counts violated constraints, and networks have 20,000 operators unless marked.
+On real processes the final rule [missed 600 s](crowded-nights.md) in its one run, as 0.7.0 did. v counts violated constraints, and networks have 20,000 operators unless marked.
 
 | Kind of figure | Method |
 | --- | --- |
@@ -89,7 +89,7 @@ A solve that does not diverge runs the same code as before.
 
 These runs had an earlier set of values, whose median on those seeds was 123 s in the model. Seeds 101 to 103 ran alternately without and with the delay of the checkpoint.
 Each run had 205 s, of which start-up, shutdown and verification take about 75 s. **Five of the six reached that limit, and their traces were lost.** So they
-had no verdict after roughly 130 s of search, and nothing more is known. The final values have no real run.
+had no verdict after roughly 130 s of search, and nothing more is known.
 
 | Seed | Checkpoint as before | Checkpoint after 180 s |
 | --- | --- | --- |

@@ -15,6 +15,10 @@ Each tester is a model that used the product through its documented interfaces, 
 | `moves` | the fixes | 2 | 2 |
 | `repairs` | the repairs of those finds | 4 | 4 |
 | `rules` | [the replaced rule](../bugs/core/blocked-save-drops-replaced-rule.md), for six minutes | 5 | 4 |
+| `guard` | [rules beside held saves](../decisions/rules-beside-held-saves.md) and replicas | 9 | 6 |
+| `guard2` | the repairs of those finds | 10 | 6 |
+| `guard3` | the repairs of those, for ten minutes | 3 | 2 |
+| `tail` | [the faster first nights](../decisions/crowded-nights.md), with kills and pauses | 2 | 0 |
 
 No tester came back without a find. The finds that are still open are in the README's known issues.
 
